@@ -1,0 +1,41 @@
+package io.balticrelay.protocol.identity;
+
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+
+/** A channel's identifier: the first 8 bytes of the SHA-256 hash of its UTF-8 name. */
+public record ChannelId(long value) implements Comparable<ChannelId> {
+  public static ChannelId fromName(String name) {
+    return new ChannelId(Identifiers.hashToLong(name.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  public static ChannelId readFrom(WireReader reader) {
+    return new ChannelId(reader.readLong());
+  }
+
+  public void writeTo(WireWriter writer) {
+    writer.writeLong(value);
+  }
+
+  @Override
+  public int compareTo(ChannelId other) {
+    return Long.compare(value, other.value);
+  }
+
+  // The generated methods bootstrap method handles, which costs start-up time.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof ChannelId id && id.value == value;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(value);
+  }
+
+  @Override
+  public String toString() {
+    return Identifiers.formatHex(value);
+  }
+}

@@ -1,0 +1,44 @@
+package io.balticrelay.protocol.identity;
+
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+
+/** A device's public key, signed by the deployment's authority. Immutable. */
+public final class Credential {
+  public static final int PUBLIC_KEY_BYTES = 32;
+  public static final int SIGNATURE_BYTES = 64;
+
+  private final byte[] publicKey;
+  private final byte[] authoritySignature;
+  private final MemberId memberId;
+
+  /** Takes ownership of both arrays. */
+  public Credential(byte[] publicKey, byte[] authoritySignature) {
+    this.publicKey = publicKey;
+    this.authoritySignature = authoritySignature;
+    this.memberId = MemberId.fromPublicKey(publicKey);
+  }
+
+  public static Credential readFrom(WireReader reader) {
+    return new Credential(reader.readBytes(PUBLIC_KEY_BYTES), reader.readBytes(SIGNATURE_BYTES));
+  }
+
+  public void writeTo(WireWriter writer) {
+    writer.writeBytes(publicKey);
+    writer.writeBytes(authoritySignature);
+  }
+
+  public MemberId getMemberId() {
+    return memberId;
+  }
+
+  /** Returns the raw Ed25519 key, which the caller must not modify. */
+  public byte[] getPublicKey() {
+    return publicKey;
+  }
+
+  /** Returns the authority's signature, which the caller must not modify. */
+  public byte[] getAuthoritySignature() {
+    return authoritySignature;
+  }
+}

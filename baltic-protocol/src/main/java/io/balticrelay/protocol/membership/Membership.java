@@ -1,0 +1,87 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.overlay.NatType;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+
+/** The application's control of the membership. Use it on the protocol thread only. */
+public interface Membership {
+  /** Goes online: joins through the known contacts and keeps the active view filled. */
+  void connect();
+
+  /** Goes offline: tells the neighbors, closes every connection and refuses new ones. */
+  void disconnect();
+
+  State getState();
+
+  /** Returns the active view. */
+  List<LinkStatus> getLinks();
+
+  int getPendingHandshakeCount();
+
+  NatType getNatType();
+
+  /** Returns the addresses of the configured and learned contacts. */
+  List<InetSocketAddress> getKnownContacts();
+
+  /** Returns monotonic counters, by snake_case name, in a stable order. */
+  Map<String, Long> getCounters();
+
+  /** Returns an offer as text, for a member with which no broker is shared. */
+  String createInvite();
+
+  /**
+   * Takes the text of {@link #createInvite} and returns the answer as text.
+   *
+   * @throws IllegalArgumentException if the text is malformed or already used
+   */
+  String acceptInvite(String offerText);
+
+  /**
+   * Takes the text of {@link #acceptInvite} and opens the link.
+   *
+   * @throws IllegalArgumentException if the text is malformed, expired or already used
+   */
+  void completeInvite(String answerText);
+
+  /**
+   * Persists and spreads a revocation, and drops the member's connections.
+   *
+   * @throws IllegalArgumentException if the authority did not sign it
+   */
+  void revoke(Revocation revocation);
+
+  /** Whether the member is online, and whether it has a link. */
+  enum State {
+    OFFLINE,
+    JOINING,
+    CONNECTED
+  }
+
+  /**
+   * One link of the active view.
+   *
+   * @param broker a member id, "self" or "invite"
+   * @param channels the channels that both ends carry
+   */
+  record LinkStatus(
+      MemberId peer,
+      String broker,
+      boolean isRelayed,
+      List<ChannelId> channels,
+      int roundTripMillis) {}
+
+  /** Receives events on the protocol thread. */
+  interface Listener {
+    default void onStateChanged(State state) {}
+
+    /** Reports a link that entered the active view, or whose shared channels changed. */
+    default void onLinkUp(LinkStatus link) {}
+
+    default void onLinkDown(MemberId peer) {}
+  }
+}

@@ -1,0 +1,40 @@
+package io.balticrelay.protocol.overlay;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+
+/**
+ * One link of the active view. A later link to the same member is another object, so that late
+ * events of an old link cannot affect its successor.
+ */
+public interface Neighbor {
+  /** Returns the peer's latest descriptor. */
+  PeerDescriptor getDescriptor();
+
+  /** Queues a frame on the live or bulk lane. Does nothing once the link is down. */
+  void send(Frame frame);
+
+  long getQueuedBytes(Lane lane);
+
+  int getRoundTripMillis();
+
+  boolean isRelayed();
+
+  /** Receives the active view's events, never from within a call to {@link Overlay}. */
+  interface Listener {
+    /** Reports a new link, before any of its frames. The peer's end may come up slightly later. */
+    void onNeighborUp(Neighbor neighbor);
+
+    /** Reports a new descriptor. Frames of a new channel may arrive before it. */
+    void onNeighborChanged(Neighbor neighbor);
+
+    void onNeighborDown(Neighbor neighbor);
+
+    /** Delivers a frame of the live or bulk lane. */
+    void onFrame(Neighbor neighbor, Frame frame);
+
+    /** Reports a change of {@link Overlay#getLeader}. */
+    void onLeaderChanged(ChannelId channel);
+  }
+}

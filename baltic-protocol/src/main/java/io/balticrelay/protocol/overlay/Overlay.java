@@ -1,0 +1,41 @@
+package io.balticrelay.protocol.overlay;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import java.util.Collection;
+
+/** What messaging needs from the membership. */
+public interface Overlay {
+  /** Returns this member's descriptor. */
+  PeerDescriptor getDescriptor();
+
+  /**
+   * Sets the channels that this member follows or replicates. The membership keeps about four links
+   * to other carriers of each, laptops first, and joins the channel's islands.
+   */
+  void setCarriedChannels(Collection<ChannelId> channels);
+
+  /**
+   * Returns the leader of this member's component of a carried channel's overlay, a laptop where
+   * there is one. It is this member itself until a better one is known.
+   */
+  MemberId getLeader(ChannelId channel);
+
+  /**
+   * Returns whether the membership has looked for other carriers of {@code channel} and expects no
+   * more: this member has a link, and has one in the channel or has searched in vain.
+   */
+  boolean isSettled(ChannelId channel);
+
+  /**
+   * Asks for one more link to a carrier of {@code channel}, as a catch-up source or a holder. Each
+   * call starts at most one attempt.
+   */
+  void requestLink(ChannelId channel);
+
+  /** Keeps {@code neighbor} from being released as surplus for the next few seconds. */
+  void retainLink(Neighbor neighbor);
+
+  /** Drops the link to a peer that has violated the protocol, and avoids the peer for a while. */
+  void rejectPeer(Neighbor neighbor, String reason);
+}

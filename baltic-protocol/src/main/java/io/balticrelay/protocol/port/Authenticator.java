@@ -1,0 +1,35 @@
+package io.balticrelay.protocol.port;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import org.jspecify.annotations.Nullable;
+
+/** Signs as this device, and verifies signatures against the deployment's authority. */
+public interface Authenticator {
+  Credential getCredential();
+
+  /** Returns this device's message as a range of one. The result is deterministic. */
+  VerifiedRange sign(ChannelId channel, long sequence, Hash previousHash, Post post);
+
+  /**
+   * Hashes {@code range} and checks its signature with {@code author}, and the range's own
+   * credential, if it has one, with the authority's key. The work may run on other threads.
+   *
+   * @param callback runs later on the protocol thread, in the order of the calls
+   */
+  void verify(
+      ChannelId channel, MessageRange range, Credential author, VerificationCallback callback);
+
+  boolean isAuthentic(Revocation revocation);
+
+  /** Receives the result of a verification. */
+  interface VerificationCallback {
+    /** Takes the verified range, or null if it is forged or altered. */
+    void onResult(@Nullable VerifiedRange range);
+  }
+}

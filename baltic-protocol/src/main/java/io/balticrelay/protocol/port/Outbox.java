@@ -1,0 +1,26 @@
+package io.balticrelay.protocol.port;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
+import java.util.List;
+
+/** This device's posts that are not yet saved, and the holders of those that are. */
+public interface Outbox {
+  /** Adds a post whose id is neither pending nor saved in {@code channel}. */
+  void add(ChannelId channel, Post post);
+
+  /** Returns the channels that have pending posts, in a deterministic order. */
+  List<ChannelId> getPendingChannels();
+
+  /** Returns the posts of {@code channel} that are not yet saved, oldest first. */
+  List<Post> getPendingPosts(ChannelId channel);
+
+  boolean isPending(ChannelId channel, long postId);
+
+  /** Records the holders of a post, which is then no longer pending. */
+  void markSaved(ChannelId channel, long postId, List<MemberId> holders);
+
+  /** Returns the holders that {@link #markSaved} recorded, or an empty list. */
+  List<MemberId> getHolders(ChannelId channel, long postId);
+}

@@ -1,0 +1,16 @@
+package io.balticrelay.protocol.port;
+
+/** Monotonic time and timers. Every port calls the protocol on one thread, never reentrantly. */
+public interface Scheduler {
+  /** Returns monotonic milliseconds from an arbitrary, non-negative origin. */
+  long getTimeMillis();
+
+  /** Runs {@code task} once after {@code delayMillis}; with 0, after the current event. */
+  Timer schedule(long delayMillis, Runnable task);
+
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running. Has no effect after it ran. */
+    void cancel();
+  }
+}

@@ -1,0 +1,25 @@
+package io.balticrelay.protocol.wire;
+
+/** An immutable unit of exchange between two connected members. */
+public interface Frame {
+  /** The largest encoded frame, type byte included. */
+  int MAX_BYTES = 256 * 1024;
+
+  /** Returns the type byte: below 64 for membership and handshakes, from 64 for messaging. */
+  int getType();
+
+  Lane getLane();
+
+  /** Writes the fields, without the type byte. */
+  void writeTo(WireWriter writer);
+
+  /** Returns the application payload bytes that this frame carries, for traffic accounting. */
+  default int getPayloadBytes() {
+    return 0;
+  }
+
+  /** Returns the number of message payloads that this frame carries, for traffic accounting. */
+  default int getPayloadCount() {
+    return 0;
+  }
+}
