@@ -1,0 +1,15 @@
+package io.balticrelay.transport;
+
+import io.balticrelay.protocol.identity.Credential;
+import java.util.function.Predicate;
+
+/**
+ * What the transport needs to authenticate this device and its peers.
+ *
+ * @param privateKey the raw 32-byte Ed25519 seed whose public key is in {@code credential}
+ * @param isTrusted tells whether the deployment's authority signed a peer's credential and has not
+ *     revoked it; called on the event loop, once per handshake
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared; the key must not be printed.
+public record DeviceKeys(
+    byte[] privateKey, Credential credential, Predicate<Credential> isTrusted) {}
