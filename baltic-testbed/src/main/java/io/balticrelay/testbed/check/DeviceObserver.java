@@ -1,0 +1,66 @@
+package io.balticrelay.testbed.check;
+
+/**
+ * What a runner reports about one device, from one thread at a time and in time order. Times are
+ * microseconds since the workload's {@code t} = 0, and negative during warm-up. Devices and
+ * channels are workload indexes. The workload's own events need no call: the checker has read them.
+ */
+public interface DeviceObserver {
+  /** The process has started and can send its first packet. Links and counters start anew. */
+  void onProcessStarted(long nowMicros);
+
+  /**
+   * The app starts to read a channel: after each process start and each {@code follow}.
+   *
+   * @param afterOffset the last offset reported for the channel, at first the initial message
+   *     count, and 0 after an empty or restored disk
+   * @param afterPostId the id that the store now has at {@code afterOffset}, or 0 if it has none
+   * @param storedCount the stream's last offset in the store, before anything is fetched
+   */
+  void onStreamOpened(
+      long nowMicros, int channel, long afterOffset, long afterPostId, long storedCount);
+
+  /**
+   * The app has received a message, own posts included.
+   *
+   * @param author the author's device index, or -1 for an unknown member
+   * @param size the payload's size, or -1 if its bytes differ from those of {@code postId}
+   */
+  void onDelivered(
+      long nowMicros, int channel, long offset, int author, long sequence, long postId, int size);
+
+  /** The node has acknowledged an own post as durable on this device. */
+  void onPostStored(long nowMicros, long postId);
+
+  /** The node has acknowledged an own post as saved. Repeats are ignored. */
+  void onPostSaved(long nowMicros, long postId, int[] holders);
+
+  void onCaughtUpChanged(long nowMicros, int channel, boolean isCaughtUp);
+
+  /** A link has entered the active view, or its shared channels have changed. */
+  void onLinkUp(long nowMicros, int peer, int[] channels);
+
+  void onLinkDown(long nowMicros, int peer);
+
+  /**
+   * Reports a sample, about once a second while the process runs. The last three arguments are
+   * increments since the previous sample; bytes include IP and UDP headers.
+   *
+   * @param livePayloadCount the payloads received on the live lane, duplicates included
+   */
+  void onSample(
+      long nowMicros,
+      int pendingHandshakeCount,
+      long receivedBytes,
+      long sentBytes,
+      long livePayloadCount);
+
+  /** The firewall has seen a link, or an attempt at one, that no brokered ticket allows. */
+  void onUnticketedLink(long nowMicros, int peer);
+
+  /**
+   * Reports a counter's total in the current process, at least before it stops and at the end of
+   * the run. The report adds processes up, but takes the maximum of names that start with "max_".
+   */
+  void onCounter(String name, long value);
+}

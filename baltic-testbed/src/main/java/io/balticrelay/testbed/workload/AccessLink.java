@@ -1,0 +1,32 @@
+package io.balticrelay.testbed.workload;
+
+/** A device's access link. A capacity without a cap is {@link #NO_CAP}. */
+public record AccessLink(
+    double downMbitPerSecond, double upMbitPerSecond, double delayMillis, double lossPercent) {
+  public static final double NO_CAP = Double.POSITIVE_INFINITY;
+  public static final AccessLink IDEAL = new AccessLink(NO_CAP, NO_CAP, 0, 0);
+
+  private static final double BYTES_PER_MBIT = 125_000;
+
+  public AccessLink {
+    Checks.require(
+        downMbitPerSecond > 0, "down_mbit_s must be positive, got %s", downMbitPerSecond);
+    Checks.require(upMbitPerSecond > 0, "up_mbit_s must be positive, got %s", upMbitPerSecond);
+    Checks.require(
+        delayMillis >= 0 && delayMillis <= 60_000,
+        "delay_ms must be from 0 to 60000, got %s",
+        delayMillis);
+    Checks.require(
+        lossPercent >= 0 && lossPercent <= 100,
+        "loss_percent must be from 0 to 100, got %s",
+        lossPercent);
+  }
+
+  public double getDownBytesPerSecond() {
+    return downMbitPerSecond * BYTES_PER_MBIT;
+  }
+
+  public double getUpBytesPerSecond() {
+    return upMbitPerSecond * BYTES_PER_MBIT;
+  }
+}

@@ -1,0 +1,29 @@
+package io.balticrelay.testbed.workload;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.overlay.NatType;
+import java.util.List;
+
+/**
+ * A device's state at {@code t} = 0.
+ *
+ * @param index the position among the workload's devices, by which everything else refers to it
+ * @param channels the indexes of the followed channels
+ * @param syncedUntilMicros the store starts with the history before this time, or is {@link
+ *     #EMPTY_STORE}
+ */
+public record Device(
+    int index,
+    String id,
+    DeviceClass deviceClass,
+    NatType natType,
+    List<Integer> channels,
+    AccessLink link,
+    boolean isOnline,
+    long syncedUntilMicros) {
+  public static final long EMPTY_STORE = Long.MIN_VALUE;
+
+  public boolean isPublic() {
+    return natType == NatType.PUBLIC;
+  }
+}

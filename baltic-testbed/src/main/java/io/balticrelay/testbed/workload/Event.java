@@ -1,0 +1,83 @@
+package io.balticrelay.testbed.workload;
+
+import java.util.List;
+
+/** Something that happens during a run. Devices and channels are given by index. */
+public sealed interface Event {
+  long timeMicros();
+
+  /** An event of one device. */
+  sealed interface DeviceEvent extends Event {
+    int device();
+  }
+
+  /** The app posts {@code Payloads.create(postId, size)} under the id {@code postId}. */
+  record Post(long timeMicros, int device, int channel, int size, long postId)
+      implements DeviceEvent {}
+
+  /** The device leaves. */
+  record Offline(long timeMicros, int device, OfflineMode mode) implements DeviceEvent {}
+
+  /**
+   * The device returns.
+   *
+   * @param startsProcess whether its process was not running
+   */
+  record Online(long timeMicros, int device, Disk disk, boolean startsProcess)
+      implements DeviceEvent {}
+
+  /** The device's store is copied, as by a backup. */
+  record Snapshot(long timeMicros, int device) implements DeviceEvent {}
+
+  /** The process is frozen. */
+  record Pause(long timeMicros, int device) implements DeviceEvent {}
+
+  /** The frozen process continues. */
+  record Resume(long timeMicros, int device) implements DeviceEvent {}
+
+  /** The app follows a channel. */
+  record Follow(long timeMicros, int device, int channel) implements DeviceEvent {}
+
+  /** The app stops following a channel. */
+  record Unfollow(long timeMicros, int device, int channel) implements DeviceEvent {}
+
+  /** The device's external address changes. */
+  record Rebind(long timeMicros, int device) implements DeviceEvent {}
+
+  /** The access link changes. {@code link} includes the fields that stay the same. */
+  record LinkChange(long timeMicros, int device, AccessLink link) implements DeviceEvent {}
+
+  /** Replaces the last partition. Unlisted devices form one more group. */
+  record Partition(long timeMicros, List<List<Integer>> groups) implements Event {
+    /** Returns each device's group number, which is 0 for unlisted devices. */
+    public int[] getGroupByDevice(int deviceCount) {
+      int[] groupByDevice = new int[deviceCount];
+      for (int group = 0; group < groups.size(); group++) {
+        for (int device : groups.get(group)) {
+          groupByDevice[device] = group + 1;
+        }
+      }
+      return groupByDevice;
+    }
+  }
+
+  /** Ends the partition. */
+  record Heal(long timeMicros) implements Event {}
+
+  /** How a device leaves. */
+  enum OfflineMode {
+    /** The app disconnects and keeps running. */
+    GRACEFUL,
+    /** The network vanishes and the app keeps running. */
+    SILENT,
+    /** The process dies, and unsynced writes may be lost. */
+    KILL
+  }
+
+  /** The store with which a device returns. */
+  enum Disk {
+    INTACT,
+    EMPTY,
+    SNAPSHOT
+  }
+}

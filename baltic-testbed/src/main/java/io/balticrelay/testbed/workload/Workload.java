@@ -1,0 +1,159 @@
+package io.balticrelay.testbed.workload;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** A valid workload and its deterministic expansion. Immutable and thread-safe. */
+public final class Workload {
+  private static final int CONTACT_COUNT = 8;
+
+  /** The fields of the {@code workload} record. {@code phases} starts at time 0. */
+  public record Header(String name, long seed, long durationMicros, List<Phase> phases) {}
+
+  private final Header header;
+  private final List<Device> devices;
+  private final List<String> channelNames;
+  private final List<History> histories;
+  private final List<Event> events;
+  private final PostIds postIds;
+  private final List<Device> publicDevices;
+  private final Map<Integer, List<History>> historiesByChannel = new HashMap<>();
+  private final Map<Integer, List<Event.Post>> postsByChannel = new HashMap<>();
+  private final Map<Integer, List<Event.DeviceEvent>> eventsByDevice = new HashMap<>();
+  private final AtomicReferenceArray<@Nullable ChannelMessages> messagesByChannel;
+
+  Workload(
+      Header header,
+      List<Device> devices,
+      List<String> channelNames,
+      List<History> histories,
+      List<Event> events) {
+    this.header = header;
+    this.devices = List.copyOf(devices);
+    this.channelNames = List.copyOf(channelNames);
+    this.histories = List.copyOf(histories);
+    this.events = List.copyOf(events);
+    postIds = new PostIds(header.seed());
+    publicDevices = devices.stream().filter(Device::isPublic).toList();
+    messagesByChannel = new AtomicReferenceArray<>(channelNames.size());
+    histories.forEach(history -> addToGroup(historiesByChannel, history.channel(), history));
+    for (Event event : events) {
+      if (event instanceof Event.DeviceEvent deviceEvent) {
+        addToGroup(eventsByDevice, deviceEvent.device(), deviceEvent);
+      }
+      if (event instanceof Event.Post post) {
+        addToGroup(postsByChannel, post.channel(), post);
+      }
+    }
+  }
+
+  private static <T> void addToGroup(Map<Integer, List<T>> groups, int key, T item) {
+    groups.computeIfAbsent(key, unused -> new ArrayList<>()).add(item);
+  }
+
+  public String getName() {
+    return header.name();
+  }
+
+  public long getSeed() {
+    return header.seed();
+  }
+
+  public long getDurationMicros() {
+    return header.durationMicros();
+  }
+
+  public List<Phase> getPhases() {
+    return header.phases();
+  }
+
+  public List<Device> getDevices() {
+    return devices;
+  }
+
+  public List<Device> getPublicDevices() {
+    return publicDevices;
+  }
+
+  /** Returns the channels' names by index, in order of first use. */
+  public List<String> getChannelNames() {
+    return channelNames;
+  }
+
+  public List<History> getHistories() {
+    return histories;
+  }
+
+  /** Returns all events in execution order. */
+  public List<Event> getEvents() {
+    return events;
+  }
+
+  /** Returns one device's events in execution order, without partitions. */
+  public List<Event.DeviceEvent> getEvents(int device) {
+    return Collections.unmodifiableList(eventsByDevice.getOrDefault(device, List.of()));
+  }
+
+  /** Computes a device's successive states, starting with the initial one. */
+  public List<DeviceState> computeStates(int device) {
+    DeviceState state = DeviceState.createInitial(devices.get(device));
+    List<DeviceState> states = new ArrayList<>(List.of(state));
+    for (Event.DeviceEvent event : getEvents(device)) {
+      DeviceState next = state.applyEvent(event);
+      if (!next.equals(state)) {
+        states.add(next);
+        state = next;
+      }
+    }
+    return states;
+  }
+
+  public PostIds getPostIds() {
+    return postIds;
+  }
+
+  /** Returns a channel's messages, which are expanded on first use. */
+  public ChannelMessages getMessages(int channel) {
+    ChannelMessages messages = messagesByChannel.get(channel);
+    if (messages == null) {
+      messages =
+          new ChannelMessages(
+              channel,
+              postIds,
+              historiesByChannel.getOrDefault(channel, List.of()),
+              postsByChannel.getOrDefault(channel, List.of()));
+      messagesByChannel.set(channel, messages);
+    }
+    return messages;
+  }
+
+  /** Returns how many of a channel's first messages the device's store starts with. */
+  public int getInitialMessageCount(int device, int channel) {
+    Device initial = devices.get(device);
+    return initial.channels().contains(channel)
+        ? getMessages(channel).countBefore(initial.syncedUntilMicros())
+        : 0;
+  }
+
+  /** Returns the contacts that a device is configured with: up to 8 other public devices. */
+  public List<Device> getContacts(int device) {
+    int count =
+        Math.min(CONTACT_COUNT, publicDevices.size() - (devices.get(device).isPublic() ? 1 : 0));
+    if (count == 0) {
+      return List.of();
+    }
+    return new Random(Payloads.mixBits(postIds.getPostId(-1, device)))
+        .ints(0, publicDevices.size())
+        .distinct()
+        .mapToObj(publicDevices::get)
+        .filter(contact -> contact.index() != device)
+        .limit(count)
+        .toList();
+  }
+}

@@ -1,0 +1,235 @@
+package io.balticrelay.testbed.workload;
+
+import static io.balticrelay.testbed.workload.Checks.require;
+
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Assembles a workload in file order: devices, then history, then events. A method that would make
+ * it invalid throws {@link IllegalArgumentException} with the cause.
+ */
+public final class WorkloadBuilder {
+  public static final int MAX_DEVICE_COUNT = 1_000_000;
+  private static final int MAX_CHANNEL_COUNT = 100_000;
+  private static final long MAX_MESSAGE_COUNT = 100_000_000;
+  private static final long MAX_DURATION_MICROS = 7 * 86_400 * Micros.SECOND;
+
+  private final Workload.Header header;
+  private final PostIds postIds;
+  private final List<Device> devices = new ArrayList<>();
+  private final List<DeviceState> states = new ArrayList<>();
+  private final Map<String, Integer> deviceIndexes = new HashMap<>();
+  private final Map<String, Integer> channelIndexes = new LinkedHashMap<>();
+  private final List<Integer> messageCounts = new ArrayList<>();
+  private final List<History> histories = new ArrayList<>();
+  private final List<Event> events = new ArrayList<>();
+  private final BitSet devicesWithSnapshot = new BitSet();
+  private long totalMessageCount;
+
+  /** Starts a workload with a single phase. */
+  public WorkloadBuilder(String name, long seed, long durationMicros) {
+    this(new Workload.Header(name, seed, durationMicros, List.of(new Phase("all", 0))));
+  }
+
+  public WorkloadBuilder(Workload.Header header) {
+    require(
+        header.durationMicros() > 0 && header.durationMicros() <= MAX_DURATION_MICROS,
+        "duration_s must be positive and at most 7 days, got %s",
+        Micros.toSeconds(header.durationMicros()));
+    long previousStart = -1;
+    for (Phase phase : header.phases()) {
+      require(
+          previousStart < 0 ? phase.startMicros() == 0 : phase.startMicros() > previousStart,
+          "phases must ascend from from_s 0, got %s",
+          Micros.toSeconds(phase.startMicros()));
+      previousStart = phase.startMicros();
+    }
+    require(previousStart >= 0, "phases must not be empty");
+    this.header = header;
+    postIds = new PostIds(header.seed());
+  }
+
+  /** Returns the index of the channel {@code name}, which is added on first use. */
+  public int resolveChannel(String name) {
+    require(!name.isEmpty(), "a channel name must not be empty");
+    if (channelIndexes.putIfAbsent(name, channelIndexes.size()) == null) {
+      messageCounts.add(0);
+      require(
+          messageCounts.size() <= MAX_CHANNEL_COUNT, "more than %d channels", MAX_CHANNEL_COUNT);
+    }
+    return Objects.requireNonNull(channelIndexes.get(name));
+  }
+
+  /** Returns the index of the device {@code id}. */
+  public int resolveDevice(String id) {
+    Integer index = deviceIndexes.get(id);
+    require(index != null, "unknown device \"%s\"", id);
+    return Objects.requireNonNull(index);
+  }
+
+  public int getDeviceCount() {
+    return devices.size();
+  }
+
+  /** Returns a device's state after the events so far. */
+  public DeviceState getState(int device) {
+    return states.get(device);
+  }
+
+  /** Adds a device, whose index must be {@link #getDeviceCount}. */
+  public WorkloadBuilder addDevice(Device device) {
+    require(
+        histories.isEmpty() && events.isEmpty(), "device records must precede history and events");
+    require(devices.size() < MAX_DEVICE_COUNT, "more than %d devices", MAX_DEVICE_COUNT);
+    require(
+        device.index() == devices.size(),
+        "index must be %d, got %d",
+        devices.size(),
+        device.index());
+    require(
+        device.syncedUntilMicros() <= 0,
+        "synced_until_s must be 0, negative or null, got %s",
+        Micros.toSeconds(device.syncedUntilMicros()));
+    int channelCount = device.channels().size();
+    require(
+        channelCount <= PeerDescriptor.MAX_CHANNEL_COUNT,
+        "channels must have at most %d entries, got %d",
+        PeerDescriptor.MAX_CHANNEL_COUNT,
+        channelCount);
+    require(new HashSet<>(device.channels()).size() == channelCount, "channels has a duplicate");
+    require(
+        deviceIndexes.putIfAbsent(device.id(), device.index()) == null,
+        "duplicate device id \"%s\"",
+        device.id());
+    devices.add(device);
+    states.add(DeviceState.createInitial(device));
+    return this;
+  }
+
+  public WorkloadBuilder addHistory(History history) {
+    require(events.isEmpty(), "history records must precede events");
+    require(
+        history.fromMicros() < history.toMicros() && history.toMicros() <= 0,
+        "history needs from_s < to_s <= 0, got %s and %s",
+        Micros.toSeconds(history.fromMicros()),
+        Micros.toSeconds(history.toMicros()));
+    for (History.AuthorCount count : history.counts()) {
+      Device author = devices.get(count.author());
+      require(
+          author.channels().contains(history.channel()),
+          "author \"%s\" does not follow the channel",
+          author.id());
+      require(
+          author.syncedUntilMicros() >= history.toMicros(),
+          "author \"%s\" has synced_until_s before to_s",
+          author.id());
+      require(count.messageCount() >= 0, "the count of \"%s\" must not be negative", author.id());
+      addMessages(history.channel(), count.messageCount(), history.size());
+    }
+    histories.add(history);
+    return this;
+  }
+
+  /** Adds a post under the next id of its channel. */
+  public WorkloadBuilder addPost(long timeMicros, int device, int channel, int size) {
+    long postId = postIds.getPostId(channel, messageCounts.get(channel));
+    return addEvent(new Event.Post(timeMicros, device, channel, size, postId));
+  }
+
+  /** Adds a return, which starts the process if it is not running. */
+  public WorkloadBuilder addOnline(long timeMicros, int device, Event.Disk disk) {
+    return addEvent(new Event.Online(timeMicros, device, disk, !states.get(device).isRunning()));
+  }
+
+  /** Adds an event. {@link #addPost} and {@link #addOnline} compute the fields of those types. */
+  public WorkloadBuilder addEvent(Event event) {
+    long earliest = events.isEmpty() ? 0 : events.get(events.size() - 1).timeMicros();
+    require(
+        event.timeMicros() >= earliest && event.timeMicros() <= header.durationMicros(),
+        "t must ascend from %s to duration_s %s, got %s",
+        Micros.toSeconds(earliest),
+        Micros.toSeconds(header.durationMicros()),
+        Micros.toSeconds(event.timeMicros()));
+    if (event instanceof Event.DeviceEvent deviceEvent) {
+      DeviceState state = states.get(deviceEvent.device());
+      checkEvent(deviceEvent, state, devices.get(deviceEvent.device()).id());
+      states.set(deviceEvent.device(), state.applyEvent(deviceEvent));
+    } else if (event instanceof Event.Partition partition) {
+      Set<Integer> listed = new HashSet<>();
+      partition.groups().stream()
+          .flatMap(List::stream)
+          .forEach(
+              device ->
+                  require(
+                      listed.add(device), "groups lists \"%s\" twice", devices.get(device).id()));
+    }
+    if (event instanceof Event.Post post) {
+      addMessages(post.channel(), 1, post.size());
+    } else if (event instanceof Event.Snapshot snapshot) {
+      devicesWithSnapshot.set(snapshot.device());
+    }
+    events.add(event);
+    return this;
+  }
+
+  public Workload build() {
+    require(!devices.isEmpty(), "the workload has no device");
+    return new Workload(
+        header, devices, new ArrayList<>(channelIndexes.keySet()), histories, events);
+  }
+
+  private void checkEvent(Event.DeviceEvent event, DeviceState state, String id) {
+    if (event instanceof Event.Post
+        || event instanceof Event.Follow
+        || event instanceof Event.Unfollow
+        || event instanceof Event.Pause) {
+      require(state.isRunning(), "device \"%s\" has no running process", id);
+      require(!state.isPaused(), "device \"%s\" is paused", id);
+    }
+    if (event instanceof Event.Post post) {
+      require(
+          state.channels().contains(post.channel()),
+          "device \"%s\" does not follow the channel",
+          id);
+    } else if (event instanceof Event.Resume) {
+      require(state.isPaused(), "device \"%s\" is not paused", id);
+    } else if (event instanceof Event.Offline offline) {
+      require(state.isRunning(), "device \"%s\" has no running process", id);
+      require(
+          state.isOnline() || offline.mode() == Event.OfflineMode.KILL,
+          "device \"%s\" is already offline",
+          id);
+    } else if (event instanceof Event.Online online) {
+      require(!state.isOnline(), "device \"%s\" is already online", id);
+      require(
+          online.disk() == Event.Disk.INTACT || !state.isRunning(),
+          "disk needs a kill of device \"%s\" first",
+          id);
+      require(
+          online.disk() != Event.Disk.SNAPSHOT || devicesWithSnapshot.get(online.device()),
+          "device \"%s\" has no snapshot",
+          id);
+    }
+  }
+
+  private void addMessages(int channel, int count, int size) {
+    require(
+        size >= 0 && size <= Post.MAX_PAYLOAD_BYTES,
+        "size must be from 0 to %d, got %d",
+        Post.MAX_PAYLOAD_BYTES,
+        size);
+    totalMessageCount += count;
+    require(totalMessageCount <= MAX_MESSAGE_COUNT, "more than %d messages", MAX_MESSAGE_COUNT);
+    messageCounts.set(channel, messageCounts.get(channel) + count);
+  }
+}
