@@ -1,0 +1,28 @@
+package io.balticrelay.node.identity;
+
+import io.balticrelay.protocol.identity.Credential;
+
+/** The process's cryptography provider, which is loaded at its first use. */
+public final class Crypto {
+  private Crypto() {}
+
+  /**
+   * Loads the provider and its classes, which takes about 150 ms. Call it on a background thread at
+   * start-up, so that the first handshake does not wait for it.
+   */
+  public static void preload() {
+    byte[] zeros = new byte[CryptoProvider.KEY_BYTES];
+    CryptoProvider provider = getProvider();
+    provider.verifySignature(
+        zeros, provider.createSha256().digest(), new byte[Credential.SIGNATURE_BYTES]);
+  }
+
+  static CryptoProvider getProvider() {
+    return ProviderHolder.PROVIDER;
+  }
+
+  private static final class ProviderHolder {
+    static final CryptoProvider PROVIDER =
+        ConscryptProvider.isAvailable() ? new ConscryptProvider() : new PortableProvider();
+  }
+}

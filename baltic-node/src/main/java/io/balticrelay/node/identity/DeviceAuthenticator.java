@@ -1,0 +1,110 @@
+package io.balticrelay.node.identity;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.Authenticator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies ranges on worker threads, and reports the results in the order of the calls. */
+public final class DeviceAuthenticator implements Authenticator {
+  private final DeviceIdentity identity;
+  private final Executor protocolExecutor;
+  private final Executor workerExecutor;
+
+  /** Confined to the protocol thread. The caller bounds the number of calls in flight. */
+  private final Deque<Verification> verifications = new ArrayDeque<>();
+
+  private final AtomicBoolean isReportScheduled = new AtomicBoolean();
+
+  /**
+   * Creates an authenticator without loading the cryptography provider.
+   *
+   * @param protocolExecutor queues a task for the protocol thread
+   * @param workerExecutor may have any number of threads, and may be shared between nodes
+   */
+  public DeviceAuthenticator(
+      DeviceIdentity identity, Executor protocolExecutor, Executor workerExecutor) {
+    this.identity = identity;
+    this.protocolExecutor = protocolExecutor;
+    this.workerExecutor = workerExecutor;
+  }
+
+  @Override
+  public Credential getCredential() {
+    return identity.getCredential();
+  }
+
+  @Override
+  public VerifiedRange sign(ChannelId channel, long sequence, Hash previousHash, Post post) {
+    return identity.signRange(channel, sequence, previousHash, List.of(post));
+  }
+
+  @Override
+  public void verify(
+      ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
+    Verification verification = new Verification(callback);
+    verifications.add(verification);
+    workerExecutor.execute(
+        () -> {
+          try {
+            verification.result = identity.verifyRange(channel, range, author);
+          } finally {
+            verification.isDone = true;
+            scheduleReport();
+          }
+        });
+  }
+
+  @Override
+  public boolean isAuthentic(Revocation revocation) {
+    return identity.isAuthentic(revocation);
+  }
+
+  private void scheduleReport() {
+    if (isReportScheduled.compareAndSet(false, true)) {
+      protocolExecutor.execute(this::reportResults);
+    }
+  }
+
+  private void reportResults() {
+    isReportScheduled.set(false);
+    try {
+      while (hasResult()) {
+        Verification verification = verifications.remove();
+        verification.callback.onResult(verification.result);
+      }
+    } finally {
+      // A callback that throws must not block the results behind it.
+      if (hasResult()) {
+        scheduleReport();
+      }
+    }
+  }
+
+  private boolean hasResult() {
+    return !verifications.isEmpty() && verifications.element().isDone;
+  }
+
+  private static final class Verification {
+    final VerificationCallback callback;
+
+    /** Published by the write to {@link #isDone}. */
+    @Nullable VerifiedRange result;
+
+    volatile boolean isDone;
+
+    Verification(VerificationCallback callback) {
+      this.callback = callback;
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.balticrelay.node.identity;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A device's key and credential, and the authority that it trusts. Thread-safe. Loading an identity
+ * does not load the cryptography provider; the first signature or check does.
+ */
+public final class DeviceIdentity {
+  private static final String DIRECTORY_NAME = "identity";
+  private static final String KEY_FILE = "device.key";
+  private static final String CREDENTIAL_FILE = "credential";
+  private static final String AUTHORITY_FILE = "authority.pub";
+  private static final String CLASS_FILE = "device-class";
+  private static final String TOKEN_FILE = "api-token";
+  private static final String ENROLLMENT_ADVICE = "enroll the device with `baltic device enroll`";
+
+  private final byte[] privateKey;
+  private final Credential credential;
+  private final byte[] authorityPublicKey;
+  private final DeviceClass deviceClass;
+  private CryptoProvider.@Nullable Signer signer;
+
+  DeviceIdentity(
+      byte[] privateKey,
+      Credential credential,
+      byte[] authorityPublicKey,
+      DeviceClass deviceClass) {
+    this.privateKey = privateKey;
+    this.credential = credential;
+    this.authorityPublicKey = authorityPublicKey;
+    this.deviceClass = deviceClass;
+  }
+
+  /** Returns the directory that holds the identity files of {@code dataDirectory}. */
+  public static Path getDirectory(Path dataDirectory) {
+    return dataDirectory.resolve(DIRECTORY_NAME);
+  }
+
+  public static DeviceIdentity load(Path dataDirectory) throws IOException {
+    SecretDirectory files = new SecretDirectory(getDirectory(dataDirectory));
+    files.requireFile(KEY_FILE, ENROLLMENT_ADVICE);
+    byte[] credentialBytes =
+        files.readHex(CREDENTIAL_FILE, Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES);
+    DeviceClass deviceClass =
+        switch (files.readLine(CLASS_FILE)) {
+          case "phone" -> DeviceClass.PHONE;
+          case "laptop" -> DeviceClass.LAPTOP;
+          default ->
+              throw new IOException(
+                  getDirectory(dataDirectory).resolve(CLASS_FILE) + " must hold phone or laptop");
+        };
+    return new DeviceIdentity(
+        files.readHex(KEY_FILE, CryptoProvider.KEY_BYTES),
+        Credential.readFrom(new WireReader(ByteBuffer.wrap(credentialBytes))),
+        files.readHex(AUTHORITY_FILE, CryptoProvider.KEY_BYTES),
+        deviceClass);
+  }
+
+  /** Returns the bearer token of the local HTTP API, which is never empty. */
+  public static String readApiToken(Path dataDirectory) throws IOException {
+    SecretDirectory files = new SecretDirectory(getDirectory(dataDirectory));
+    files.requireFile(TOKEN_FILE, ENROLLMENT_ADVICE);
+    String token = files.readLine(TOKEN_FILE);
+    if (token.isEmpty()) {
+      throw new IOException(getDirectory(dataDirectory).resolve(TOKEN_FILE) + " is empty");
+    }
+    return token;
+  }
+
+  /**
+   * Stores this identity and a new random API token under {@code dataDirectory}.
+   *
+   * @throws IllegalArgumentException if {@code dataDirectory} has an identity already
+   */
+  public void save(Path dataDirectory) throws IOException {
+    HexFormat hex = HexFormat.of();
+    new SecretDirectory(getDirectory(dataDirectory))
+        .createFiles(
+            Map.of(
+                KEY_FILE, hex.formatHex(privateKey),
+                CREDENTIAL_FILE, hex.formatHex(WireWriter.encode(credential::writeTo)),
+                AUTHORITY_FILE, hex.formatHex(authorityPublicKey),
+                CLASS_FILE, deviceClass.name().toLowerCase(Locale.ROOT),
+                TOKEN_FILE, hex.formatHex(Authority.generateSecret())));
+  }
+
+  public MemberId getMemberId() {
+    return credential.getMemberId();
+  }
+
+  public Credential getCredential() {
+    return credential;
+  }
+
+  public DeviceClass getDeviceClass() {
+    return deviceClass;
+  }
+
+  /** Returns a copy of the raw Ed25519 private key. */
+  public byte[] getPrivateKey() {
+    return privateKey.clone();
+  }
+
+  /** Returns whether this device's authority has signed {@code other}. */
+  public boolean isTrusted(Credential other) {
+    return isSignedByAuthority(
+        Statements.encodeCredential(other.getPublicKey()), other.getAuthoritySignature());
+  }
+
+  /** Returns whether this device's authority has signed {@code revocation}. */
+  public boolean isAuthentic(Revocation revocation) {
+    return isSignedByAuthority(
+        Statements.encodeRevocation(revocation.member()), revocation.authoritySignature());
+  }
+
+  /** Signs {@code posts} as consecutive messages of this device, with one signature. */
+  public VerifiedRange signRange(
+      ChannelId channel, long firstSequence, Hash previousHash, List<Post> posts) {
+    List<Hash> hashes =
+        MessageHasher.hashChain(channel, getMemberId(), firstSequence, previousHash, posts);
+    byte[] signature =
+        getSigner().signMessage(Statements.encodeMessage(hashes.get(hashes.size() - 1)));
+    Credential firstCredential = firstSequence == 1 ? credential : null;
+    return new VerifiedRange(
+        new MessageRange(
+            getMemberId(), firstSequence, previousHash, firstCredential, posts, signature),
+        hashes);
+  }
+
+  /** Returns {@code range} with its hashes, or null unless {@code author} has signed it. */
+  public @Nullable VerifiedRange verifyRange(
+      ChannelId channel, MessageRange range, Credential author) {
+    Credential attached = range.credential();
+    if (!author.getMemberId().equals(range.author())
+        || (attached != null
+            && !(Arrays.equals(attached.getPublicKey(), author.getPublicKey())
+                && isTrusted(attached)))) {
+      return null;
+    }
+    VerifiedRange hashed =
+        new VerifiedRange(
+            range,
+            MessageHasher.hashChain(
+                channel,
+                range.author(),
+                range.firstSequence(),
+                range.previousHash(),
+                range.posts()));
+    byte[] statement = Statements.encodeMessage(hashed.getLastHash());
+    return Crypto.getProvider().verifySignature(author.getPublicKey(), statement, range.signature())
+        ? hashed
+        : null;
+  }
+
+  private boolean isSignedByAuthority(byte[] statement, byte[] signature) {
+    return Crypto.getProvider().verifySignature(authorityPublicKey, statement, signature);
+  }
+
+  private synchronized CryptoProvider.Signer getSigner() {
+    if (signer == null) {
+      signer = Crypto.getProvider().createSigner(privateKey);
+    }
+    return signer;
+  }
+}

@@ -1,0 +1,51 @@
+package io.balticrelay.node.identity;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Computes a message's hash: SHA-256 of the previous hash, the channel, the author, the sequence
+ * number and the post id (64 bytes, big-endian), followed by the payload.
+ */
+final class MessageHasher {
+  private static final int HEADER_BYTES = Hash.BYTES + 4 * Long.BYTES;
+  private static final ThreadLocal<MessageHasher> HASHERS =
+      ThreadLocal.withInitial(MessageHasher::new);
+
+  private final MessageDigest digest = Crypto.getProvider().createSha256();
+  private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+  private final WireWriter headerWriter = WireWriter.wrap(header);
+
+  private MessageHasher() {}
+
+  /** Returns the hash of each of {@code posts}, which are consecutive messages of one feed. */
+  static List<Hash> hashChain(
+      ChannelId channel, MemberId author, long firstSequence, Hash previousHash, List<Post> posts) {
+    MessageHasher hasher = HASHERS.get();
+    List<Hash> hashes = new ArrayList<>(posts.size());
+    Hash hash = previousHash;
+    for (Post post : posts) {
+      hash = hasher.hashMessage(channel, author, firstSequence + hashes.size(), hash, post);
+      hashes.add(hash);
+    }
+    return hashes;
+  }
+
+  private Hash hashMessage(
+      ChannelId channel, MemberId author, long sequence, Hash previousHash, Post post) {
+    header.clear();
+    previousHash.writeTo(headerWriter);
+    header.putLong(channel.value()).putLong(author.value()).putLong(sequence).putLong(post.id());
+    digest.update(header.array());
+    digest.update(post.payload().duplicate());
+    return Hash.readFrom(new WireReader(ByteBuffer.wrap(digest.digest())));
+  }
+}

@@ -1,0 +1,34 @@
+package io.balticrelay.node.identity;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The byte strings that get signed. Each starts with its own versioned prefix, so a signature of
+ * one kind is never valid as another kind, or in a TLS handshake.
+ */
+final class Statements {
+  private Statements() {}
+
+  static byte[] encodeCredential(byte[] devicePublicKey) {
+    return encodeStatement("baltic-relay credential 1\n", devicePublicKey);
+  }
+
+  static byte[] encodeRevocation(MemberId member) {
+    return encodeStatement("baltic-relay revocation 1\n", WireWriter.encode(member::writeTo));
+  }
+
+  static byte[] encodeMessage(Hash messageHash) {
+    return encodeStatement("baltic-relay message 1\n", WireWriter.encode(messageHash::writeTo));
+  }
+
+  private static byte[] encodeStatement(String prefix, byte[] subject) {
+    return ByteBuffer.allocate(prefix.length() + subject.length)
+        .put(prefix.getBytes(StandardCharsets.US_ASCII))
+        .put(subject)
+        .array();
+  }
+}
