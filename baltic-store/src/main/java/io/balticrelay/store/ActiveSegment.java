@@ -1,0 +1,108 @@
+package io.balticrelay.store;
+
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * A log's last segment and its index file. A record enters the index file only when it is durable,
+ * so an indexed record that fails its checksum is damaged, never torn. The index file itself needs
+ * no sync: recovery rebuilds its missing end from the segment.
+ */
+final class ActiveSegment implements Closeable {
+  private final long startPosition;
+  private final AppendFile records;
+  private final AppendFile index;
+  private final Queue<IndexEntry> unwrittenEntries = new ConcurrentLinkedQueue<>();
+
+  /** Continues after the {@code indexedBytes} of records that the index file describes. */
+  ActiveSegment(
+      Disk disk,
+      SegmentDirectory directory,
+      long startPosition,
+      long indexFileBytes,
+      long indexedBytes,
+      List<IndexEntry> unindexedRecords) {
+    this.startPosition = startPosition;
+    long size =
+        unindexedRecords.isEmpty()
+            ? indexedBytes
+            : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
+    List<Path> parents = List.of(directory.getPath(), Disk.getParent(directory.getPath()));
+
+    records =
+        new AppendFile(disk, directory.getSegmentPath(startPosition), parents, size, indexedBytes);
+    index =
+        new AppendFile(disk, directory.getIndexPath(startPosition), List.of(), indexFileBytes, 0);
+    unwrittenEntries.addAll(unindexedRecords);
+  }
+
+  long getSize() {
+    return records.getSize();
+  }
+
+  long getEndPosition() {
+    return startPosition + records.getSize();
+  }
+
+  boolean hasSyncFailed() {
+    return records.hasSyncFailed();
+  }
+
+  /** Appends {@code record}, whose first block is {@code headerBlock}. */
+  void appendRecord(ByteBuffer record, byte[] headerBlock) throws IOException {
+    records.appendBytes(record);
+    unwrittenEntries.add(new IndexEntry(headerBlock, records.getSize()));
+  }
+
+  /** Makes the first {@code targetSize} bytes durable, and indexes them. Any thread may call it. */
+  synchronized void syncPrefix(long targetSize) throws IOException {
+    records.syncPrefix(targetSize);
+    int entryCount = 0;
+    ByteArrayOutputStream entries = new ByteArrayOutputStream();
+    for (IndexEntry entry : unwrittenEntries) {
+      if (entry.recordEnd() > targetSize) {
+        break;
+      }
+      entries.write(entry.block());
+      entryCount++;
+    }
+    if (entryCount > 0 && tryAppendIndex(ByteBuffer.wrap(entries.toByteArray()))) {
+      for (int removedCount = 0; removedCount < entryCount; removedCount++) {
+        unwrittenEntries.remove();
+      }
+    }
+  }
+
+  /** Closes the segment, and removes the records that no sync has covered. */
+  synchronized void discardUnsyncedRecords() throws IOException {
+    index.close();
+    records.discardUnsyncedBytes();
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    try (index) {
+      records.close();
+    }
+  }
+
+  /** A failure costs only time: the next sync retries, and recovery scans what is not indexed. */
+  private boolean tryAppendIndex(ByteBuffer entries) {
+    try {
+      index.appendBytes(entries);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** A record's header block, and the record's end relative to the start of its segment. */
+  @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
+  record IndexEntry(byte[] block, long recordEnd) {}
+}

@@ -1,0 +1,72 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.wire.WireReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a file's blocks through a buffer. A missing file counts as empty. */
+final class BlockScanner implements Closeable {
+  private static final int BUFFER_BYTES = 64 * 1024;
+
+  private final @Nullable FileChannel channel;
+  private final long fileBytes;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private long bufferPosition;
+
+  BlockScanner(Disk disk, Path path) throws IOException {
+    channel = Files.exists(path) ? disk.openFile(path, StandardOpenOption.READ) : null;
+    fileBytes = channel == null ? 0 : channel.size();
+  }
+
+  long getFileBytes() {
+    return fileBytes;
+  }
+
+  /** Returns the size that the block at {@code position} declares, or -1 if there is none. */
+  int readBlockBytes(long position) throws IOException {
+    ByteBuffer word = readBytes(position, Integer.BYTES);
+    return word == null ? -1 : Blocks.decodeBlockBytes(word.getInt());
+  }
+
+  /**
+   * Decodes the block of {@code blockBytes} at {@code position}, or returns null if it is invalid.
+   * Buffers in the result are valid until the next call.
+   */
+  <T> @Nullable T readBlock(long position, int blockBytes, Function<WireReader, T> decoder)
+      throws IOException {
+    ByteBuffer block = blockBytes < 0 ? null : readBytes(position, blockBytes);
+    return block == null ? null : Blocks.decodeBlock(block, decoder);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private @Nullable ByteBuffer readBytes(long position, int byteCount) throws IOException {
+    if (channel == null || position + byteCount > fileBytes) {
+      return null;
+    }
+    if (position < bufferPosition || position + byteCount > bufferPosition + buffer.limit()) {
+      if (buffer.capacity() < byteCount) {
+        buffer = ByteBuffer.allocate((int) Math.min(fileBytes, byteCount + BUFFER_BYTES));
+      }
+      buffer.clear();
+      Disk.readFully(channel, buffer, position);
+      bufferPosition = position;
+    }
+    int start = (int) (position - bufferPosition);
+    return start + byteCount > buffer.limit()
+        ? null
+        : ByteBuffer.wrap(buffer.array(), start, byteCount);
+  }
+}

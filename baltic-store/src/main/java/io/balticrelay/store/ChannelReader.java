@@ -1,0 +1,99 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * The application's view of a channel: its durable messages, by offset. Thread-safe. Reads block on
+ * the disk, and hold no descriptor between calls.
+ */
+public final class ChannelReader {
+  private final Disk disk;
+  private final SegmentDirectory directory;
+  private final LongConsumer damageHandler;
+  private volatile Snapshot snapshot = new Snapshot(new MessageSlots(), 0);
+
+  ChannelReader(Disk disk, SegmentDirectory directory, LongConsumer damageHandler) {
+    this.disk = disk;
+    this.directory = directory;
+    this.damageHandler = damageHandler;
+  }
+
+  /** Returns the number of durable messages, which is the last offset. */
+  public long getMessageCount() {
+    return snapshot.messageCount();
+  }
+
+  /** Returns the number of messages that are known to be damaged, until peers supply them again. */
+  public long getDamagedCount() {
+    return snapshot.slots().getDamagedCount();
+  }
+
+  /**
+   * Reads consecutive messages after {@code afterOffset}. The first may exceed {@code
+   * maxPayloadBytes}. The result ends before a damaged message, and so may be empty although more
+   * messages exist; the delivery listener runs when peers have supplied it again.
+   *
+   * @throws StoreException if a segment cannot be opened
+   */
+  public List<StoredMessage> read(long afterOffset, int maxCount, int maxPayloadBytes) {
+    if (afterOffset < 0) {
+      throw new IllegalArgumentException("afterOffset must not be negative, got " + afterOffset);
+    }
+    Snapshot visible = snapshot;
+    List<StoredMessage> messages = new ArrayList<>();
+    long payloadBytes = 0;
+    try (RecordReader reader = new RecordReader(disk, directory)) {
+      RecordCursor cursor = new RecordCursor(reader);
+      for (long slot = afterOffset;
+          slot < visible.messageCount() && messages.size() < maxCount;
+          slot++) {
+        MessageLocation location = visible.slots().getLocation((int) slot);
+        payloadBytes += location.payloadBytes();
+        if (payloadBytes > maxPayloadBytes && !messages.isEmpty()) {
+          break;
+        }
+        RecordBody body = cursor.readRecord(location);
+        if (body == null) {
+          damageHandler.accept(location.position());
+          break;
+        }
+        MessageRange range = body.range();
+        Post post = range.posts().get(location.index());
+        long sequence = range.firstSequence() + location.index();
+        messages.add(
+            new StoredMessage(slot + 1, range.author(), sequence, post.id(), post.payload()));
+      }
+    } catch (IOException e) {
+      throw Disk.createFailure("read messages", directory.getPath(), e);
+    }
+    return messages;
+  }
+
+  /**
+   * Returns whether the message at {@code offset} is the post {@code postId} of {@code author}. For
+   * a damaged message, only the post id is compared.
+   */
+  public boolean hasMessage(long offset, MemberId author, long postId) {
+    Snapshot visible = snapshot;
+    if (offset < 1
+        || offset > visible.messageCount()
+        || visible.slots().getLocation((int) offset - 1).postId() != postId) {
+      return false;
+    }
+    List<StoredMessage> messages = read(offset - 1, 1, 0);
+    return messages.isEmpty() || messages.get(0).author().equals(author);
+  }
+
+  /** Makes the first {@code messageCount} delivered messages of {@code slots} visible. */
+  void publishMessages(MessageSlots slots, int messageCount) {
+    snapshot = new Snapshot(slots, messageCount);
+  }
+
+  private record Snapshot(MessageSlots slots, int messageCount) {}
+}

@@ -1,0 +1,106 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.port.StoreException;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** File operations. Tests override {@link #openFile} to inject faults. */
+class Disk {
+  /** The free space below which any failed write counts as a full disk. */
+  private static final long MIN_FREE_BYTES = 1 << 20;
+
+  FileChannel openFile(Path path, OpenOption... options) throws IOException {
+    return FileChannel.open(path, options);
+  }
+
+  /** Makes a directory's entries durable. Windows has no such operation. */
+  final void syncDirectory(Path directory) throws IOException {
+    if (!File.separator.equals("\\")) {
+      try (FileChannel channel = openFile(directory, StandardOpenOption.READ)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  /** Atomically and durably replaces {@code path} with the blocks that {@code source} emits. */
+  final long replaceFile(Path path, BlockSource source) throws IOException {
+    Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
+    long byteCount;
+    try {
+      try (FileChannel channel =
+          openFile(
+              temporary,
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.TRUNCATE_EXISTING)) {
+        // The stream owns nothing but the channel.
+        OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
+        source.emitBlocks(output);
+        output.flush();
+        channel.force(false);
+        byteCount = channel.size();
+      }
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+    syncDirectory(getParent(path));
+    return byteCount;
+  }
+
+  static Path getParent(Path path) {
+    return Objects.requireNonNull(path.getParent());
+  }
+
+  static void writeFully(FileChannel channel, ByteBuffer bytes, long position) throws IOException {
+    long next = position;
+    while (bytes.hasRemaining()) {
+      next += channel.write(bytes, next);
+    }
+  }
+
+  /** Fills {@code target} up to the end of the file, and flips it. */
+  static void readFully(FileChannel channel, ByteBuffer target, long position) throws IOException {
+    int byteCount = 0;
+    while (target.hasRemaining() && byteCount >= 0) {
+      byteCount = channel.read(target, position + target.position());
+    }
+    target.flip();
+  }
+
+  /** Describes a failed {@code operation} on a file in {@code directory}. */
+  static StoreException createFailure(String operation, Path directory, IOException cause) {
+    // The message is localized, so the free space is checked too.
+    String reason = String.valueOf(cause.getMessage());
+    File location = directory.toFile();
+    boolean isDiskFull =
+        reason.contains("No space left")
+            || reason.contains("quota exceeded")
+            || (location.exists() && location.getUsableSpace() < MIN_FREE_BYTES);
+    return new StoreException(
+        "cannot "
+            + operation
+            + " in "
+            + directory
+            + ": "
+            + (isDiskFull ? "the disk is full" : cause),
+        isDiskFull,
+        cause);
+  }
+
+  /** Emits the blocks of a file. */
+  interface BlockSource {
+    void emitBlocks(OutputStream output) throws IOException;
+  }
+}

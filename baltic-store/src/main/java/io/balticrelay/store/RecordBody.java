@@ -1,0 +1,48 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+
+/**
+ * The second block of a record: a range in its wire encoding, and the hash of each message.
+ *
+ * @param hashes decoded on demand, because a read needs at most one
+ */
+record RecordBody(MessageRange range, ByteBuffer hashes) {
+  /** Exceeds the largest range: its payloads, 43 bytes per message, and under 256 bytes more. */
+  static final int MAX_BLOCK_BYTES = 176 * 1024;
+
+  static RecordBody readFrom(WireReader reader) {
+    MessageRange range = MessageRange.readFrom(reader);
+    int expectedBytes = range.posts().size() * Hash.BYTES;
+    ByteBuffer hashes = reader.readBuffer(expectedBytes);
+    if (hashes.remaining() != expectedBytes) {
+      throw new MalformedDataException(
+          "expected " + expectedBytes + " bytes of hashes, got " + hashes.remaining());
+    }
+    return new RecordBody(range, hashes);
+  }
+
+  static void writeRange(VerifiedRange verified, WireWriter writer) {
+    verified.range().writeTo(writer);
+    writer.writeVarint((long) verified.hashes().size() * Hash.BYTES);
+    for (Hash hash : verified.hashes()) {
+      hash.writeTo(writer);
+    }
+  }
+
+  /** Returns the hash of the message at {@code index}; at -1, of the range's predecessor. */
+  Hash getHash(int index) {
+    if (index < 0) {
+      return range.previousHash();
+    }
+    ByteBuffer view = hashes.duplicate();
+    view.position(index * Hash.BYTES);
+    return Hash.readFrom(new WireReader(view));
+  }
+}
