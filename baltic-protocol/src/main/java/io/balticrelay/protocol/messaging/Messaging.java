@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.sync.Digest;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,21 @@ public interface Messaging {
    * @throws IllegalStateException if {@code channel} is not followed
    */
   void post(ChannelId channel, Post post, MessageStore.SyncCallback onStored);
+
+  /**
+   * Reconciles {@code digest} with the other followers of {@code channel} that have attached one,
+   * until the channel is unfollowed. It replaces an earlier digest.
+   *
+   * @throws IllegalStateException if {@code channel} is not followed
+   */
+  void attachDigest(ChannelId channel, Digest digest);
+
+  /**
+   * Tells the neighbors that the state behind the attached digest has changed locally.
+   *
+   * @throws IllegalStateException if {@code channel} is not followed
+   */
+  void announceDigest(ChannelId channel);
 
   /** Returns the holders of an own post (empty until it is saved), or null if it is unknown. */
   @Nullable List<MemberId> getHolders(ChannelId channel, long postId);

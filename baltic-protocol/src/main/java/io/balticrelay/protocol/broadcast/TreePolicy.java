@@ -1,0 +1,28 @@
+package io.balticrelay.protocol.broadcast;
+
+import io.balticrelay.protocol.channel.ChannelPeer;
+
+/**
+ * Decides which links of a channel are eager. Delivery never depends on it: whatever is not pushed
+ * is announced and then requested.
+ */
+public interface TreePolicy {
+  void onPeerAdded(ChannelPeer peer);
+
+  void onPeerRemoved(ChannelPeer peer);
+
+  void onGraft(ChannelPeer peer);
+
+  void onPrune(ChannelPeer peer, PruneFrame prune);
+
+  void onRoute(ChannelPeer peer, RouteFrame route);
+
+  /** Reports an eager push from {@code peer}, before it is verified. */
+  void onGossip(ChannelPeer peer, GossipFrame gossip, boolean isDuplicate);
+
+  /** Reports a live message that was not pushed in time and that {@code peer} supplied. */
+  void onRepaired(ChannelPeer peer);
+
+  /** Reconsiders the links. Called once a second, and when the channel's state changes. */
+  void updateTree();
+}

@@ -1,0 +1,40 @@
+package io.balticrelay.protocol.channel;
+
+import io.balticrelay.protocol.port.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable one-shot timer that keeps the earliest of the deadlines it is given. */
+public final class Alarm {
+  private final Scheduler scheduler;
+  private final Runnable task;
+  private Scheduler.@Nullable Timer timer;
+  private long deadlineMillis;
+
+  public Alarm(Scheduler scheduler, Runnable task) {
+    this.scheduler = scheduler;
+    this.task = task;
+  }
+
+  /** Runs the task after at most {@code delayMillis}. */
+  public void scheduleWithin(long delayMillis) {
+    long requestedMillis = scheduler.getTimeMillis() + delayMillis;
+    if (timer != null && deadlineMillis <= requestedMillis) {
+      return;
+    }
+    cancel();
+    deadlineMillis = requestedMillis;
+    timer = scheduler.schedule(delayMillis, this::runTask);
+  }
+
+  public void cancel() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  private void runTask() {
+    timer = null;
+    task.run();
+  }
+}

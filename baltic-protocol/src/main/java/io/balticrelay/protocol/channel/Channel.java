@@ -1,0 +1,149 @@
+package io.balticrelay.protocol.channel;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one carried channel that broadcast, catch-up and replication share. */
+public final class Channel {
+  private static final int WRITE_RETRY_MILLIS = 1_000;
+
+  private final NodeContext context;
+  private final ChannelId id;
+  private final ChannelLog log;
+  private final List<ChannelPeer> peers = new ArrayList<>();
+  private Role role;
+  private SyncState syncState = SyncState.COMPARING;
+  private boolean isOverQuota;
+  private long writeRetryMillis;
+
+  /** Why a device carries a channel. The order is part of the stored state. */
+  public enum Role {
+    FOLLOWER,
+    /** Recruited to hold the messages of a channel that has too few followers. */
+    REPLICA,
+    /** A former follower whose copy others may still depend on. */
+    FORMER_FOLLOWER
+  }
+
+  public Channel(NodeContext context, ChannelId id, Role role) {
+    this.context = context;
+    this.id = id;
+    this.log = context.getStore().openLog(id);
+    this.role = role;
+  }
+
+  public NodeContext getContext() {
+    return context;
+  }
+
+  public ChannelId getId() {
+    return id;
+  }
+
+  public ChannelLog getLog() {
+    return log;
+  }
+
+  public Role getRole() {
+    return role;
+  }
+
+  public void setRole(Role role) {
+    this.role = role;
+  }
+
+  public SyncState getSyncState() {
+    return syncState;
+  }
+
+  public void setSyncState(SyncState syncState) {
+    this.syncState = syncState;
+  }
+
+  public boolean isCaughtUp() {
+    return syncState == SyncState.CAUGHT_UP;
+  }
+
+  /** Returns whether the device has a link and expects the membership to find no more carriers. */
+  public boolean isSettled() {
+    return !context.getLinks().isEmpty() && context.getOverlay().isSettled(id);
+  }
+
+  public List<ChannelPeer> getPeers() {
+    return peers;
+  }
+
+  public int countPeers(Predicate<ChannelPeer> condition) {
+    int peerCount = 0;
+    for (ChannelPeer peer : peers) {
+      peerCount += condition.test(peer) ? 1 : 0;
+    }
+    return peerCount;
+  }
+
+  public int countLaptopPeers() {
+    return countPeers(peer -> peer.getLink().isLaptop());
+  }
+
+  public @Nullable ChannelPeer findPeer(Link link) {
+    for (ChannelPeer peer : peers) {
+      if (peer.getLink() == link) {
+        return peer;
+      }
+    }
+    return null;
+  }
+
+  public ChannelPeer addPeer(Link link) {
+    ChannelPeer peer = new ChannelPeer(link);
+    peers.add(peer);
+    return peer;
+  }
+
+  public void removePeer(ChannelPeer peer) {
+    peers.remove(peer);
+    peer.close();
+  }
+
+  /** Returns false while the replica quota is used up, and for a moment after a failed write. */
+  public boolean isWritable() {
+    return (!isOverQuota || role != Role.REPLICA) && context.getTimeMillis() >= writeRetryMillis;
+  }
+
+  public void setOverQuota(boolean isOverQuota) {
+    this.isOverQuota = isOverQuota;
+  }
+
+  /** Appends {@code range} to the log. Returns null, and pauses writes, if the store fails. */
+  public ChannelLog.@Nullable AppendResult appendRange(VerifiedRange range) {
+    try {
+      long previousCount = log.getMessageCount();
+      ChannelLog.AppendResult result = log.append(range);
+      context.addToCounter(Counter.STORED_MESSAGES, log.getMessageCount() - previousCount);
+      return result;
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+      writeRetryMillis = context.getTimeMillis() + WRITE_RETRY_MILLIS;
+      return null;
+    }
+  }
+
+  /** Returns the head of the longest branch of {@code author}'s feed, or null if it is empty. */
+  public @Nullable FeedPosition findLongestHead(MemberId author) {
+    FeedPosition longest = null;
+    for (FeedPosition head : log.getHeads(author)) {
+      if (longest == null || head.sequence() > longest.sequence()) {
+        longest = head;
+      }
+    }
+    return longest;
+  }
+}

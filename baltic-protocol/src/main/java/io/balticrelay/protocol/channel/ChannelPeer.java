@@ -1,0 +1,73 @@
+package io.balticrelay.protocol.channel;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.Frame;
+import org.jspecify.annotations.Nullable;
+
+/** A neighbor that carries one of this device's channels. */
+public final class ChannelPeer {
+  private final Link link;
+  private @Nullable StatusFrame status;
+  private boolean isCompared;
+  private boolean isEager;
+  private boolean isOpen = true;
+
+  ChannelPeer(Link link) {
+    this.link = link;
+  }
+
+  public Link getLink() {
+    return link;
+  }
+
+  public MemberId getId() {
+    return link.getId();
+  }
+
+  public void send(Frame frame) {
+    link.send(frame);
+  }
+
+  /** Returns false once the link is down or either end has stopped carrying the channel. */
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  void close() {
+    isOpen = false;
+  }
+
+  public @Nullable StatusFrame getStatus() {
+    return status;
+  }
+
+  public void setStatus(StatusFrame status) {
+    this.status = status;
+  }
+
+  public SyncState getSyncState() {
+    return status == null ? SyncState.COMPARING : status.state();
+  }
+
+  public boolean isCaughtUp() {
+    return getSyncState() == SyncState.CAUGHT_UP;
+  }
+
+  /** Returns whether every head that the peer has and this device lacks has been announced. */
+  public boolean isCompared() {
+    return isCompared;
+  }
+
+  public void setCompared(boolean isCompared) {
+    this.isCompared = isCompared;
+  }
+
+  /** Returns whether new messages are pushed to the peer; otherwise they are announced. */
+  public boolean isEager() {
+    return isEager;
+  }
+
+  public void setEager(boolean isEager) {
+    this.isEager = isEager;
+  }
+}

@@ -1,0 +1,61 @@
+package io.balticrelay.protocol.channel;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+
+/** A neighbor, with the measurements that all channels on its link share. */
+public final class Link {
+  /** Above this many queued live bytes, messages are announced instead of pushed. */
+  private static final int MAX_LIVE_QUEUE_BYTES = 256 * 1024;
+
+  /** The number of samples over which the base round trip follows a lasting increase. */
+  private static final int BASE_DRIFT_SAMPLE_COUNT = 32;
+
+  private final Neighbor neighbor;
+  private final MemberId id;
+  private int baseRoundTripMillis;
+
+  Link(Neighbor neighbor) {
+    this.neighbor = neighbor;
+    this.id = neighbor.getDescriptor().id();
+    this.baseRoundTripMillis = neighbor.getRoundTripMillis();
+  }
+
+  public Neighbor getNeighbor() {
+    return neighbor;
+  }
+
+  public MemberId getId() {
+    return id;
+  }
+
+  public boolean isLaptop() {
+    return neighbor.getDescriptor().isLaptop();
+  }
+
+  public void send(Frame frame) {
+    neighbor.send(frame);
+  }
+
+  public boolean isLiveLaneFull() {
+    return neighbor.getQueuedBytes(Lane.LIVE) > MAX_LIVE_QUEUE_BYTES;
+  }
+
+  /** Returns the round-trip time without queueing delay. */
+  public int getBaseRoundTripMillis() {
+    baseRoundTripMillis = Math.min(baseRoundTripMillis, neighbor.getRoundTripMillis());
+    return baseRoundTripMillis;
+  }
+
+  public int getQueueingDelayMillis() {
+    return neighbor.getRoundTripMillis() - getBaseRoundTripMillis();
+  }
+
+  /** Moves the base round trip towards the current one, in case the path has changed. */
+  public void sampleRoundTrip() {
+    int delayMillis = getQueueingDelayMillis();
+    baseRoundTripMillis += delayMillis / BASE_DRIFT_SAMPLE_COUNT;
+  }
+}

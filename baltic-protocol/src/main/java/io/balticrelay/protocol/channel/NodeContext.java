@@ -1,0 +1,126 @@
+package io.balticrelay.protocol.channel;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.overlay.Overlay;
+import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.StoreException;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What all channels of one device share: ports, links and counters. */
+public final class NodeContext {
+  private static final int SYNC_RETRY_MILLIS = 1_000;
+
+  private final Ports ports;
+  private final Overlay overlay;
+  private final Map<Neighbor, Link> links = new LinkedHashMap<>();
+  private final Map<Counter, long[]> counters = new EnumMap<>(Counter.class);
+  private final Alarm syncAlarm;
+  private boolean isSyncRunning;
+  private boolean hasUnsyncedWrites;
+
+  public NodeContext(Ports ports, Overlay overlay) {
+    this.ports = ports;
+    this.overlay = overlay;
+    this.syncAlarm = createAlarm(this::requestSync);
+  }
+
+  public Overlay getOverlay() {
+    return overlay;
+  }
+
+  public MessageStore getStore() {
+    return ports.store();
+  }
+
+  public Authenticator getAuthenticator() {
+    return ports.authenticator();
+  }
+
+  public MemberId getSelf() {
+    return ports.authenticator().getCredential().getMemberId();
+  }
+
+  public boolean isLaptop() {
+    return overlay.getDescriptor().isLaptop();
+  }
+
+  public long getTimeMillis() {
+    return ports.scheduler().getTimeMillis();
+  }
+
+  public Alarm createAlarm(Runnable task) {
+    return new Alarm(ports.scheduler(), task);
+  }
+
+  /** Returns a random delay from {@code millis} to 1.5 times {@code millis}. */
+  public int addJitter(int millis) {
+    return millis + ports.random().nextInt(millis / 2 + 1);
+  }
+
+  public Collection<Link> getLinks() {
+    return links.values();
+  }
+
+  public @Nullable Link findLink(Neighbor neighbor) {
+    return links.get(neighbor);
+  }
+
+  public Link addLink(Neighbor neighbor) {
+    Link link = new Link(neighbor);
+    links.put(neighbor, link);
+    return link;
+  }
+
+  public @Nullable Link removeLink(Neighbor neighbor) {
+    return links.remove(neighbor);
+  }
+
+  public void rejectPeer(Link link, String reason) {
+    overlay.rejectPeer(link.getNeighbor(), reason);
+  }
+
+  /** Makes the writes so far durable, and so delivers them, with one sync running at a time. */
+  public void requestSync() {
+    hasUnsyncedWrites = isSyncRunning;
+    if (!isSyncRunning) {
+      isSyncRunning = true;
+      ports.store().sync(this::onSynced);
+    }
+  }
+
+  private void onSynced(@Nullable StoreException failure) {
+    isSyncRunning = false;
+    if (failure != null) {
+      incrementCounter(Counter.STORE_FAILURES);
+      syncAlarm.scheduleWithin(SYNC_RETRY_MILLIS);
+    } else if (hasUnsyncedWrites) {
+      requestSync();
+    }
+  }
+
+  public void incrementCounter(Counter counter) {
+    addToCounter(counter, 1);
+  }
+
+  public void addToCounter(Counter counter, long amount) {
+    counters.computeIfAbsent(counter, unused -> new long[1])[0] += amount;
+  }
+
+  /** Returns every counter by its snake_case name. */
+  public Map<String, Long> getCounters() {
+    Map<String, Long> values = new LinkedHashMap<>();
+    for (Counter counter : Counter.values()) {
+      long[] value = counters.get(counter);
+      values.put(counter.name().toLowerCase(Locale.ROOT), value == null ? 0 : value[0]);
+    }
+    return values;
+  }
+}

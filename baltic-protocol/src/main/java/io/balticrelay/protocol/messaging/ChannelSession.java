@@ -1,0 +1,316 @@
+package io.balticrelay.protocol.messaging;
+
+import io.balticrelay.protocol.broadcast.Broadcaster;
+import io.balticrelay.protocol.broadcast.GossipFrame;
+import io.balticrelay.protocol.broadcast.IHaveFrame;
+import io.balticrelay.protocol.broadcast.PruneFrame;
+import io.balticrelay.protocol.broadcast.RootedTree;
+import io.balticrelay.protocol.broadcast.RouteFrame;
+import io.balticrelay.protocol.broadcast.TreePolicy;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.FrameTypes;
+import io.balticrelay.protocol.channel.LeaveFrame;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.replication.Handover;
+import io.balticrelay.protocol.replication.HoldAckFrame;
+import io.balticrelay.protocol.replication.HoldFrame;
+import io.balticrelay.protocol.replication.HoldResponder;
+import io.balticrelay.protocol.replication.Publisher;
+import io.balticrelay.protocol.replication.Recruiter;
+import io.balticrelay.protocol.sync.CatchUpTracker;
+import io.balticrelay.protocol.sync.Digest;
+import io.balticrelay.protocol.sync.DigestExchange;
+import io.balticrelay.protocol.sync.DigestFrame;
+import io.balticrelay.protocol.sync.Downloader;
+import io.balticrelay.protocol.sync.HeadsFrame;
+import io.balticrelay.protocol.sync.IncomingRange;
+import io.balticrelay.protocol.sync.MissingFeeds;
+import io.balticrelay.protocol.sync.RangeReceiver;
+import io.balticrelay.protocol.sync.RequestFrame;
+import io.balticrelay.protocol.sync.ResponseFrame;
+import io.balticrelay.protocol.sync.SummaryFrame;
+import io.balticrelay.protocol.sync.VectorExchange;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the broadcast, catch-up and replication of one carried channel. */
+final class ChannelSession implements Publisher.Host {
+  private final Channel channel;
+  private final NodeContext context;
+  private final SharedServices shared;
+  private final TreePolicy tree;
+  private final Broadcaster broadcaster;
+  private final MissingFeeds missingFeeds;
+  private final VectorExchange vectorExchange;
+  private final RangeReceiver receiver;
+  private final CatchUpTracker tracker;
+  private final Publisher publisher;
+  private final Recruiter recruiter;
+  private final Handover handover;
+  private final HoldResponder holdResponder;
+  private @Nullable DigestExchange digestExchange;
+
+  ChannelSession(Channel channel, SharedServices shared) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.shared = shared;
+    tree = new RootedTree(channel, shared.childBudget());
+    broadcaster = new Broadcaster(channel, shared.announcementRequest());
+    missingFeeds = new MissingFeeds(channel, shared.downloader());
+    vectorExchange = new VectorExchange(channel, missingFeeds);
+    receiver = new RangeReceiver(channel, missingFeeds, shared.downloader(), this::onAppended);
+    tracker = new CatchUpTracker(channel, missingFeeds, this::onSyncStateChanged);
+    publisher = new Publisher(channel, this);
+    recruiter = new Recruiter(channel, publisher);
+    handover = new Handover(channel, publisher);
+    holdResponder = new HoldResponder(channel, shared.carriedChannels(), handover::isRunning);
+    shared
+        .downloader()
+        .addDownload(new Downloader.Download(channel, missingFeeds, receiver, this::onProgress));
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  void addPost(Post post, MessageStore.SyncCallback onStored) {
+    publisher.addPost(post, onStored);
+  }
+
+  void setDigest(@Nullable Digest digest) {
+    digestExchange = digest == null ? null : new DigestExchange(channel, digest);
+    if (digestExchange != null) {
+      digestExchange.queryPeers();
+    }
+  }
+
+  void announceDigest() {
+    if (digestExchange != null) {
+      digestExchange.announceChange();
+    }
+  }
+
+  Messaging.ChannelStatus getStatus() {
+    List<MemberId> eagerPeers = new ArrayList<>();
+    List<MemberId> lazyPeers = new ArrayList<>();
+    channel.getPeers().forEach(peer -> (peer.isEager() ? eagerPeers : lazyPeers).add(peer.getId()));
+    return new Messaging.ChannelStatus(
+        channel.getLog().getMessageCount(),
+        missingFeeds.getMissingCount(),
+        channel.isCaughtUp(),
+        eagerPeers,
+        lazyPeers);
+  }
+
+  /** Opens the channel on {@code link}, unless it is open. */
+  ChannelPeer openPeer(Link link) {
+    ChannelPeer peer = channel.findPeer(link);
+    if (peer == null) {
+      peer = channel.addPeer(link);
+      vectorExchange.sendSummary(peer);
+      sendStatus(peer);
+      tree.onPeerAdded(peer);
+      tracker.onPeerAdded();
+      publisher.onPeerAdded(peer);
+      if (digestExchange != null) {
+        digestExchange.queryPeer(peer);
+      }
+    }
+    return peer;
+  }
+
+  void closePeer(Link link) {
+    ChannelPeer peer = channel.findPeer(link);
+    if (peer != null) {
+      channel.removePeer(peer);
+      tree.onPeerRemoved(peer);
+      broadcaster.removePeer(peer);
+      shared.downloader().removePeer(peer);
+      missingFeeds.removePeer(peer);
+      vectorExchange.removePeer(peer);
+      publisher.removePeer(peer);
+      handover.removePeer(peer);
+      holdResponder.removePeer(peer);
+    }
+    if (channel.getPeers().isEmpty() && (peer != null || context.getLinks().isEmpty())) {
+      tracker.resetState();
+    }
+  }
+
+  /** Leaves the channel on every link. */
+  void close() {
+    for (ChannelPeer peer : new ArrayList<>(channel.getPeers())) {
+      peer.send(new LeaveFrame(channel.getId()));
+      closePeer(peer.getLink());
+    }
+    shared.downloader().removeDownload(channel);
+  }
+
+  void onFrame(Link link, ChannelFrame frame) {
+    ChannelPeer peer = frame instanceof SummaryFrame ? openPeer(link) : channel.findPeer(link);
+    if (peer == null) {
+      return;
+    }
+    switch (frame.getType()) {
+      case FrameTypes.GOSSIP -> onGossip(peer, (GossipFrame) frame);
+      case FrameTypes.IHAVE -> onIHave(peer, (IHaveFrame) frame);
+      case FrameTypes.STATUS -> onStatus(peer, (StatusFrame) frame);
+      case FrameTypes.LEAVE -> closePeer(link);
+      case FrameTypes.SUMMARY -> vectorExchange.onSummary(peer, (SummaryFrame) frame);
+      case FrameTypes.HEADS -> {
+        vectorExchange.onHeads(peer, (HeadsFrame) frame);
+        onProgress();
+      }
+      case FrameTypes.REQUEST -> shared.uploader().onRequest(channel, link, (RequestFrame) frame);
+      case FrameTypes.RESPONSE -> shared.downloader().onResponse(peer, (ResponseFrame) frame);
+      case FrameTypes.ROUTE -> tree.onRoute(peer, (RouteFrame) frame);
+      case FrameTypes.GRAFT -> {
+        tree.onGraft(peer);
+        broadcaster.flushAnnouncements(peer);
+      }
+      case FrameTypes.PRUNE -> tree.onPrune(peer, (PruneFrame) frame);
+      case FrameTypes.HOLD -> onHold(peer, (HoldFrame) frame);
+      case FrameTypes.HOLD_ACK -> {
+        publisher.onHoldAck(peer, (HoldAckFrame) frame);
+        handover.onHoldAck(peer, (HoldAckFrame) frame);
+      }
+      case FrameTypes.APPLICATION_DIGEST -> {
+        if (digestExchange != null) {
+          digestExchange.onFrame(peer, (DigestFrame) frame);
+        }
+      }
+      default -> throw new IllegalArgumentException("unexpected frame type " + frame.getType());
+    }
+  }
+
+  private void onGossip(ChannelPeer peer, GossipFrame gossip) {
+    FeedPosition end = gossip.getEnd();
+    boolean isDuplicate = channel.getLog().contains(end);
+    context.incrementCounter(Counter.GOSSIP_RECEIVED);
+    tree.onGossip(peer, gossip, isDuplicate);
+    if (isDuplicate) {
+      context.incrementCounter(Counter.GOSSIP_DUPLICATES);
+      broadcaster.cancelAnnouncement(peer, end);
+    } else {
+      receiver.receivePush(peer, gossip.range(), end, gossip.hopCount());
+    }
+  }
+
+  private void onIHave(ChannelPeer peer, IHaveFrame announcement) {
+    for (FeedPosition head : announcement.heads()) {
+      broadcaster.cancelAnnouncement(peer, head);
+    }
+    missingFeeds.addOffers(peer, announcement.heads(), false);
+  }
+
+  private void onStatus(ChannelPeer peer, StatusFrame status) {
+    peer.setStatus(status);
+    if (!receiver.isVerifyingPushes()) {
+      vectorExchange.checkStatus(peer, status);
+    }
+    onProgress();
+  }
+
+  private void onHold(ChannelPeer peer, HoldFrame hold) {
+    List<FeedPosition> missing = holdResponder.onHold(peer, hold);
+    if (!missing.isEmpty() && !receiver.isVerifyingPushes()) {
+      missingFeeds.addUrgentOffer(peer, missing.get(missing.size() - 1));
+    }
+  }
+
+  private void onAppended(VerifiedRange range, IncomingRange incoming) {
+    FeedPosition end = range.getEnd();
+    ChannelPeer sender = incoming.getSender();
+    boolean isLive = incoming.getOrigin() != IncomingRange.Origin.CATCH_UP;
+    broadcaster.spreadRange(
+        range,
+        incoming.getHopCount(),
+        peer -> peer == sender || missingFeeds.isOfferedBy(peer, end),
+        peer -> isLive && peer.isEager());
+    holdResponder.onAppended(end);
+    if (incoming.getOrigin() == IncomingRange.Origin.REPAIR && sender.isOpen()) {
+      tree.onRepaired(sender);
+    }
+  }
+
+  @Override
+  public boolean isOwnFeedMissing() {
+    return missingFeeds.isMissing(context.getSelf());
+  }
+
+  @Override
+  public void spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
+    broadcaster.spreadRange(
+        range, 0, peer -> false, peer -> peer.isEager() || holders.contains(peer));
+  }
+
+  @Override
+  public void onSaved(long postId, List<MemberId> holders) {
+    shared.listener().onSaved(channel.getId(), postId, holders);
+  }
+
+  private void onProgress() {
+    tracker.updateState();
+    publisher.sequencePosts();
+  }
+
+  private void onSyncStateChanged(SyncState previous) {
+    channel.getPeers().forEach(this::sendStatus);
+    if (channel.isCaughtUp() || previous == SyncState.CAUGHT_UP) {
+      tree.updateTree();
+      if (channel.getRole() == Channel.Role.FOLLOWER) {
+        shared.listener().onCaughtUpChanged(channel.getId(), channel.isCaughtUp());
+      }
+    }
+  }
+
+  void onLogDamaged() {
+    missingFeeds.refreshAllFeeds();
+    publisher.onLogDamaged();
+    for (ChannelPeer peer : channel.getPeers()) {
+      peer.setCompared(false);
+      vectorExchange.sendSummary(peer);
+    }
+    tracker.resetState();
+  }
+
+  void flushAnnouncements() {
+    broadcaster.flushAnnouncements();
+  }
+
+  /** Runs the tasks of each second. Returns true if the channel need no longer be carried. */
+  boolean runMaintenance() {
+    onProgress();
+    tree.updateTree();
+    tracker.requestSources();
+    recruiter.recruitCarriers();
+    return handover.advanceHandover();
+  }
+
+  /** Checks that no peer has missed anything. Called every few seconds. */
+  void runAntiEntropy() {
+    vectorExchange.retryComparisons();
+    channel.getPeers().forEach(this::sendStatus);
+    if (digestExchange != null) {
+      digestExchange.queryPeers();
+    }
+  }
+
+  private void sendStatus(ChannelPeer peer) {
+    if (broadcaster.flushAnnouncements(peer)) {
+      peer.send(StatusFrame.describeChannel(channel));
+    }
+  }
+}

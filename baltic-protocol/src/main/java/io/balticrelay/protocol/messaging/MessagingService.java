@@ -1,0 +1,261 @@
+package io.balticrelay.protocol.messaging;
+
+import io.balticrelay.protocol.broadcast.ChildBudget;
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.LeaveFrame;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.overlay.Overlay;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.port.Outbox;
+import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.replication.CarriedChannels;
+import io.balticrelay.protocol.replication.RecruitFrame;
+import io.balticrelay.protocol.sync.Digest;
+import io.balticrelay.protocol.sync.Downloader;
+import io.balticrelay.protocol.sync.SummaryFrame;
+import io.balticrelay.protocol.sync.Uploader;
+import io.balticrelay.protocol.wire.Frame;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A device's data plane: broadcast, catch-up and saving for each channel that it carries. */
+public final class MessagingService implements Messaging, Neighbor.Listener {
+  private static final int MAINTENANCE_INTERVAL_MILLIS = 1_000;
+  private static final int ANTI_ENTROPY_INTERVAL_MILLIS = 5_000;
+
+  /** How long announcements are batched. A phone's are rarely needed, since it is a leaf. */
+  private static final int LAPTOP_ANNOUNCE_MILLIS = 200;
+
+  private static final int PHONE_ANNOUNCE_MILLIS = 500;
+
+  private final NodeContext context;
+  private final SharedServices shared;
+  private final Map<ChannelId, ChannelSession> sessions = new LinkedHashMap<>();
+  private final Alarm maintenanceAlarm;
+  private long nextAntiEntropyMillis;
+
+  /** Resumes carrying the channels of the previous run, and registers with the store. */
+  public MessagingService(Ports ports, Overlay overlay, Messaging.Listener listener) {
+    context = new NodeContext(ports, overlay);
+    maintenanceAlarm = context.createAlarm(this::runMaintenance);
+    Alarm announceAlarm =
+        context.createAlarm(() -> sessions.values().forEach(ChannelSession::flushAnnouncements));
+    int announceMillis = context.isLaptop() ? LAPTOP_ANNOUNCE_MILLIS : PHONE_ANNOUNCE_MILLIS;
+    shared =
+        new SharedServices(
+            new Downloader(context),
+            new Uploader(context),
+            new ChildBudget(context),
+            new CarriedChannels(context),
+            () -> announceAlarm.scheduleWithin(announceMillis),
+            listener);
+    ports.store().setDamageListener(this::onLogDamaged);
+    shared.carriedChannels().readRoles().forEach(this::addSession);
+    publishChannels();
+  }
+
+  @Override
+  public void follow(ChannelId channel) {
+    ChannelSession session = sessions.get(channel);
+    if (session == null) {
+      if (sessions.size() >= PeerDescriptor.MAX_CHANNEL_COUNT) {
+        throw new IllegalStateException(
+            "a device can carry at most " + PeerDescriptor.MAX_CHANNEL_COUNT + " channels");
+      }
+      addSession(channel, Channel.Role.FOLLOWER);
+      publishChannels();
+    } else if (session.getChannel().getRole() != Channel.Role.FOLLOWER) {
+      shared.carriedChannels().changeRole(session.getChannel(), Channel.Role.FOLLOWER);
+      if (session.getChannel().isCaughtUp()) {
+        shared.listener().onCaughtUpChanged(channel, true);
+      }
+    }
+  }
+
+  @Override
+  public void unfollow(ChannelId channel) {
+    ChannelSession session = sessions.get(channel);
+    if (session != null && session.getChannel().getRole() == Channel.Role.FOLLOWER) {
+      shared.carriedChannels().changeRole(session.getChannel(), Channel.Role.FORMER_FOLLOWER);
+      session.setDigest(null);
+    }
+  }
+
+  @Override
+  public void post(ChannelId channel, Post post, MessageStore.SyncCallback onStored) {
+    if (post.payload().remaining() > Post.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "payload must have at most "
+              + Post.MAX_PAYLOAD_BYTES
+              + " bytes, got "
+              + post.payload().remaining());
+    }
+    ChannelSession session = getFollowedSession(channel);
+    shared.carriedChannels().writeState();
+    session.addPost(post, onStored);
+  }
+
+  @Override
+  public void attachDigest(ChannelId channel, Digest digest) {
+    getFollowedSession(channel).setDigest(digest);
+  }
+
+  @Override
+  public void announceDigest(ChannelId channel) {
+    getFollowedSession(channel).announceDigest();
+  }
+
+  @Override
+  public @Nullable List<MemberId> getHolders(ChannelId channel, long postId) {
+    Outbox outbox = context.getStore().getOutbox();
+    List<MemberId> holders = outbox.getHolders(channel, postId);
+    return holders.isEmpty() && !outbox.isPending(channel, postId) ? null : holders;
+  }
+
+  @Override
+  public ChannelStatus getChannelStatus(ChannelId channel) {
+    ChannelSession session = sessions.get(channel);
+    return session == null
+        ? new ChannelStatus(0, 0, false, List.of(), List.of())
+        : session.getStatus();
+  }
+
+  @Override
+  public Map<String, Long> getCounters() {
+    return context.getCounters();
+  }
+
+  @Override
+  public void onNeighborUp(Neighbor neighbor) {
+    openSharedChannels(context.addLink(neighbor));
+    maintenanceAlarm.scheduleWithin(MAINTENANCE_INTERVAL_MILLIS);
+  }
+
+  @Override
+  public void onNeighborChanged(Neighbor neighbor) {
+    Link link = context.findLink(neighbor);
+    if (link != null) {
+      openSharedChannels(link);
+    }
+  }
+
+  @Override
+  public void onNeighborDown(Neighbor neighbor) {
+    Link link = context.removeLink(neighbor);
+    if (link != null) {
+      sessions.values().forEach(session -> session.closePeer(link));
+      shared.downloader().removeLink(link);
+      shared.uploader().removeLink(link);
+    }
+  }
+
+  @Override
+  public void onFrame(Neighbor neighbor, Frame frame) {
+    Link link = context.findLink(neighbor);
+    if (link == null || !(frame instanceof ChannelFrame channelFrame)) {
+      return;
+    }
+    ChannelSession session = sessions.get(channelFrame.channel());
+    if (frame instanceof RecruitFrame recruit) {
+      onRecruit(link, recruit, session);
+    } else if (session != null) {
+      session.onFrame(link, channelFrame);
+    } else if (frame instanceof SummaryFrame && !link.isLiveLaneFull()) {
+      link.send(new LeaveFrame(channelFrame.channel()));
+    }
+  }
+
+  @SuppressWarnings("MissingOverride")
+  public void onLeaderChanged(ChannelId channel) {}
+
+  private void onRecruit(Link link, RecruitFrame recruit, @Nullable ChannelSession session) {
+    if (session != null) {
+      session.openPeer(link);
+    } else if (shared.carriedChannels().hasRoomForReplica(recruit.payloadBytes())) {
+      ChannelSession replica;
+      try {
+        replica = addSession(recruit.channel(), Channel.Role.REPLICA);
+      } catch (StoreException e) {
+        context.incrementCounter(Counter.STORE_FAILURES);
+        return;
+      }
+      context.incrementCounter(Counter.REPLICAS_ACCEPTED);
+      replica.openPeer(link);
+      publishChannels();
+    }
+  }
+
+  private void onLogDamaged(ChannelId channel) {
+    ChannelSession session = sessions.get(channel);
+    if (session != null) {
+      session.onLogDamaged();
+    }
+  }
+
+  private ChannelSession getFollowedSession(ChannelId channel) {
+    ChannelSession session = sessions.get(channel);
+    if (session == null || session.getChannel().getRole() != Channel.Role.FOLLOWER) {
+      throw new IllegalStateException("channel " + channel + " is not followed");
+    }
+    return session;
+  }
+
+  private ChannelSession addSession(ChannelId id, Channel.Role role) {
+    Channel channel = new Channel(context, id, role);
+    ChannelSession session = new ChannelSession(channel, shared);
+    sessions.put(id, session);
+    shared.carriedChannels().addChannel(channel);
+    return session;
+  }
+
+  private void publishChannels() {
+    context.getOverlay().setCarriedChannels(new ArrayList<>(sessions.keySet()));
+    context.getLinks().forEach(this::openSharedChannels);
+  }
+
+  private void openSharedChannels(Link link) {
+    for (ChannelId channel : link.getNeighbor().getDescriptor().channels()) {
+      ChannelSession session = sessions.get(channel);
+      if (session != null) {
+        session.openPeer(link);
+      }
+    }
+  }
+
+  private void runMaintenance() {
+    context.getLinks().forEach(Link::sampleRoundTrip);
+    shared.childBudget().updateLimit();
+    shared.carriedChannels().enforceQuota();
+    for (ChannelSession session : new ArrayList<>(sessions.values())) {
+      if (session.runMaintenance()) {
+        context.incrementCounter(Counter.REPLICAS_RETIRED);
+        session.close();
+        sessions.remove(session.getChannel().getId());
+        shared.carriedChannels().removeChannel(session.getChannel());
+        publishChannels();
+      }
+    }
+    shared.carriedChannels().writeState();
+    if (context.getTimeMillis() >= nextAntiEntropyMillis) {
+      nextAntiEntropyMillis = context.getTimeMillis() + ANTI_ENTROPY_INTERVAL_MILLIS;
+      sessions.values().forEach(ChannelSession::runAntiEntropy);
+      context.getLinks().forEach(this::openSharedChannels);
+    }
+    if (!context.getLinks().isEmpty()) {
+      maintenanceAlarm.scheduleWithin(MAINTENANCE_INTERVAL_MILLIS);
+    }
+  }
+}

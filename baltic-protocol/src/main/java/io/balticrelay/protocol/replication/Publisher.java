@@ -1,0 +1,317 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.Positions;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.port.Outbox;
+import io.balticrelay.protocol.port.StoreException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a channel's own posts from the outbox to the saved state: gives each a sequence number,
+ * pushes it to three holders, and asks further peers until three have acknowledged.
+ */
+public final class Publisher {
+  /** The other members that must hold a message for it to be saved. */
+  public static final int HOLDER_COUNT = 3;
+
+  /** With a link but no conclusive comparison, posts get their sequence numbers after this time. */
+  private static final int OWN_FEED_TIMEOUT_MILLIS = 10_000;
+
+  private static final int SEQUENCE_BATCH_SIZE = 64;
+  private static final int HEDGE_MARGIN_MILLIS = 60;
+  private static final int RETRY_MILLIS = 1_000;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final Host host;
+  private final Alarm sequenceAlarm;
+  private final Alarm retryAlarm;
+  private final ArrayDeque<Post> unsequencedPosts = new ArrayDeque<>();
+  private final Map<FeedPosition, UnsavedPost> unsavedPosts = new LinkedHashMap<>();
+  private boolean isOwnFeedCompared;
+  private long linkedSinceMillis = -1;
+
+  /** What the publisher needs from the rest of the channel. */
+  public interface Host {
+    /** Returns whether a peer has own messages that the log lacks. */
+    boolean isOwnFeedMissing();
+
+    /** Spreads a new own message, by push to the tree and to {@code holders}. */
+    void spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders);
+
+    void onSaved(long postId, List<MemberId> holders);
+  }
+
+  private static final class UnsavedPost {
+    final Post post;
+    final long sequencedMillis;
+    final List<ChannelPeer> holders = new ArrayList<>(HOLDER_COUNT);
+    long retryMillis;
+    boolean isSynced;
+
+    UnsavedPost(Post post, long sequencedMillis) {
+      this.post = post;
+      this.sequencedMillis = sequencedMillis;
+    }
+  }
+
+  public Publisher(Channel channel, Host host) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.host = host;
+    this.sequenceAlarm = context.createAlarm(this::sequencePosts);
+    this.retryAlarm = context.createAlarm(this::retryPosts);
+    unsequencedPosts.addAll(getOutbox().getPendingPosts(channel.getId()));
+  }
+
+  public boolean hasPendingPosts() {
+    return !unsequencedPosts.isEmpty() || !unsavedPosts.isEmpty();
+  }
+
+  /** Returns how long the oldest sequenced post has been waiting for holders, or -1. */
+  long getUnsavedMillis() {
+    return unsavedPosts.isEmpty()
+        ? -1
+        : context.getTimeMillis() - unsavedPosts.values().iterator().next().sequencedMillis;
+  }
+
+  /**
+   * Adds {@code post} to the outbox, unless its id is known, and publishes it once it is synced.
+   */
+  public void addPost(Post post, MessageStore.SyncCallback onStored) {
+    ChannelId id = channel.getId();
+    try {
+      if (!getOutbox().isPending(id, post.id())
+          && getOutbox().getHolders(id, post.id()).isEmpty()) {
+        getOutbox().add(id, post);
+        context.getStore().sync(failure -> onPostStored(post));
+      }
+      context.getStore().sync(onStored);
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+      context.createAlarm(() -> onStored.onResult(e)).scheduleWithin(0);
+    }
+  }
+
+  private void onPostStored(Post post) {
+    // A post that survives a failed sync in the outbox is published too, as after a restart.
+    if (getOutbox().isPending(channel.getId(), post.id())) {
+      unsequencedPosts.add(post);
+      sequencePosts();
+    }
+  }
+
+  /** Gives waiting posts their sequence numbers, if the own feed is known to be complete. */
+  public void sequencePosts() {
+    if (!checkOwnFeed() || unsequencedPosts.isEmpty()) {
+      return;
+    }
+    List<ChannelPeer> holders = selectHolders();
+    List<FeedPosition> positions = new ArrayList<>();
+    long retryMillis = context.getTimeMillis() + getHedgeDelayMillis(holders);
+    while (!unsequencedPosts.isEmpty() && channel.isWritable()) {
+      if (positions.size() == SEQUENCE_BATCH_SIZE) {
+        sequenceAlarm.scheduleWithin(0);
+        break;
+      }
+      Post post = unsequencedPosts.getFirst();
+      FeedPosition position = channel.getLog().findOwnPost(post.id());
+      position = position != null ? position : appendPost(post, holders);
+      if (position == null) {
+        break;
+      }
+      UnsavedPost unsaved =
+          new UnsavedPost(unsequencedPosts.removeFirst(), context.getTimeMillis());
+      unsaved.retryMillis = retryMillis;
+      unsavedPosts.put(position, unsaved);
+      positions.add(position);
+    }
+    if (!positions.isEmpty()) {
+      holders.forEach(peer -> sendHold(peer, positions));
+      syncPosts(positions);
+      retryAlarm.scheduleWithin(retryMillis - context.getTimeMillis());
+    }
+  }
+
+  private boolean checkOwnFeed() {
+    if (context.getLinks().isEmpty()) {
+      linkedSinceMillis = -1;
+      return false;
+    }
+    if (linkedSinceMillis < 0) {
+      linkedSinceMillis = context.getTimeMillis();
+    }
+    isOwnFeedCompared =
+        isOwnFeedCompared
+            || channel.countPeers(peer -> peer.isCompared() && peer.isCaughtUp()) > 0
+            || (channel.isSettled() && channel.countPeers(peer -> !peer.isCompared()) == 0)
+            || context.getTimeMillis() - linkedSinceMillis > OWN_FEED_TIMEOUT_MILLIS;
+    return isOwnFeedCompared && !host.isOwnFeedMissing();
+  }
+
+  private @Nullable FeedPosition appendPost(Post post, List<ChannelPeer> holders) {
+    FeedPosition head = channel.findLongestHead(context.getSelf());
+    long sequence = head == null ? 1 : head.sequence() + 1;
+    Hash previousHash = head == null ? Hash.ZERO : channel.getLog().getHeadHash(head);
+    VerifiedRange range =
+        context.getAuthenticator().sign(channel.getId(), sequence, previousHash, post);
+    if (channel.appendRange(range) == null) {
+      return null;
+    }
+    host.spreadOwnRange(range, holders);
+    return range.getEnd();
+  }
+
+  /** Prefers caught-up laptops, and among them tree neighbors, which get the push anyway. */
+  private List<ChannelPeer> selectHolders() {
+    List<ChannelPeer> peers = new ArrayList<>(channel.getPeers());
+    peers.sort((left, right) -> Integer.compare(getHolderCost(left), getHolderCost(right)));
+    return peers.subList(0, Math.min(HOLDER_COUNT, peers.size()));
+  }
+
+  private static int getHolderCost(ChannelPeer peer) {
+    Link link = peer.getLink();
+    return link.getNeighbor().getRoundTripMillis()
+        + (peer.isEager() ? 0 : 20)
+        + (link.isLaptop() ? 0 : 200)
+        + (peer.isCaughtUp() ? 0 : 400);
+  }
+
+  private static int getHedgeDelayMillis(List<ChannelPeer> holders) {
+    int roundTripMillis = 0;
+    for (ChannelPeer peer : holders) {
+      roundTripMillis = Math.max(roundTripMillis, peer.getLink().getBaseRoundTripMillis());
+    }
+    return roundTripMillis + HEDGE_MARGIN_MILLIS;
+  }
+
+  private void syncPosts(List<FeedPosition> positions) {
+    context
+        .getStore()
+        .sync(
+            failure -> {
+              for (FeedPosition position : positions) {
+                UnsavedPost unsaved = unsavedPosts.get(position);
+                if (failure == null && unsaved != null) {
+                  unsaved.isSynced = true;
+                  saveIfHeld(position, unsaved);
+                }
+              }
+            });
+  }
+
+  /** Asks every peer for those of the oldest posts whose acknowledgements are late. */
+  private void retryPosts() {
+    long nowMillis = context.getTimeMillis();
+    long nextMillis = nowMillis + RETRY_MILLIS;
+    List<FeedPosition> positions = new ArrayList<>();
+    for (FeedPosition position : getOldestPositions()) {
+      UnsavedPost unsaved = Objects.requireNonNull(unsavedPosts.get(position));
+      if (unsaved.retryMillis <= nowMillis) {
+        unsaved.retryMillis = nowMillis + RETRY_MILLIS;
+        positions.add(position);
+      }
+      nextMillis = Math.min(nextMillis, unsaved.retryMillis);
+    }
+    if (!positions.isEmpty() && !channel.getPeers().isEmpty()) {
+      channel.getPeers().forEach(peer -> sendHold(peer, positions));
+      syncPosts(positions);
+    }
+    if (!unsavedPosts.isEmpty()) {
+      retryAlarm.scheduleWithin(Math.max(HEDGE_MARGIN_MILLIS / 2, nextMillis - nowMillis));
+    }
+  }
+
+  private List<FeedPosition> getOldestPositions() {
+    List<FeedPosition> positions = new ArrayList<>();
+    Iterator<FeedPosition> iterator = unsavedPosts.keySet().iterator();
+    while (iterator.hasNext() && positions.size() < Positions.MAX_COUNT) {
+      positions.add(iterator.next());
+    }
+    return positions;
+  }
+
+  private void sendHold(ChannelPeer peer, List<FeedPosition> positions) {
+    List<FeedPosition> unacknowledged = new ArrayList<>();
+    for (FeedPosition position : positions) {
+      if (!Objects.requireNonNull(unsavedPosts.get(position)).holders.contains(peer)) {
+        unacknowledged.add(position);
+      }
+    }
+    if (!unacknowledged.isEmpty() && !peer.getLink().isLiveLaneFull()) {
+      peer.send(new HoldFrame(channel.getId(), unacknowledged));
+    }
+  }
+
+  public void onHoldAck(ChannelPeer peer, HoldAckFrame ack) {
+    for (FeedPosition position : ack.positions()) {
+      UnsavedPost unsaved = unsavedPosts.get(position);
+      if (unsaved != null
+          && unsaved.holders.stream().noneMatch(holder -> holder.getId().equals(peer.getId()))) {
+        unsaved.holders.add(peer);
+        saveIfHeld(position, unsaved);
+      }
+    }
+  }
+
+  private void saveIfHeld(FeedPosition position, UnsavedPost unsaved) {
+    if (!unsaved.isSynced || unsaved.holders.size() < HOLDER_COUNT) {
+      return;
+    }
+    List<MemberId> holders = new ArrayList<>();
+    unsaved.holders.forEach(peer -> holders.add(peer.getId()));
+    try {
+      getOutbox().markSaved(channel.getId(), unsaved.post.id(), holders);
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+      return;
+    }
+    unsavedPosts.remove(position);
+    context.incrementCounter(Counter.POSTS_SAVED);
+    context.requestSync();
+    host.onSaved(unsaved.post.id(), holders);
+  }
+
+  public void onPeerAdded(ChannelPeer peer) {
+    sendHold(peer, getOldestPositions());
+  }
+
+  /** Forgets the peer's acknowledgements, since it may come back with another disk. */
+  public void removePeer(ChannelPeer peer) {
+    unsavedPosts.values().forEach(unsaved -> unsaved.holders.remove(peer));
+  }
+
+  /** Starts over with the unsaved posts after the log has lost messages, perhaps own ones. */
+  public void onLogDamaged() {
+    List<UnsavedPost> posts = new ArrayList<>(unsavedPosts.values());
+    Collections.reverse(posts);
+    posts.forEach(unsaved -> unsequencedPosts.addFirst(unsaved.post));
+    unsavedPosts.clear();
+    isOwnFeedCompared = false;
+    linkedSinceMillis = -1;
+  }
+
+  private Outbox getOutbox() {
+    return context.getStore().getOutbox();
+  }
+}

@@ -1,0 +1,113 @@
+package io.balticrelay.protocol.sync;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.port.StoreException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a channel is caught up. */
+public final class CatchUpTracker {
+  /** A channel that is caught up stops being so when more messages than this are due. */
+  private static final int MAX_DUE_COUNT = 128;
+
+  /** How long a new peer's pending comparison delays the decision. */
+  private static final int COMPARISON_TIMEOUT_MILLIS = 2_000;
+
+  /** How long to wait for further carriers if no peer is caught up itself. */
+  private static final int SETTLE_MILLIS = 1_000;
+
+  /** A backlog of more than this many messages is worth a further source. */
+  private static final int LARGE_BACKLOG_COUNT = 4_096;
+
+  private static final int MIN_LAPTOP_SOURCE_COUNT = 4;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final MissingFeeds missingFeeds;
+  private final Consumer<SyncState> listener;
+  private long lastPeerAddedMillis;
+  private long settledSinceMillis = -1;
+  private boolean isSyncRunning;
+
+  /** Takes a {@code listener} that receives the previous state after each change. */
+  public CatchUpTracker(Channel channel, MissingFeeds missingFeeds, Consumer<SyncState> listener) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.missingFeeds = missingFeeds;
+    this.listener = listener;
+  }
+
+  public void onPeerAdded() {
+    lastPeerAddedMillis = context.getTimeMillis();
+  }
+
+  /** Requires a new comparison, after the loss of all peers or of messages. */
+  public void resetState() {
+    settledSinceMillis = -1;
+    setState(SyncState.COMPARING);
+  }
+
+  public void updateState() {
+    boolean isFarBehind = missingFeeds.getDueCount() > MAX_DUE_COUNT;
+    if (channel.isCaughtUp()) {
+      if (isFarBehind || (!channel.isWritable() && missingFeeds.getDueCount() > 0)) {
+        setState(SyncState.FETCHING);
+      }
+    } else if (!isComplete()) {
+      setState(isFarBehind || missingFeeds.hasBacklog() ? SyncState.FETCHING : SyncState.COMPARING);
+    } else if (!isSyncRunning) {
+      isSyncRunning = true;
+      context.getStore().sync(this::onSynced);
+    }
+  }
+
+  /** Asks for a further source if a large backlog has few. Called once a second. */
+  public void requestSources() {
+    if (missingFeeds.getDueCount() > LARGE_BACKLOG_COUNT
+        && channel.isWritable()
+        && channel.countLaptopPeers() < MIN_LAPTOP_SOURCE_COUNT) {
+      context.getOverlay().requestLink(channel.getId());
+    }
+  }
+
+  private void onSynced(@Nullable StoreException failure) {
+    isSyncRunning = false;
+    if (failure == null && isComplete()) {
+      setState(SyncState.CAUGHT_UP);
+    }
+  }
+
+  private boolean isComplete() {
+    return !missingFeeds.hasBacklog()
+        && missingFeeds.getDueCount() <= (channel.isWritable() ? MAX_DUE_COUNT / 4 : 0)
+        && hasComparedEnough();
+  }
+
+  private boolean hasComparedEnough() {
+    long nowMillis = context.getTimeMillis();
+    boolean isAllCompared = channel.countPeers(peer -> !peer.isCompared()) == 0;
+    if (channel.countPeers(peer -> peer.isCompared() && peer.isCaughtUp()) > 0) {
+      return isAllCompared || nowMillis - lastPeerAddedMillis > COMPARISON_TIMEOUT_MILLIS;
+    }
+    if (!channel.isSettled()) {
+      settledSinceMillis = -1;
+      return false;
+    }
+    if (settledSinceMillis < 0) {
+      settledSinceMillis = nowMillis;
+    }
+    return isAllCompared
+        && nowMillis - settledSinceMillis >= SETTLE_MILLIS
+        && channel.countPeers(peer -> peer.getSyncState() == SyncState.FETCHING) == 0;
+  }
+
+  private void setState(SyncState state) {
+    SyncState previous = channel.getSyncState();
+    if (state != previous) {
+      channel.setSyncState(state);
+      listener.accept(previous);
+    }
+  }
+}

@@ -1,0 +1,305 @@
+package io.balticrelay.protocol.sync;
+
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests a device's missing messages from all neighbors in parallel. Each link has one window for
+ * all its channels. The spans of an overdue request are released to other neighbors, and its source
+ * gets no further request until it has answered.
+ */
+public final class Downloader {
+  /** The limit on bytes that are requested or in verification, over all links. */
+  private static final int MAX_REQUESTED_BYTES = 8 * 1024 * 1024;
+
+  /** A message's share of a range's framing and signature, roughly. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 24;
+
+  private static final int REPAIR_MAX_BYTES = 128 * 1024;
+  private static final int SMALL_BACKLOG_COUNT = 256;
+  private static final int CHECK_INTERVAL_MILLIS = 50;
+  private static final int ABANDON_TIMEOUT_MILLIS = 60_000;
+  private static final int INITIAL_LATENCY_MILLIS = 300;
+
+  private final NodeContext context;
+  private final Map<Channel, Download> downloads = new LinkedHashMap<>();
+  private final Map<Link, Source> sources = new LinkedHashMap<>();
+  private final HeldRanges heldRanges = new HeldRanges();
+  private final Alarm alarm;
+  private long nextRequestId;
+  private int requestedBytes;
+  private long meanLatencyMillis = INITIAL_LATENCY_MILLIS;
+
+  /**
+   * One channel's side of the downloader.
+   *
+   * @param onProgress runs when requests have ended or feeds have become due
+   */
+  public record Download(
+      Channel channel, MissingFeeds missingFeeds, RangeReceiver receiver, Runnable onProgress) {}
+
+  private static final class Source {
+    final SourceWindow window;
+    final List<OpenRequest> requests = new ArrayList<>();
+    long retryMillis;
+
+    Source(Link link) {
+      this.window = new SourceWindow(link);
+    }
+
+    boolean isAvailable(long nowMillis) {
+      for (OpenRequest request : requests) {
+        if (request.isOverdue) {
+          return false;
+        }
+      }
+      return nowMillis >= retryMillis && requests.size() < RequestFrame.MAX_OPEN_COUNT;
+    }
+  }
+
+  public Downloader(NodeContext context) {
+    this.context = context;
+    this.alarm = context.createAlarm(this::sendRequests);
+  }
+
+  public void addDownload(Download download) {
+    downloads.put(download.channel(), download);
+  }
+
+  /** Forgets a channel whose peers have all been removed. */
+  public void removeDownload(Channel channel) {
+    downloads.remove(channel);
+  }
+
+  public void removePeer(ChannelPeer peer) {
+    Source source = sources.get(peer.getLink());
+    if (source != null) {
+      for (OpenRequest request : new ArrayList<>(source.requests)) {
+        if (request.peer == peer) {
+          closeRequest(source, request);
+          request.releasePieces();
+        }
+      }
+    }
+  }
+
+  public void removeLink(Link link) {
+    sources.remove(link);
+  }
+
+  HeldRanges getHeldRanges() {
+    return heldRanges;
+  }
+
+  void scheduleRequests(long delayMillis) {
+    alarm.scheduleWithin(delayMillis);
+  }
+
+  private void sendRequests() {
+    long nowMillis = context.getTimeMillis();
+    long nextMillis = Long.MAX_VALUE;
+    sources.values().forEach(this::releaseOverdueRequests);
+    List<Download> dueDownloads = new ArrayList<>();
+    for (Download download : downloads.values()) {
+      nextMillis = Math.min(nextMillis, download.missingFeeds().promoteDueFeeds());
+      if (download.missingFeeds().getDueCount() > 0) {
+        download.onProgress().run();
+        nextMillis = Math.min(nextMillis, nowMillis + CHECK_INTERVAL_MILLIS);
+        if (download.channel().isWritable()) {
+          dueDownloads.add(download);
+        }
+      }
+    }
+    dueDownloads.sort((left, right) -> Long.compare(getPriority(right), getPriority(left)));
+    for (Download download : dueDownloads) {
+      List<ChannelPeer> peers = new ArrayList<>(download.channel().getPeers());
+      peers.sort((left, right) -> Integer.compare(getSourceCost(left), getSourceCost(right)));
+      while (!peers.isEmpty()) {
+        peers.removeIf(peer -> !sendRequest(download, peer));
+      }
+    }
+    if (nextMillis != Long.MAX_VALUE) {
+      alarm.scheduleWithin(nextMillis - nowMillis);
+    }
+  }
+
+  /** Small backlogs go first. Then the largest, which has the fewest sources per byte. */
+  private static long getPriority(Download download) {
+    long dueCount = download.missingFeeds().getDueCount();
+    return dueCount <= SMALL_BACKLOG_COUNT ? Long.MAX_VALUE - dueCount : dueCount;
+  }
+
+  private static int getSourceCost(ChannelPeer peer) {
+    return peer.getLink().getNeighbor().getRoundTripMillis();
+  }
+
+  private boolean sendRequest(Download download, ChannelPeer peer) {
+    MissingFeeds missingFeeds = download.missingFeeds();
+    if (!missingFeeds.hasOffers(peer)) {
+      return false;
+    }
+    Source source = sources.computeIfAbsent(peer.getLink(), Source::new);
+    boolean isBulk =
+        !download.channel().isCaughtUp()
+            || missingFeeds.getDueCount() > RequestFrame.MAX_REPAIR_MESSAGE_COUNT;
+    if (!source.isAvailable(context.getTimeMillis())
+        || (isBulk && (!source.window.hasRoom() || requestedBytes >= MAX_REQUESTED_BYTES))) {
+      return false;
+    }
+    int messageBytes = estimateMessageBytes(peer);
+    int maxMessageCount =
+        isBulk
+            ? Math.max(1, source.window.getRequestBytes() / messageBytes)
+            : RequestFrame.MAX_REPAIR_MESSAGE_COUNT;
+    List<Piece> pieces =
+        missingFeeds.claimPieces(peer, maxMessageCount, isBulk && heldRanges.hasRoomForSplit());
+    if (pieces.isEmpty()) {
+      return false;
+    }
+    List<FeedSpan> spans = new ArrayList<>(pieces.size());
+    int estimatedBytes = 0;
+    for (Piece piece : pieces) {
+      spans.add(piece.span);
+      estimatedBytes += (int) piece.span.getMessageCount() * messageBytes;
+    }
+    int maxBytes = isBulk ? 2 * source.window.getRequestBytes() : REPAIR_MAX_BYTES;
+    RequestFrame frame =
+        new RequestFrame(download.channel().getId(), nextRequestId++, isBulk, maxBytes, spans);
+    source.requests.add(
+        new OpenRequest(
+            download, peer, frame, pieces, estimatedBytes, source.window.getDeliveredBytes()));
+    source.window.addRequestedBytes(estimatedBytes);
+    requestedBytes += estimatedBytes;
+    context.incrementCounter(
+        isBulk ? Counter.CATCH_UP_REQUESTS_SENT : Counter.REPAIR_REQUESTS_SENT);
+    context.getOverlay().retainLink(peer.getLink().getNeighbor());
+    peer.send(frame);
+    return true;
+  }
+
+  private static int estimateMessageBytes(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    long meanBytes =
+        status == null || status.messageCount() == 0
+            ? 1024
+            : status.payloadBytes() / status.messageCount();
+    return (int) Math.min(meanBytes, Post.MAX_PAYLOAD_BYTES) + MESSAGE_OVERHEAD_BYTES;
+  }
+
+  /**
+   * Compares each request's age with the mean over all sources, so that a slow downlink of the
+   * device itself does not cause duplicate requests.
+   */
+  private void releaseOverdueRequests(Source source) {
+    for (OpenRequest request : source.requests) {
+      long ageMillis = context.getTimeMillis() - request.sentMillis;
+      long usualMillis = source.window.getTargetLatencyMillis();
+      if (request.frame.isBulk()) {
+        usualMillis = Math.max(usualMillis, meanLatencyMillis);
+      }
+      if (request.isAnswered) {
+        continue;
+      }
+      if (ageMillis > ABANDON_TIMEOUT_MILLIS) {
+        context.rejectPeer(request.peer.getLink(), "no answer within " + ageMillis + " ms");
+        return;
+      }
+      if (!request.isOverdue && ageMillis > 2 * usualMillis + CHECK_INTERVAL_MILLIS) {
+        context.incrementCounter(Counter.REQUESTS_OVERDUE);
+        request.isOverdue = true;
+        request.releasePieces();
+      }
+    }
+  }
+
+  public void onResponse(ChannelPeer peer, ResponseFrame response) {
+    Source source = sources.get(peer.getLink());
+    OpenRequest request = source == null ? null : findRequest(source, peer, response.requestId());
+    if (source == null || request == null) {
+      return; // The channel was closed and reopened on this link.
+    }
+    int messageCount = response.getPayloadCount();
+    context.addToCounter(Counter.FETCHED_MESSAGES, messageCount);
+    source.window.addDeliveredBytes(
+        response.getPayloadBytes() + messageCount * MESSAGE_OVERHEAD_BYTES);
+    IncomingRange.Origin origin =
+        request.frame.isBulk() ? IncomingRange.Origin.CATCH_UP : IncomingRange.Origin.REPAIR;
+    for (MessageRange range : response.ranges()) {
+      Piece piece = request.acceptRange(range);
+      if (piece == null) {
+        context.rejectPeer(peer.getLink(), "unrequested range of author " + range.author());
+        return;
+      }
+      request.unprocessedRangeCount++;
+      request
+          .download
+          .receiver()
+          .receiveRange(
+              new IncomingRange(peer, range, 1, origin, piece),
+              () -> {
+                request.unprocessedRangeCount--;
+                completeIfProcessed(source, request);
+              });
+    }
+    if (response.isLast()) {
+      request.isAnswered = true;
+      if (response.retryMillis() > 0) {
+        source.retryMillis = context.getTimeMillis() + response.retryMillis();
+      } else {
+        request.attemptedSpanCount = Math.max(1, response.attemptedSpanCount());
+        recordLatency(source, request);
+      }
+      completeIfProcessed(source, request);
+    }
+  }
+
+  private void recordLatency(Source source, OpenRequest request) {
+    if (request.frame.isBulk()) {
+      long latencyMillis = context.getTimeMillis() - request.sentMillis;
+      source.window.addSample(request.deliveredBytesAtStart, latencyMillis);
+      meanLatencyMillis += (latencyMillis - meanLatencyMillis) / 8;
+    }
+  }
+
+  private static @Nullable OpenRequest findRequest(Source source, ChannelPeer peer, long id) {
+    for (OpenRequest request : source.requests) {
+      if (request.frame.requestId() == id && request.peer == peer && !request.isAnswered) {
+        return request;
+      }
+    }
+    return null;
+  }
+
+  private void completeIfProcessed(Source source, OpenRequest request) {
+    if (request.isAnswered && request.unprocessedRangeCount == 0 && request.peer.isOpen()) {
+      closeRequest(source, request);
+      for (int index = 0; index < request.pieces.size(); index++) {
+        request
+            .download
+            .missingFeeds()
+            .completePiece(
+                request.peer, request.pieces.get(index), index < request.attemptedSpanCount);
+      }
+      request.download.onProgress().run();
+      scheduleRequests(0);
+    }
+  }
+
+  private void closeRequest(Source source, OpenRequest request) {
+    source.requests.remove(request);
+    source.window.addRequestedBytes(-request.estimatedBytes);
+    requestedBytes -= request.estimatedBytes;
+  }
+}

@@ -1,0 +1,183 @@
+package io.balticrelay.protocol.sync;
+
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replicated map in memory, as an example of a {@link Digest}. For each key the write with the
+ * highest logical clock wins, and the greater value breaks a tie. Thread-safe.
+ *
+ * <p>The summary has a hash for each of a fixed number of key buckets. A request lists the
+ * requester's versions in the buckets that differ, and the delta holds the entries that beat them.
+ */
+public final class LastWriterWinsMap implements Digest {
+  public static final int MAX_ENTRY_COUNT = 8_192;
+  public static final int MAX_KEY_BYTES = 256;
+  public static final int MAX_VALUE_BYTES = 65_536;
+  private static final int BUCKET_COUNT = Long.SIZE;
+
+  private final Map<String, Entry> entries = new TreeMap<>();
+  private long clock;
+
+  private static final class Entry {
+    final String key;
+    final long clock;
+    final byte[] value;
+    final long keyHash;
+    final long fingerprint;
+
+    Entry(String key, long clock, byte[] value) {
+      this.key = key;
+      this.clock = clock;
+      this.value = value;
+      this.keyHash = Identifiers.hashToLong(key.getBytes(StandardCharsets.UTF_8));
+      this.fingerprint = Identifiers.hashToLong(WireWriter.encode(this::writeTo));
+    }
+
+    static Entry readFrom(WireReader reader) {
+      byte[] key = reader.readBytes(reader.readCount(MAX_KEY_BYTES));
+      long clock = reader.readVarint();
+      byte[] value = reader.readBytes(reader.readCount(MAX_VALUE_BYTES));
+      return new Entry(new String(key, StandardCharsets.UTF_8), clock, value);
+    }
+
+    void writeTo(WireWriter writer) {
+      writer.writeBuffer(StandardCharsets.UTF_8.encode(key));
+      writer.writeVarint(clock);
+      writer.writeBuffer(ByteBuffer.wrap(value));
+    }
+
+    int getBucketIndex() {
+      return (int) (keyHash & (BUCKET_COUNT - 1));
+    }
+
+    boolean isInBuckets(long bucketMask) {
+      return (bucketMask >>> getBucketIndex() & 1) != 0;
+    }
+
+    /** Orders the writes of one key; the fingerprint breaks a tie of the clocks. */
+    boolean isNewerThan(long otherClock, long otherFingerprint) {
+      return clock > otherClock || (clock == otherClock && fingerprint > otherFingerprint);
+    }
+  }
+
+  /**
+   * Sets {@code key}. The caller then announces the change on the channel.
+   *
+   * @throws IllegalArgumentException if a limit of this class is exceeded
+   */
+  public synchronized void put(String key, byte[] value) {
+    int keyBytes = key.getBytes(StandardCharsets.UTF_8).length;
+    if (keyBytes > MAX_KEY_BYTES || value.length > MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException(
+          "key and value must have at most "
+              + MAX_KEY_BYTES
+              + " and "
+              + MAX_VALUE_BYTES
+              + " bytes, got "
+              + keyBytes
+              + " and "
+              + value.length);
+    }
+    if (!applyEntry(new Entry(key, clock + 1, value.clone()))) {
+      throw new IllegalArgumentException("the map already has " + MAX_ENTRY_COUNT + " keys");
+    }
+  }
+
+  public synchronized byte @Nullable [] get(String key) {
+    Entry entry = entries.get(key);
+    return entry == null ? null : entry.value.clone();
+  }
+
+  @Override
+  public synchronized byte[] summarize() {
+    ByteBuffer summary = ByteBuffer.allocate(BUCKET_COUNT * Long.BYTES);
+    for (Entry entry : entries.values()) {
+      int offset = entry.getBucketIndex() * Long.BYTES;
+      summary.putLong(offset, summary.getLong(offset) + entry.fingerprint);
+    }
+    return summary.array();
+  }
+
+  @Override
+  public synchronized byte @Nullable [] compare(byte[] remoteSummary) {
+    ByteBuffer local = ByteBuffer.wrap(summarize());
+    WireReader remote = new WireReader(ByteBuffer.wrap(remoteSummary));
+    long differing = 0;
+    for (int index = 0; index < BUCKET_COUNT; index++) {
+      differing |= local.getLong() == remote.readLong() ? 0 : 1L << index;
+    }
+    return differing == 0 ? null : encodeRequest(differing);
+  }
+
+  private byte[] encodeRequest(long bucketMask) {
+    List<Entry> listed = entries.values().stream().filter(e -> e.isInBuckets(bucketMask)).toList();
+    return WireWriter.encode(
+        writer -> {
+          writer.writeLong(bucketMask);
+          writer.writeVarint(listed.size());
+          for (Entry entry : listed) {
+            writer.writeLong(entry.keyHash);
+            writer.writeVarint(entry.clock);
+            writer.writeLong(entry.fingerprint);
+          }
+        });
+  }
+
+  @Override
+  public synchronized byte[] fetch(byte[] request) {
+    WireReader reader = new WireReader(ByteBuffer.wrap(request));
+    long bucketMask = reader.readLong();
+    Map<Long, long[]> versions = new HashMap<>();
+    for (int count = reader.readCount(MAX_ENTRY_COUNT); count > 0; count--) {
+      versions.put(reader.readLong(), new long[] {reader.readVarint(), reader.readLong()});
+    }
+    List<Entry> delta = new ArrayList<>();
+    int byteCount = Integer.BYTES;
+    for (Entry entry : entries.values()) {
+      long[] version = versions.get(entry.keyHash);
+      if (entry.isInBuckets(bucketMask)
+          && (version == null || entry.isNewerThan(version[0], version[1]))) {
+        byteCount += WireWriter.countBytes(entry::writeTo);
+        if (byteCount > MAX_BYTES) {
+          break;
+        }
+        delta.add(entry);
+      }
+    }
+    return WireWriter.encode(writer -> writer.writeList(delta, Entry::writeTo));
+  }
+
+  @Override
+  public synchronized boolean merge(byte[] delta) {
+    boolean isChanged = false;
+    for (Entry entry :
+        WireReader.decode(
+            ByteBuffer.wrap(delta), reader -> reader.readList(MAX_ENTRY_COUNT, Entry::readFrom))) {
+      isChanged |= applyEntry(entry);
+    }
+    return isChanged;
+  }
+
+  private boolean applyEntry(Entry entry) {
+    Entry current = entries.get(entry.key);
+    boolean isAccepted =
+        current == null
+            ? entries.size() < MAX_ENTRY_COUNT
+            : entry.isNewerThan(current.clock, current.fingerprint);
+    if (isAccepted) {
+      entries.put(entry.key, entry);
+      clock = Math.max(clock, entry.clock);
+    }
+    return isAccepted;
+  }
+}

@@ -1,0 +1,131 @@
+package io.balticrelay.protocol.sync;
+
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One author's messages that peers have and the log lacks, and which of them are under way. */
+final class MissingFeed {
+
+  final MemberId author;
+
+  /** The heads that peers have announced and the log lacks. */
+  final List<Offer> offers = new ArrayList<>(4);
+
+  final List<Piece> pieces = new ArrayList<>(1);
+
+  /** Ranges beyond a gap, by first sequence number. */
+  final TreeMap<Long, IncomingRange> heldRanges = new TreeMap<>();
+
+  /** The length of the longest branch in the log. */
+  long storedSequence;
+
+  /** The sequence number that must be stored by {@link #dueMillis}, or else is requested. */
+  long targetSequence;
+
+  long dueMillis;
+  boolean isDue;
+
+  /** Whether the channel cannot be caught up before {@link #targetSequence} is stored. */
+  boolean isBacklog;
+
+  /** Whether a post waits for this feed. */
+  boolean isUrgent;
+
+  /** Whether a range has failed to attach to the longest branch. */
+  boolean isForked;
+
+  /** The sort key among ready feeds, and this feed's share of the channel's missing messages. */
+  long missingCount;
+
+  @Nullable BranchSearch branchSearch;
+
+  /** A head that {@code peer} has announced. Compared by identity. */
+  static final class Offer {
+    final ChannelPeer peer;
+    final FeedPosition head;
+
+    Offer(ChannelPeer peer, FeedPosition head) {
+      this.peer = peer;
+      this.head = head;
+    }
+  }
+
+  MissingFeed(MemberId author) {
+    this.author = author;
+  }
+
+  long getOfferedSequence() {
+    long sequence = 0;
+    for (Offer offer : offers) {
+      sequence = Math.max(sequence, offer.head.sequence());
+    }
+    return sequence;
+  }
+
+  /** Returns whether a peer has a branch that is no longer than the log's longest. */
+  boolean hasShortBranch() {
+    for (Offer offer : offers) {
+      if (offer.head.sequence() <= storedSequence) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Nullable Offer findOffer(ChannelPeer peer) {
+    for (Offer offer : offers) {
+      if (offer.peer == peer) {
+        return offer;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the first unclaimed span that {@code peer} can supply, or null. */
+  @Nullable FeedSpan findSpan(ChannelPeer peer, long maxMessageCount) {
+    Offer offer = findOffer(peer);
+    if (offer == null) {
+      return null;
+    }
+    if (isForked || offer.head.sequence() <= storedSequence) {
+      return pieces.isEmpty() ? findBranchSpan(offer, maxMessageCount) : null;
+    }
+    long first = storedSequence + 1;
+    long last = offer.head.sequence();
+    for (long previous = 0; previous != first; ) {
+      previous = first;
+      for (Piece piece : pieces) {
+        if (piece.span.firstSequence() <= first) {
+          first = Math.max(first, Math.max(piece.span.lastSequence() + 1, piece.nextSequence));
+        }
+      }
+      for (IncomingRange held : heldRanges.values()) {
+        if (held.range.firstSequence() > first) {
+          break;
+        }
+        first = Math.max(first, held.range.getLastSequence() + 1);
+      }
+    }
+    for (Piece piece : pieces) {
+      if (piece.span.firstSequence() > first) {
+        last = Math.min(last, piece.span.firstSequence() - 1);
+      }
+    }
+    Long nextHeld = heldRanges.higherKey(first);
+    last = Math.min(last, nextHeld == null ? last : nextHeld - 1);
+    last = Math.min(last, first + maxMessageCount - 1);
+    return first <= last ? new FeedSpan(offer.head, first, last) : null;
+  }
+
+  private @Nullable FeedSpan findBranchSpan(Offer offer, long maxMessageCount) {
+    if (branchSearch == null || findOffer(branchSearch.offer.peer) == null) {
+      branchSearch = new BranchSearch(offer, storedSequence);
+    }
+    return branchSearch.offer.peer == offer.peer ? branchSearch.getNextSpan(maxMessageCount) : null;
+  }
+}

@@ -1,0 +1,336 @@
+package io.balticrelay.protocol.sync;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a channel's peers have and its log lacks. This is all that is kept of their vectors. A feed
+ * waits for an eager push until it is due, and is then ready to be claimed by a request.
+ */
+public final class MissingFeeds {
+  /** How long an announced message may take to arrive by push, beyond the link's round trip. */
+  private static final int PUSH_TIMEOUT_MILLIS = 250;
+
+  /** The delay before a gap that a push or a post has revealed is requested. */
+  private static final int GAP_TIMEOUT_MILLIS = 25;
+
+  /** While catching up, an announced gap of more than this many messages is backlog. */
+  private static final int LIVE_GAP_COUNT = 16;
+
+  private static final int MAX_FEED_COUNT = 65_536;
+  private static final int MAX_BRANCHES_PER_PEER = 16;
+  private static final long MAX_MISSING_COUNT = 1L << 40;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final Downloader downloader;
+  private final Map<MemberId, MissingFeed> feeds = new LinkedHashMap<>();
+  private final Set<MissingFeed> waitingFeeds = new LinkedHashSet<>();
+  private final TreeSet<MissingFeed> readyFeeds = new TreeSet<>(MissingFeeds::comparePriority);
+  private final Set<MissingFeed> claimedFeeds = new LinkedHashSet<>();
+  private final Map<ChannelPeer, Integer> offerCounts = new HashMap<>();
+  private long missingCount;
+  private long dueCount;
+  private int backlogFeedCount;
+
+  public MissingFeeds(Channel channel, Downloader downloader) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.downloader = downloader;
+  }
+
+  public long getMissingCount() {
+    return missingCount;
+  }
+
+  /** Returns the missing messages that are no longer expected to arrive by push. */
+  public long getDueCount() {
+    return dueCount;
+  }
+
+  public boolean hasBacklog() {
+    return backlogFeedCount > 0;
+  }
+
+  public boolean isMissing(MemberId author) {
+    return feeds.containsKey(author);
+  }
+
+  boolean hasOffers(ChannelPeer peer) {
+    return offerCounts.containsKey(peer);
+  }
+
+  /**
+   * Returns whether {@code peer} has announced {@code position}'s sequence number or a later one.
+   */
+  public boolean isOfferedBy(ChannelPeer peer, FeedPosition position) {
+    MissingFeed feed = feeds.get(position.author());
+    MissingFeed.Offer offer = feed == null ? null : feed.findOffer(peer);
+    return offer != null && offer.head.sequence() >= position.sequence();
+  }
+
+  @Nullable MissingFeed findFeed(MemberId author) {
+    return feeds.get(author);
+  }
+
+  /** Records a peer's heads. Those of one author are adjacent and replace the earlier ones. */
+  public void addOffers(ChannelPeer peer, List<FeedPosition> heads, boolean isDigest) {
+    MemberId replacedAuthor = null;
+    int timeoutMillis = PUSH_TIMEOUT_MILLIS + peer.getLink().getBaseRoundTripMillis();
+    for (FeedPosition head : heads) {
+      if (!channel.getLog().contains(head)) {
+        addOffer(peer, head, !head.author().equals(replacedAuthor), isDigest, timeoutMillis);
+        replacedAuthor = head.author();
+      }
+    }
+  }
+
+  /** Records that {@code peer} has {@code position}, whose predecessors no push will bring. */
+  @Nullable MissingFeed addGap(ChannelPeer peer, FeedPosition position) {
+    if (peer.isOpen() && !channel.getLog().contains(position)) {
+      addOffer(peer, position, !isOfferedBy(peer, position), false, GAP_TIMEOUT_MILLIS);
+    }
+    return feeds.get(position.author());
+  }
+
+  /** Fetches {@code position} ahead of other feeds, because {@code peer} waits for that. */
+  public void addUrgentOffer(ChannelPeer peer, FeedPosition position) {
+    MissingFeed feed = addGap(peer, position);
+    if (feed != null && !feed.isUrgent) {
+      detachFeed(feed);
+      feed.isUrgent = true;
+      attachFeed(feed);
+    }
+  }
+
+  private void addOffer(
+      ChannelPeer peer, FeedPosition head, boolean isReplacing, boolean isDigest, int delayMillis) {
+    MissingFeed feed = feeds.get(head.author());
+    if (feed == null) {
+      if (feeds.size() >= MAX_FEED_COUNT || head.sequence() == 0) {
+        return;
+      }
+      feed = new MissingFeed(head.author());
+      feed.isUrgent = head.author().equals(context.getSelf());
+      feed.storedSequence = readStoredSequence(feed);
+      feed.targetSequence = head.sequence();
+      feed.dueMillis = Long.MAX_VALUE;
+      feeds.put(feed.author, feed);
+    } else {
+      detachFeed(feed);
+    }
+    removeOffers(feed, offer -> offer.peer == peer && (isReplacing || offer.head.equals(head)));
+    if (feed.offers.size() < MAX_BRANCHES_PER_PEER * channel.getPeers().size()) {
+      feed.offers.add(new MissingFeed.Offer(peer, head));
+      offerCounts.merge(peer, 1, Integer::sum);
+    }
+    feed.dueMillis = Math.min(feed.dueMillis, context.getTimeMillis() + delayMillis);
+    if (!channel.isCaughtUp()
+        && (isDigest || head.sequence() - feed.storedSequence > LIVE_GAP_COUNT)) {
+      feed.isBacklog = true;
+      feed.isDue = true;
+      feed.targetSequence = Math.max(feed.targetSequence, head.sequence());
+    }
+    attachFeed(feed);
+  }
+
+  /** Updates the feed of {@code author} after its part of the log has changed. */
+  public void refreshFeed(MemberId author) {
+    MissingFeed feed = feeds.get(author);
+    if (feed == null) {
+      return;
+    }
+    detachFeed(feed);
+    feed.storedSequence = readStoredSequence(feed);
+    removeOffers(
+        feed,
+        offer ->
+            offer.head.sequence() <= feed.storedSequence && channel.getLog().contains(offer.head));
+    if (feed.storedSequence >= feed.targetSequence && !feed.hasShortBranch()) {
+      feed.isBacklog = false;
+      feed.isDue = false;
+      feed.targetSequence = feed.getOfferedSequence();
+      feed.dueMillis = context.getTimeMillis() + PUSH_TIMEOUT_MILLIS;
+    }
+    attachFeed(feed);
+  }
+
+  /** Updates all feeds after the log has lost messages. */
+  public void refreshAllFeeds() {
+    for (MissingFeed feed : new ArrayList<>(feeds.values())) {
+      feed.branchSearch = null;
+      refreshFeed(feed.author);
+    }
+  }
+
+  public void removePeer(ChannelPeer peer) {
+    if (hasOffers(peer)) {
+      for (MissingFeed feed : new ArrayList<>(feeds.values())) {
+        withdrawOffers(feed, offer -> offer.peer == peer);
+      }
+    }
+  }
+
+  private void withdrawOffers(MissingFeed feed, Predicate<MissingFeed.Offer> condition) {
+    detachFeed(feed);
+    removeOffers(feed, condition);
+    feed.targetSequence = Math.min(feed.targetSequence, feed.getOfferedSequence());
+    attachFeed(feed);
+  }
+
+  /** Marks the feeds whose timeout has passed as due. Returns the next such time. */
+  long promoteDueFeeds() {
+    long nextMillis = Long.MAX_VALUE;
+    for (MissingFeed feed : new ArrayList<>(waitingFeeds)) {
+      if (feed.dueMillis <= context.getTimeMillis()) {
+        detachFeed(feed);
+        feed.isDue = true;
+        attachFeed(feed);
+      } else {
+        nextMillis = Math.min(nextMillis, feed.dueMillis);
+      }
+    }
+    return nextMillis;
+  }
+
+  /**
+   * Claims up to {@code maxMessageCount} messages that {@code peer} can supply. The longest feeds
+   * come first, since one feed is fetched in sequence. The shortest fill the rest, which spreads
+   * their signature checks over the whole catch-up. Only a peer that would otherwise be idle gets a
+   * later part of a feed that is under way.
+   */
+  List<Piece> claimPieces(ChannelPeer peer, long maxMessageCount, boolean isSplitAllowed) {
+    List<Piece> pieces = new ArrayList<>();
+    long remaining = maxMessageCount;
+    remaining -= selectPieces(readyFeeds, peer, remaining - remaining / 4, pieces);
+    remaining -= selectPieces(readyFeeds.descendingSet(), peer, remaining, pieces);
+    if (pieces.isEmpty() && isSplitAllowed) {
+      selectPieces(claimedFeeds, peer, remaining, pieces);
+    }
+    return pieces;
+  }
+
+  private long selectPieces(
+      Set<MissingFeed> candidates, ChannelPeer peer, long maxMessageCount, List<Piece> pieces) {
+    int firstIndex = pieces.size();
+    long remaining = maxMessageCount;
+    for (MissingFeed feed : candidates) {
+      if (remaining == 0 || pieces.size() == RequestFrame.MAX_SPAN_COUNT) {
+        break;
+      }
+      FeedSpan span = feed.findSpan(peer, maxMessageCount);
+      if (span != null) {
+        if (span.getMessageCount() > remaining) {
+          break; // Cutting the span would cost a further signature.
+        }
+        pieces.add(new Piece(feed, span));
+        remaining -= span.getMessageCount();
+      }
+    }
+    for (Piece piece : pieces.subList(firstIndex, pieces.size())) {
+      detachFeed(piece.feed);
+      piece.feed.pieces.add(piece);
+      attachFeed(piece.feed);
+    }
+    return maxMessageCount - remaining;
+  }
+
+  /** Ends a claim whose answer is processed, and withdraws an offer that it has disproved. */
+  void completePiece(ChannelPeer peer, Piece piece, boolean isAttempted) {
+    MissingFeed feed = piece.feed;
+    if (feeds.get(feed.author) != feed) {
+      return;
+    }
+    boolean isUnavailable = isAttempted && piece.nextSequence == piece.span.firstSequence();
+    BranchSearch search = feed.branchSearch;
+    if (feed.pieces.remove(piece) && search != null && !piece.isDropped) {
+      boolean isStored = channel.getLog().contains(search.offer.head);
+      isUnavailable |= !isStored && !search.advanceSearch(piece);
+      feed.branchSearch = isStored || isUnavailable ? null : search;
+    }
+    FeedPosition withdrawnHead = isUnavailable ? piece.span.head() : null;
+    withdrawOffers(feed, offer -> offer.peer == peer && offer.head.equals(withdrawnHead));
+  }
+
+  /** Lets other peers claim the span of a request that is overdue or cancelled. */
+  void releasePiece(Piece piece) {
+    MissingFeed feed = piece.feed;
+    if (feeds.get(feed.author) == feed && feed.pieces.remove(piece)) {
+      detachFeed(feed);
+      feed.branchSearch = null;
+      attachFeed(feed);
+    }
+  }
+
+  /** Takes {@code feed} out of the indexes and totals, so that its fields can be changed. */
+  private void detachFeed(MissingFeed feed) {
+    missingCount -= feed.missingCount;
+    backlogFeedCount -= feed.isBacklog ? 1 : 0;
+    if (!feed.isDue) {
+      waitingFeeds.remove(feed);
+    } else {
+      dueCount -= feed.missingCount;
+      if (!claimedFeeds.remove(feed)) {
+        readyFeeds.remove(feed);
+      }
+    }
+  }
+
+  /** Reverses {@link #detachFeed}, or forgets {@code feed} if nothing of it is on offer. */
+  private void attachFeed(MissingFeed feed) {
+    if (feed.offers.isEmpty()) {
+      feeds.remove(feed.author);
+      downloader.getHeldRanges().clearFeed(feed);
+      return;
+    }
+    feed.missingCount =
+        Math.min(MAX_MISSING_COUNT, Math.max(1, feed.getOfferedSequence() - feed.storedSequence));
+    missingCount += feed.missingCount;
+    backlogFeedCount += feed.isBacklog ? 1 : 0;
+    if (!feed.isDue) {
+      waitingFeeds.add(feed);
+      downloader.scheduleRequests(Math.max(0, feed.dueMillis - context.getTimeMillis()));
+    } else {
+      dueCount += feed.missingCount;
+      (feed.pieces.isEmpty() ? readyFeeds : claimedFeeds).add(feed);
+      if (feed.pieces.isEmpty()) {
+        downloader.scheduleRequests(0);
+      }
+    }
+  }
+
+  private void removeOffers(MissingFeed feed, Predicate<MissingFeed.Offer> condition) {
+    for (int index = feed.offers.size() - 1; index >= 0; index--) {
+      if (condition.test(feed.offers.get(index))) {
+        ChannelPeer peer = feed.offers.remove(index).peer;
+        offerCounts.computeIfPresent(peer, (unused, count) -> count == 1 ? null : count - 1);
+      }
+    }
+  }
+
+  private long readStoredSequence(MissingFeed feed) {
+    FeedPosition head = channel.findLongestHead(feed.author);
+    return head == null ? 0 : head.sequence();
+  }
+
+  private static int comparePriority(MissingFeed left, MissingFeed right) {
+    if (left.isUrgent != right.isUrgent) {
+      return left.isUrgent ? -1 : 1;
+    }
+    int order = Long.compare(right.missingCount, left.missingCount);
+    return order != 0 ? order : left.author.compareTo(right.author);
+  }
+}
