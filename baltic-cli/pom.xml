@@ -10,6 +10,10 @@
   <artifactId>baltic-cli</artifactId>
   <description>Commands, HTTP API, dashboard and release archive.</description>
 
+  <properties>
+    <release.skip>false</release.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.balticrelay</groupId>
@@ -38,6 +42,12 @@
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -102,6 +112,23 @@
               <attach>false</attach>
             </configuration>
           </execution>
+          <execution>
+            <id>release</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>src/main/assembly/release.xml</descriptor>
+              </descriptors>
+              <finalName>baltic-${project.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
+              <skipAssembly>${release.skip}</skipAssembly>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>
@@ -109,6 +136,7 @@
         <configuration>
           <systemPropertyVariables>
             <baltic.launcher>${project.build.directory}/baltic/bin/baltic</baltic.launcher>
+            <baltic.release>${project.build.directory}/baltic-${project.version}.tar.gz</baltic.release>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -1,5 +1,13 @@
 package io.balticrelay.cli;
 
+import io.balticrelay.cli.device.ControlCommands;
+import io.balticrelay.cli.device.DeploymentCommand;
+import io.balticrelay.cli.device.DeviceCommand;
+import io.balticrelay.cli.device.DoctorCommand;
+import io.balticrelay.cli.device.InviteCommand;
+import io.balticrelay.cli.device.PostCommand;
+import io.balticrelay.cli.device.StatusCommand;
+import io.balticrelay.cli.device.TailCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -17,6 +25,19 @@ final class BalticCommand {
   static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new BalticCommand());
     // Device commands.
+    commandLine.addSubcommand(new DeploymentCommand());
+    commandLine.addSubcommand(new DeviceCommand());
+
+    commandLine.addSubcommand(new PostCommand());
+    commandLine.addSubcommand(new TailCommand());
+    commandLine.addSubcommand(new StatusCommand());
+    commandLine.addSubcommand(new DoctorCommand());
+    commandLine.addSubcommand(new ControlCommands.Follow());
+    commandLine.addSubcommand(new ControlCommands.Unfollow());
+    commandLine.addSubcommand(new ControlCommands.Connect());
+    commandLine.addSubcommand(new ControlCommands.Disconnect());
+    commandLine.addSubcommand(new ControlCommands.Dashboard());
+    commandLine.addSubcommand(new InviteCommand());
 
     // Workloads.
 

@@ -1,5 +1,6 @@
 package io.balticrelay.cli;
 
+import io.balticrelay.node.BalticException;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,7 +33,10 @@ public final class ExitCodes {
         failure instanceof IllegalArgumentException
             || failure instanceof NoSuchFileException
             || failure instanceof FileAlreadyExistsException;
-    if (isInvalidInput || failure instanceof IOException || failure instanceof StoreException) {
+    if (isInvalidInput
+        || failure instanceof IOException
+        || failure instanceof StoreException
+        || failure instanceof BalticException) {
       errorWriter.println("baltic: " + describeFailure(failure));
     } else {
       failure.printStackTrace(errorWriter);

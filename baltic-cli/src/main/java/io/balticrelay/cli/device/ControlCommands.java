@@ -1,0 +1,114 @@
+package io.balticrelay.cli.device;
+
+import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.http.Json;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The commands that make one call to the running node. */
+public final class ControlCommands {
+  private ControlCommands() {}
+
+  /** A command that prints the outcome of its call. */
+  abstract static class ControlCommand implements Callable<Integer> {
+    @Mixin DataOption data = new DataOption();
+    @Mixin JsonOption json = new JsonOption();
+
+    /** Makes the call, and returns the text to print. */
+    abstract String callNode(ApiClient client) throws IOException;
+
+    /** Returns the name under which {@code --json} prints the text. */
+    String getFieldName() {
+      return "result";
+    }
+
+    @Override
+    public final Integer call() throws IOException {
+      String text = callNode(ApiClient.connect(data.directory));
+      json.printResult(text, Json.createObject(getFieldName(), text));
+      return ExitCodes.SUCCESS;
+    }
+  }
+
+  /** {@code baltic follow}. */
+  @Command(
+      name = "follow",
+      description = "Follow a channel, persistently, and fetch its history.",
+      footer = {"", "Example:", "  baltic follow --data phone1 crew"})
+  public static final class Follow extends ControlCommand {
+    @Parameters(paramLabel = "CHANNEL", description = "Any text of up to 255 bytes.")
+    String channel = "";
+
+    @Override
+    String callNode(ApiClient client) throws IOException {
+      client.sendRequest("PUT", ApiClient.getChannelPath(channel));
+      return "following " + channel;
+    }
+  }
+
+  /** {@code baltic unfollow}. */
+  @Command(
+      name = "unfollow",
+      description = "Stop following a channel. Its messages stay on the disk.",
+      footer = {"", "Example:", "  baltic unfollow --data phone1 crew"})
+  public static final class Unfollow extends ControlCommand {
+    @Parameters(paramLabel = "CHANNEL", description = "The channel's name.")
+    String channel = "";
+
+    @Override
+    String callNode(ApiClient client) throws IOException {
+      client.sendRequest("DELETE", ApiClient.getChannelPath(channel));
+      return "not following " + channel;
+    }
+  }
+
+  /** {@code baltic connect}. */
+  @Command(
+      name = "connect",
+      description = "Bring the running node online.",
+      footer = {
+        "",
+        "Example:",
+        "  baltic connect --data phone1 && baltic status --data phone1 --wait"
+      })
+  public static final class Connect extends ControlCommand {
+    @Override
+    String callNode(ApiClient client) throws IOException {
+      client.sendRequest("POST", "/v1/connect");
+      return "online";
+    }
+  }
+
+  /** {@code baltic disconnect}. */
+  @Command(
+      name = "disconnect",
+      description = "Take the running node offline. Posting and reading continue locally.",
+      footer = {"", "Example:", "  baltic disconnect --data phone1"})
+  public static final class Disconnect extends ControlCommand {
+    @Override
+    String callNode(ApiClient client) throws IOException {
+      client.sendRequest("POST", "/v1/disconnect");
+      return "offline";
+    }
+  }
+
+  /** {@code baltic dashboard}. */
+  @Command(
+      name = "dashboard",
+      description = "Print the URL of the running node's dashboard. It contains the API token.",
+      footer = {"", "Example:", "  baltic dashboard --data phone1"})
+  public static final class Dashboard extends ControlCommand {
+    @Override
+    String callNode(ApiClient client) {
+      return client.getDashboardUrl();
+    }
+
+    @Override
+    String getFieldName() {
+      return "url";
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.balticrelay.cli.device;
+
+import io.balticrelay.cli.http.Json;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** The {@code --json} option. */
+final class JsonOption {
+  @Option(names = "--json", description = "Print JSON, one object per line.")
+  boolean isEnabled;
+
+  /** Prints {@code fields} as JSON if the option is set, and otherwise {@code text}. */
+  void printResult(String text, Map<String, Object> fields) {
+    System.out.println(isEnabled ? Json.encode(fields) : text);
+  }
+}

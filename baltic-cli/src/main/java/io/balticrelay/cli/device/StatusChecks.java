@@ -1,0 +1,81 @@
+package io.balticrelay.cli.device;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The checks of {@code baltic doctor} that interpret the running node's status. */
+final class StatusChecks {
+  private static final int HOLDER_COUNT = 3;
+
+  private StatusChecks() {}
+
+  static List<Finding> checkStatus(JsonNode status) {
+    List<Finding> findings = new ArrayList<>();
+    findings.add(checkLinks(status));
+    findings.add(checkContacts(status));
+    findings.add(checkNat(status));
+    for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
+      findings.add(checkChannel(channel.getKey(), channel.getValue()));
+    }
+    return findings;
+  }
+
+  private static Finding checkLinks(JsonNode status) {
+    int linkCount = status.path("links").size();
+    if (status.path("state").asText().equals("offline")) {
+      return Finding.createError("links", "the node is offline", "Run 'baltic connect'.");
+    }
+    if (linkCount == 0) {
+      return Finding.createError(
+          "links",
+          "the node has no link",
+          "Check that a contact of the same deployment is running, that UDP reaches it, and that"
+              + " this device is not revoked. Without a contact, use 'baltic invite'.");
+    }
+    return linkCount >= HOLDER_COUNT
+        ? Finding.createOk("links", "links: " + linkCount)
+        : Finding.createWarning(
+            "links",
+            "links: " + linkCount,
+            "A post is saved only when three other members are online and reachable.");
+  }
+
+  private static Finding checkContacts(JsonNode status) {
+    String message = "known contacts: " + status.path("contacts").size();
+    return status.path("contacts").isEmpty() && !status.path("natType").asText().equals("public")
+        ? Finding.createWarning(
+            "contacts",
+            message,
+            "The node cannot rejoin on its own. Pass --contact, or add a line to identity/contacts.")
+        : Finding.createOk("contacts", message);
+  }
+
+  private static Finding checkNat(JsonNode status) {
+    String natType = status.path("natType").asText();
+    if (natType.equals("public")) {
+      return Finding.createOk("nat", "public: the node is a contact for others");
+    }
+    if (natType.equals("symmetric")) {
+      return Finding.createWarning(
+          "nat",
+          "symmetric: the node reaches only public members, and others through their relays",
+          "Keep several public members running, preferably followers of this device's channels.");
+    }
+    return status.path("links").size() < 2
+        ? Finding.createWarning(
+            "nat", "not yet known", "The NAT type follows from the address that two peers see.")
+        : Finding.createOk("nat", "cone: the node can open direct links by hole punching");
+  }
+
+  private static Finding checkChannel(String name, JsonNode progress) {
+    String message = name + ": " + progress.path("messageCount") + " messages";
+    return progress.path("caughtUp").asBoolean()
+        ? Finding.createOk("channel", message + ", caught up")
+        : Finding.createWarning(
+            "channel",
+            message + ", not caught up, " + progress.path("missingCount") + " known to be missing",
+            "Stay online. 'baltic status --wait' shows the progress.");
+  }
+}

@@ -1,0 +1,118 @@
+package io.balticrelay.cli.device;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.cli.ExitCodes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code baltic status}. */
+@Command(
+    name = "status",
+    description = "Print the running node's state, links and channels.",
+    footer = {
+      "",
+      "Examples:",
+      "  baltic status --data phone1",
+      "  baltic status --data phone1 --wait"
+    })
+public final class StatusCommand implements Callable<Integer> {
+  private static final int POLL_INTERVAL_MILLIS = 100;
+
+  @Mixin DataOption data = new DataOption();
+  @Mixin JsonOption json = new JsonOption();
+
+  @Option(
+      names = "--wait",
+      description = "First wait until every channel has caught up, with a progress bar.")
+  boolean awaitsCatchUp;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "N",
+      description = "With --wait: exit with 1 after this time. Default: ${DEFAULT-VALUE}.")
+  int timeoutSeconds = 600;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ApiClient client = ApiClient.connect(data.directory);
+    JsonNode status = awaitsCatchUp ? awaitCatchUp(client) : client.getStatus();
+    if (json.isEnabled) {
+      System.out.println(status);
+    } else {
+      printStatus(status);
+    }
+    if (awaitsCatchUp && !isCaughtUp(status)) {
+      System.err.println("baltic: not caught up within " + timeoutSeconds + " s");
+      return ExitCodes.FAILURE;
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private JsonNode awaitCatchUp(ApiClient client) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
+    JsonNode status = client.getStatus();
+    long initialCount = sumChannelField(status, "messageCount");
+    try (ProgressBar progressBar = new ProgressBar()) {
+      while (!isCaughtUp(status) && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+        status = client.getStatus();
+        long receivedCount = sumChannelField(status, "messageCount") - initialCount;
+        progressBar.showProgress(
+            receivedCount,
+            receivedCount + sumChannelField(status, "missingCount"),
+            status.path("state").asText());
+      }
+    }
+    return status;
+  }
+
+  private static long sumChannelField(JsonNode status, String field) {
+    return status
+        .path("channels")
+        .valueStream()
+        .mapToLong(channel -> channel.path(field).asLong())
+        .sum();
+  }
+
+  private static boolean isCaughtUp(JsonNode status) {
+    return status
+        .path("channels")
+        .valueStream()
+        .allMatch(channel -> channel.path("caughtUp").asBoolean());
+  }
+
+  private static void printStatus(JsonNode status) {
+    System.out.printf(
+        "member %s (%s, %s NAT) is %s%n",
+        status.path("id").asText(),
+        status.path("deviceClass").asText(),
+        status.path("natType").asText().replace("public", "no"),
+        status.path("state").asText());
+    String channelFormat = "%10s %10s  %-9s  %s%n";
+    System.out.printf("%n" + channelFormat, "MESSAGES", "MISSING", "CAUGHT UP", "CHANNEL");
+    for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
+      System.out.printf(
+          channelFormat,
+          channel.getValue().path("messageCount"),
+          channel.getValue().path("missingCount"),
+          channel.getValue().path("caughtUp").asBoolean() ? "yes" : "no",
+          channel.getKey());
+    }
+    String linkFormat = "%-16s  %-16s  %-7s  %6s  %s%n";
+    System.out.printf("%n" + linkFormat, "PEER", "BROKER", "PATH", "RTT MS", "CHANNELS");
+    for (JsonNode link : status.path("links")) {
+      System.out.printf(
+          linkFormat,
+          link.path("peer").asText(),
+          link.path("broker").asText(),
+          link.path("relayed").asBoolean() ? "relayed" : "direct",
+          link.path("roundTripMillis"),
+          String.join(", ", link.path("channels").valueStream().map(JsonNode::asText).toList()));
+    }
+  }
+}

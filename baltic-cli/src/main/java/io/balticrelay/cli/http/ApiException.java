@@ -1,0 +1,73 @@
+package io.balticrelay.cli.http;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.protocol.port.StoreException;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** An error response: an HTTP status, a stable code and a message. */
+final class ApiException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final int status;
+  private final String code;
+
+  ApiException(int status, String code, @Nullable String message) {
+    super(message, null, false, false);
+    this.status = status;
+    this.code = code;
+  }
+
+  /** Maps the failure of a call to the node. An unexpected failure is logged, and becomes 500. */
+  static ApiException fromFailure(Throwable failure) {
+    if (failure instanceof ApiException e) {
+      return e;
+    }
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return fromFailure(failure.getCause());
+    }
+    if (failure instanceof BalticException e) {
+      String code = e.getReason().name().toLowerCase(Locale.ROOT);
+      return new ApiException(getStatus(e.getReason()), code, e.getMessage());
+    }
+    if (failure instanceof StoreException e) {
+      return e.isDiskFull()
+          ? new ApiException(507, "disk_full", e.getMessage())
+          : new ApiException(500, "store_failure", e.getMessage());
+    }
+    if (failure instanceof IllegalArgumentException) {
+      return new ApiException(400, "invalid_request", failure.getMessage());
+    }
+    LoggerFactory.getLogger(ApiException.class).error("a request failed", failure);
+    return new ApiException(500, "internal_error", failure.toString());
+  }
+
+  private static int getStatus(BalticException.Reason reason) {
+    return switch (reason) {
+      case UNKNOWN_MESSAGE -> 404;
+      case NOT_FOLLOWED, TOO_MANY_CHANNELS -> 409;
+      case OFFSET_MISMATCH -> 410;
+      case KEY_CONFLICT -> 422;
+      case OVERLOADED -> 429;
+      case CLOSED -> 503;
+    };
+  }
+
+  FullHttpResponse toResponse() {
+    FullHttpResponse response =
+        Responses.createJson(
+            HttpResponseStatus.valueOf(status),
+            Json.createObject("code", code, "message", String.valueOf(getMessage())));
+    if (status == 429 || status == 503) {
+      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    } else if (status == 401) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response;
+  }
+}

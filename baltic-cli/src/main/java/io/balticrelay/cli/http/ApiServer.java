@@ -1,0 +1,111 @@
+package io.balticrelay.cli.http;
+
+import io.balticrelay.node.Addresses;
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.transport.Sockets;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/** A node's HTTP API. It has its own thread, so that clients cannot delay the protocol. */
+public final class ApiServer implements AutoCloseable {
+  static final int MAX_CONNECTION_COUNT = 512;
+  private static final int MAX_REQUEST_LINE_BYTES = 4096;
+  private static final int MAX_HEADER_BYTES = 16 * 1024;
+
+  private final EventLoopGroup eventLoop;
+  private final InetSocketAddress address;
+
+  private ApiServer(EventLoopGroup eventLoop, InetSocketAddress address) {
+    this.eventLoop = eventLoop;
+    this.address = address;
+  }
+
+  /** Serves {@code node} on {@code address}, to the clients that present {@code token}. */
+  public static ApiServer start(BalticNode node, InetSocketAddress address, String token)
+      throws IOException {
+    EventLoopGroup eventLoop =
+        Sockets.createEventLoopGroup(1, new DefaultThreadFactory("baltic-http", true));
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channelFactory(Sockets.getServerChannelFactory())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ConnectionInitializer(
+                    createRouter(node), new AccessPolicy(address.getHostString(), token)))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      stopEventLoop(eventLoop);
+      throw new IOException(
+          "cannot listen on TCP " + Addresses.format(address) + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+    return new ApiServer(eventLoop, (InetSocketAddress) binding.channel().localAddress());
+  }
+
+  static Router createRouter(BalticNode node) {
+    Router router = new Router();
+    new MessageRoutes(node).addRoutes(router);
+    new NodeRoutes(node).addRoutes(router);
+    StaticRoutes.addRoutes(router);
+    return router;
+  }
+
+  /** Returns the bound address, with the port that the system chose for port 0. */
+  public InetSocketAddress getAddress() {
+    return address;
+  }
+
+  /** Closes the listener and every connection. */
+  @Override
+  public void close() {
+    stopEventLoop(eventLoop);
+  }
+
+  private static void stopEventLoop(EventLoopGroup eventLoop) {
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
+    private final Router router;
+    private final AccessPolicy accessPolicy;
+    private int connectionCount;
+
+    ConnectionInitializer(Router router, AccessPolicy accessPolicy) {
+      this.router = router;
+      this.accessPolicy = accessPolicy;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.
+    protected void initChannel(Channel connection) {
+      // Connections above the limit are answered with 503, and those above twice the limit not at
+      // all.
+      if (connectionCount >= 2 * MAX_CONNECTION_COUNT) {
+        connection.close();
+        return;
+      }
+      connectionCount++;
+      connection.closeFuture().addListener(closed -> connectionCount--);
+      connection
+          .pipeline()
+          .addLast(
+              new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, Post.MAX_PAYLOAD_BYTES),
+              new RequestFilter(accessPolicy, connectionCount > MAX_CONNECTION_COUNT),
+              new HttpObjectAggregator(Post.MAX_PAYLOAD_BYTES),
+              new ApiConnection(router));
+    }
+  }
+}

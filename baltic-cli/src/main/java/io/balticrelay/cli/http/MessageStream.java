@@ -1,0 +1,121 @@
+package io.balticrelay.cli.http;
+
+import io.balticrelay.node.Message;
+import io.balticrelay.node.Subscription;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a subscription to a chunked response. It reads the next batch only when the socket has
+ * taken the previous one, so a stalled client costs one batch of memory and no thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
+final class MessageStream {
+  private static final int KEEP_ALIVE_SECONDS = 5;
+
+  private final Exchange exchange;
+  private final Channel connection;
+  private final Subscription subscription;
+  private final StreamFormat format;
+  private final boolean follows;
+  private final ChannelFutureListener closeListener = closed -> releaseResources();
+  private @Nullable Future<?> keepAliveTimer;
+  private boolean hasSentHead;
+
+  MessageStream(
+      Exchange exchange, Subscription subscription, StreamFormat format, boolean follows) {
+    this.exchange = exchange;
+    this.connection = exchange.getConnection();
+    this.subscription = subscription;
+    this.format = format;
+    this.follows = follows;
+  }
+
+  /** The first read never waits: it decides the status, which is sent at once. */
+  void start() {
+    connection.closeFuture().addListener(closeListener);
+    awaitBatch(subscription.readAvailable());
+  }
+
+  private void awaitBatch(CompletableFuture<List<Message>> batch) {
+    batch.whenCompleteAsync(
+        (messages, failure) -> {
+          if (failure == null) {
+            sendBatch(messages);
+          } else {
+            sendFailure(failure);
+          }
+        },
+        connection.eventLoop());
+  }
+
+  private void sendBatch(List<Message> messages) {
+    if (!connection.isActive()) {
+      return;
+    }
+    if (!hasSentHead) {
+      sendHead();
+    }
+    if (messages.isEmpty() && !follows) {
+      releaseResources();
+      exchange.sendLast(LastHttpContent.EMPTY_LAST_CONTENT);
+      return;
+    }
+    connection
+        .writeAndFlush(new DefaultHttpContent(format.encodeMessages(connection.alloc(), messages)))
+        .addListener(
+            written -> {
+              if (written.isSuccess()) {
+                awaitBatch(follows ? subscription.readNext() : subscription.readAvailable());
+              } else {
+                connection.close();
+              }
+            });
+  }
+
+  private void sendHead() {
+    hasSentHead = true;
+    connection.write(Responses.createChunked(format.getContentType()));
+    if (follows) {
+      keepAliveTimer =
+          connection
+              .eventLoop()
+              .scheduleWithFixedDelay(
+                  this::sendKeepAlive, KEEP_ALIVE_SECONDS, KEEP_ALIVE_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void sendKeepAlive() {
+    if (connection.isWritable()) {
+      connection.writeAndFlush(new DefaultHttpContent(format.encodeKeepAlive(connection.alloc())));
+    }
+  }
+
+  /**
+   * After the head, only a missing last chunk can tell the client that the stream is incomplete.
+   */
+  private void sendFailure(Throwable failure) {
+    releaseResources();
+    ApiException error = ApiException.fromFailure(failure);
+    if (hasSentHead) {
+      connection.close();
+    } else {
+      exchange.sendLast(error.toResponse());
+    }
+  }
+
+  private void releaseResources() {
+    connection.closeFuture().removeListener(closeListener);
+    subscription.close();
+    if (keepAliveTimer != null) {
+      keepAliveTimer.cancel(false);
+    }
+  }
+}

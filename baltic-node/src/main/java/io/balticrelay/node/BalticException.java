@@ -1,0 +1,35 @@
+package io.balticrelay.node;
+
+/** A node has refused a call. */
+public final class BalticException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final Reason reason;
+
+  BalticException(Reason reason, String message) {
+    super(message);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+
+  /** The cause of a refusal. */
+  public enum Reason {
+    /** The device does not follow the channel. */
+    NOT_FOLLOWED,
+    /** The device already follows {@link BalticNode#MAX_CHANNEL_COUNT} channels. */
+    TOO_MANY_CHANNELS,
+    /** Too many posts are in progress. Retry later. */
+    OVERLOADED,
+    /** An earlier post has the same idempotency key and a different payload. */
+    KEY_CONFLICT,
+    /** This device has no record of posting the message. */
+    UNKNOWN_MESSAGE,
+    /** The offset no longer names the same message, because the store was restored or repaired. */
+    OFFSET_MISMATCH,
+    /** The node or the subscription is closed. */
+    CLOSED
+  }
+}

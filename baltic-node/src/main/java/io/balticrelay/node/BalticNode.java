@@ -1,0 +1,249 @@
+package io.balticrelay.node;
+
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.sync.Digest;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One device's member of a deployment: it follows channels, posts to them, and keeps their history
+ * on its disk.
+ *
+ * <pre>{@code
+ * try (BalticNode node = BalticNode.builder(dataDirectory).addChannel("crew").start();
+ *     Subscription subscription = node.subscribe("crew", 0)) {
+ *   node.post("crew", payload).saved().join();
+ *   List<Message> messages = subscription.readNext().join();
+ * }
+ * }</pre>
+ *
+ * <p>All methods are thread-safe, and only {@link #close} and {@link #abort} block. An invalid
+ * argument throws {@link IllegalArgumentException} at once; a refusal fails the future with {@link
+ * BalticException}. Futures complete outside the protocol thread, so a callback that blocks does
+ * not stall the node.
+ */
+public final class BalticNode implements AutoCloseable {
+  /** The limit on the size of a payload. */
+  public static final int MAX_PAYLOAD_BYTES = Post.MAX_PAYLOAD_BYTES;
+
+  /** The limit on the number of followed channels. */
+  public static final int MAX_CHANNEL_COUNT = 512;
+
+  /** The limit on the length of an idempotency key. */
+  public static final int MAX_KEY_LENGTH = 255;
+
+  private final NodeEngine engine;
+  private final Membership membership;
+  private final Messaging messaging;
+
+  /** The end of the chain that keeps the changes of the followed set in call order. */
+  private CompletableFuture<?> lastChannelChange = CompletableFuture.completedFuture(null);
+
+  BalticNode(NodeEngine engine) {
+    this.engine = engine;
+    this.membership = engine.protocol.getMembership();
+    this.messaging = engine.protocol.getMessaging();
+  }
+
+  /** Returns a builder of the node of the device that was enrolled in {@code dataDirectory}. */
+  public static NodeBuilder builder(Path dataDirectory) {
+    return new NodeBuilder(dataDirectory);
+  }
+
+  /** Returns this device's member id. */
+  public MemberId getId() {
+    return engine.identity.getMemberId();
+  }
+
+  /**
+   * Posts a copy of {@code payload} to a followed channel, also while offline. Every device
+   * delivers one thread's posts to a channel in the order of the calls.
+   */
+  public PostReceipt post(String channel, byte[] payload) {
+    return post(channel, payload, engine.random.nextLong());
+  }
+
+  /**
+   * Posts at most once for each {@code idempotencyKey} and channel, across restarts. A repeated
+   * call returns the progress of the first, or fails with {@link Reason#KEY_CONFLICT} if the store
+   * holds a different payload under the key.
+   */
+  public PostReceipt post(String channel, byte[] payload, String idempotencyKey) {
+    if (idempotencyKey.isEmpty() || idempotencyKey.length() > MAX_KEY_LENGTH) {
+      throw new IllegalArgumentException(
+          "an idempotency key must have 1 to "
+              + MAX_KEY_LENGTH
+              + " characters, got "
+              + idempotencyKey.length());
+    }
+    return post(
+        channel, payload, Identifiers.hashToLong(idempotencyKey.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /**
+   * Like {@link #post(String, byte[], String)}, with a number that becomes the message's post id.
+   */
+  public PostReceipt post(String channel, byte[] payload, long postId) {
+    return engine.posts.submitPost(channel, payload, postId);
+  }
+
+  /** Returns the state of an own post, or fails with {@link Reason#UNKNOWN_MESSAGE}. */
+  public CompletableFuture<PostStatus> getPostStatus(String channel, MessageId id) {
+    return engine.posts.getPostStatus(ChannelNames.toChannelId(channel), id);
+  }
+
+  /** Returns {@link PostReceipt#saved} of an own post, which may precede a restart. */
+  public CompletableFuture<List<MemberId>> awaitSaved(String channel, MessageId id) {
+    return engine.posts.awaitSaved(ChannelNames.toChannelId(channel), id);
+  }
+
+  /**
+   * Reads a followed channel from the message after {@code afterOffset}; 0 reads all of it.
+   *
+   * @throws BalticException if the channel is not followed
+   */
+  public Subscription subscribe(String channel, long afterOffset) {
+    return openSubscription(channel, afterOffset, null);
+  }
+
+  /**
+   * Resumes reading after the message that the application processed last. If the store has been
+   * restored since, and {@code afterOffset} no longer holds {@code afterId}, every read fails with
+   * {@link Reason#OFFSET_MISMATCH} instead of skipping or repeating messages.
+   *
+   * @throws BalticException if the channel is not followed
+   */
+  public Subscription subscribe(String channel, long afterOffset, MessageId afterId) {
+    return openSubscription(channel, afterOffset, Objects.requireNonNull(afterId, "afterId"));
+  }
+
+  private Subscription openSubscription(
+      String name, long afterOffset, @Nullable MessageId afterId) {
+    ChannelId channel = ChannelNames.toChannelId(name);
+    if (afterOffset < 0) {
+      throw new IllegalArgumentException("afterOffset must not be negative, got " + afterOffset);
+    }
+    engine.followedChannels.checkFollowed(name);
+    return engine.subscriptions.open(channel, afterOffset, afterId);
+  }
+
+  /** Follows {@code channel} and fetches its history. Completes when the change is durable. */
+  public CompletableFuture<Void> follow(String channel) {
+    ChannelId id = ChannelNames.toChannelId(channel);
+    return changeChannels(
+        () -> engine.followedChannels.addAll(List.of(channel)), () -> messaging.follow(id));
+  }
+
+  /**
+   * Stops following {@code channel} and ends its subscriptions. The messages stay on the disk, and
+   * the node keeps serving them while other members may depend on its copy.
+   */
+  public CompletableFuture<Void> unfollow(String channel) {
+    ChannelId id = ChannelNames.toChannelId(channel);
+    return changeChannels(
+        () -> {
+          engine.followedChannels.remove(channel);
+          engine.subscriptions.terminateChannel(
+              id, FollowedChannels.createNotFollowedException(channel));
+        },
+        () -> messaging.unfollow(id));
+  }
+
+  private synchronized CompletableFuture<Void> changeChannels(
+      Runnable fileChange, Runnable protocolChange) {
+    CompletableFuture<Void> change =
+        lastChannelChange
+            .exceptionally(earlierFailure -> null)
+            // Fails if the node is closed, before the file changes.
+            .thenCompose(earlierResult -> engine.calls.run(() -> {}))
+            .thenRunAsync(fileChange, engine.runtime.getDiskExecutor())
+            .thenCompose(written -> engine.calls.run(protocolChange));
+    lastChannelChange = change;
+    return change.copy();
+  }
+
+  /**
+   * Reconciles the application's own state, beside the messages, with the followers of {@code
+   * channel} that attach the same kind of digest. The node calls {@code digest} on its protocol
+   * thread, and does not persist it: attach it again after a restart.
+   */
+  public CompletableFuture<Void> attachDigest(String channel, Digest digest) {
+    ChannelId id = ChannelNames.toChannelId(channel);
+    Objects.requireNonNull(digest, "digest");
+    return runIfFollowed(channel, () -> messaging.attachDigest(id, digest));
+  }
+
+  /** Tells the neighbors that the application has changed the state of its attached digest. */
+  public CompletableFuture<Void> announceDigest(String channel) {
+    ChannelId id = ChannelNames.toChannelId(channel);
+    return runIfFollowed(channel, () -> messaging.announceDigest(id));
+  }
+
+  private CompletableFuture<Void> runIfFollowed(String channel, Runnable call) {
+    return engine.calls.run(
+        () -> {
+          engine.followedChannels.checkFollowed(channel);
+          call.run();
+        });
+  }
+
+  /** Goes online. Completes when the node has started to join, not when it has a link. */
+  public CompletableFuture<Void> connect() {
+    return engine.calls.run(membership::connect);
+  }
+
+  /** Goes offline. Posting and reading continue on the local disk. */
+  public CompletableFuture<Void> disconnect() {
+    return engine.calls.run(membership::disconnect);
+  }
+
+  /** Returns the node's state, its links, and the progress of each followed channel. */
+  public CompletableFuture<NodeStatus> getStatus() {
+    return engine.calls.supply(() -> StatusReader.readStatus(engine));
+  }
+
+  /** Returns an offer as text, to pass by hand to a member with which no broker is shared. */
+  public CompletableFuture<String> createInvite() {
+    return engine.calls.supply(membership::createInvite);
+  }
+
+  /** Takes another member's offer and returns the answer to pass back. An offer works once. */
+  public CompletableFuture<String> acceptInvite(String offer) {
+    return engine.calls.supply(() -> membership.acceptInvite(offer));
+  }
+
+  /** Takes the answer to this node's offer, and starts to open the link. */
+  public CompletableFuture<Void> completeInvite(String answer) {
+    return engine.calls.run(() -> membership.completeInvite(answer));
+  }
+
+  /** Applies and spreads a revocation. Fails unless the deployment's authority signed it. */
+  public CompletableFuture<Void> revoke(Revocation revocation) {
+    return engine.calls.run(() -> membership.revoke(revocation));
+  }
+
+  /**
+   * Tells the neighbors, syncs the store and releases the data directory. Incomplete futures fail
+   * with {@link Reason#CLOSED}; stored posts are saved after the next start.
+   */
+  @Override
+  public void close() {
+    engine.stop(true);
+  }
+
+  /** Like {@link #close}, without the protocol's disconnect and the final sync, as in a crash. */
+  public void abort() {
+    engine.stop(false);
+  }
+}

@@ -1,0 +1,66 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.messaging.Messaging;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes the protocol's events to the application, whose exceptions must not reach the protocol.
+ */
+final class EventDispatcher implements Membership.Listener, Messaging.Listener {
+  private final List<NodeListener> listeners;
+  private final FollowedChannels followedChannels;
+  private final Supplier<PostTracker> posts;
+
+  EventDispatcher(
+      List<NodeListener> listeners,
+      FollowedChannels followedChannels,
+      Supplier<PostTracker> posts) {
+    this.listeners = List.copyOf(listeners);
+    this.followedChannels = followedChannels;
+    this.posts = posts;
+  }
+
+  @Override
+  public void onStateChanged(Membership.State state) {
+    dispatchEvent(listener -> listener.onStateChanged(state));
+  }
+
+  @Override
+  public void onLinkUp(Membership.LinkStatus link) {
+    dispatchEvent(listener -> listener.onLinkUp(link));
+  }
+
+  @Override
+  public void onLinkDown(MemberId peer) {
+    dispatchEvent(listener -> listener.onLinkDown(peer));
+  }
+
+  @Override
+  public void onSaved(ChannelId channel, long postId, List<MemberId> holders) {
+    posts.get().onSaved(channel, postId, holders);
+  }
+
+  @Override
+  public void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {
+    String name = followedChannels.findName(channel);
+    if (name != null) {
+      dispatchEvent(listener -> listener.onCaughtUpChanged(name, isCaughtUp));
+    }
+  }
+
+  private void dispatchEvent(Consumer<NodeListener> event) {
+    for (NodeListener listener : listeners) {
+      try {
+        event.accept(listener);
+      } catch (RuntimeException e) {
+        LoggerFactory.getLogger(NodeListener.class).error("a listener has thrown an exception", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.port.Scheduler;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One node's protocol thread. The event loop may be shared, and may outlive the node. */
+final class EventLoopScheduler implements Scheduler, Executor {
+  private final EventLoop eventLoop;
+  private final long originNanos = System.nanoTime();
+  private volatile boolean isStopped;
+
+  EventLoopScheduler(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return (System.nanoTime() - originNanos) / 1_000_000;
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    ScheduledTask scheduledTask = new ScheduledTask(task);
+    if (isStopped) {
+      return scheduledTask;
+    }
+    if (delayMillis <= 0) {
+      eventLoop.execute(scheduledTask);
+    } else {
+      // The outer task only enqueues, so that the event loop logs an exception of the inner one.
+      scheduledTask.future =
+          eventLoop.schedule(
+              () -> eventLoop.execute(scheduledTask), delayMillis, TimeUnit.MILLISECONDS);
+    }
+    return scheduledTask;
+  }
+
+  /** Runs {@code task} on the protocol thread, unless the node has stopped. Thread-safe. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      eventLoop.execute(new ScheduledTask(task));
+    } catch (RejectedExecutionException e) {
+      if (!isStopped) {
+        throw e;
+      }
+    }
+  }
+
+  /** Discards all present and future tasks. */
+  void stop() {
+    isStopped = true;
+  }
+
+  private final class ScheduledTask implements Runnable, Timer {
+    private final Runnable task;
+    private @Nullable Future<?> future;
+    private boolean isCancelled;
+
+    ScheduledTask(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (!isCancelled && !isStopped) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      if (future != null) {
+        future.cancel(false);
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
+import io.balticrelay.protocol.port.Transport;
+import io.netty.channel.ChannelHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Configures and starts a {@link BalticNode}. Each method validates its argument at once. */
+public final class NodeBuilder {
+  final Path dataDirectory;
+  final Set<InetSocketAddress> contacts = new LinkedHashSet<>();
+  final Set<String> channels = new LinkedHashSet<>();
+  final List<NodeListener> listeners = new ArrayList<>();
+  InetSocketAddress listenAddress = new InetSocketAddress(0);
+  Reachability reachability = Reachability.UNKNOWN;
+  boolean isOffline;
+  @Nullable NodeRuntime runtime;
+  @Nullable ChannelHandler packetHandler;
+  UnaryOperator<Transport> transportDecorator = UnaryOperator.identity();
+
+  NodeBuilder(Path dataDirectory) {
+    this.dataDirectory = Objects.requireNonNull(dataDirectory, "dataDirectory");
+  }
+
+  /** Sets the UDP address. The default is a free port on all interfaces. */
+  public NodeBuilder setListenAddress(InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("the listen address must be resolved, got " + address);
+    }
+    listenAddress = address;
+    return this;
+  }
+
+  /** Adds a public member through which to join, beside those in {@code identity/contacts}. */
+  public NodeBuilder addContact(InetSocketAddress address) {
+    if (address.isUnresolved() || address.getPort() == 0) {
+      throw new IllegalArgumentException(
+          "a contact must have a resolved host and a non-zero port, got " + address);
+    }
+    contacts.add(address);
+    return this;
+  }
+
+  /** Follows a channel, persistently, beside those followed before. See {@link ChannelNames}. */
+  public NodeBuilder addChannel(String name) {
+    ChannelNames.toChannelId(name);
+    channels.add(name);
+    return this;
+  }
+
+  /** Declares whether unsolicited packets reach the device. By default the node discovers it. */
+  public NodeBuilder setReachability(Reachability reachability) {
+    this.reachability = Objects.requireNonNull(reachability, "reachability");
+    return this;
+  }
+
+  /** With true, the node starts offline and stays so until {@link BalticNode#connect}. */
+  public NodeBuilder setOffline(boolean isOffline) {
+    this.isOffline = isOffline;
+    return this;
+  }
+
+  /** Adds a receiver of state, link and catch-up events. */
+  public NodeBuilder addListener(NodeListener listener) {
+    listeners.add(Objects.requireNonNull(listener, "listener"));
+    return this;
+  }
+
+  /** Runs the node on shared threads. The caller closes {@code runtime} after the node. */
+  public NodeBuilder setRuntime(NodeRuntime runtime) {
+    this.runtime = Objects.requireNonNull(runtime, "runtime");
+    return this;
+  }
+
+  /** For testbeds: puts {@code handler}, such as a simulated firewall, in front of the socket. */
+  public NodeBuilder setPacketHandler(ChannelHandler handler) {
+    packetHandler = Objects.requireNonNull(handler, "handler");
+    return this;
+  }
+
+  /** For testbeds: wraps the transport that the protocol uses, such as to audit its tickets. */
+  public NodeBuilder setTransportDecorator(UnaryOperator<Transport> decorator) {
+    transportDecorator = Objects.requireNonNull(decorator, "decorator");
+    return this;
+  }
+
+  /**
+   * Opens the data directory and binds the socket. The node then joins in the background.
+   *
+   * @throws IOException if another node uses the data directory, or the address cannot be bound
+   * @throws IllegalArgumentException if the identity or a configuration file is invalid
+   */
+  public BalticNode start() throws IOException {
+    return new BalticNode(NodeEngine.start(this));
+  }
+}

@@ -1,0 +1,93 @@
+package io.balticrelay.node;
+
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.store.DurableFiles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The files {@code channels} and {@code contacts} in {@code identity/}, which survive the loss of
+ * the store. Each is UTF-8 text with one entry per line.
+ */
+public final class NodeConfiguration {
+  private static final int MAX_FILE_BYTES = 1 << 20;
+
+  private final Path channelsFile;
+  private final Path contactsFile;
+
+  public NodeConfiguration(Path dataDirectory) {
+    Path identityDirectory = DeviceIdentity.getDirectory(dataDirectory);
+    channelsFile = identityDirectory.resolve("channels");
+    contactsFile = identityDirectory.resolve("contacts");
+  }
+
+  /** Returns the names of the followed channels. */
+  public List<String> readChannels() throws IOException {
+    return readEntries(
+        channelsFile,
+        name -> {
+          ChannelNames.toChannelId(name);
+          return name;
+        });
+  }
+
+  /** Replaces the followed channels. A running node does not notice. */
+  public void writeChannels(Collection<String> names) {
+    writeEntries(channelsFile, names);
+  }
+
+  /** Returns the configured contacts. Their hosts are not resolved. */
+  public List<InetSocketAddress> readContacts() throws IOException {
+    return readEntries(contactsFile, Addresses::parseUnresolved);
+  }
+
+  /** Replaces the configured contacts, each {@code HOST:PORT}. A running node does not notice. */
+  public void writeContacts(Collection<String> addresses) {
+    writeEntries(contactsFile, addresses);
+  }
+
+  private static <T> List<T> readEntries(Path file, Function<String, T> parser) throws IOException {
+    List<T> entries = new ArrayList<>();
+    int lineNumber = 0;
+    for (String line : readText(file).split("\r\n|\r|\n", -1)) {
+      lineNumber++;
+      try {
+        if (!line.isBlank()) {
+          entries.add(parser.apply(line.strip()));
+        }
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            file + ", line " + lineNumber + ": " + e.getMessage(), e);
+      }
+    }
+    return entries;
+  }
+
+  private static String readText(Path file) throws IOException {
+    if (Files.notExists(file)) {
+      return "";
+    }
+    if (Files.size(file) > MAX_FILE_BYTES) {
+      throw new IllegalArgumentException(file + " exceeds " + MAX_FILE_BYTES + " bytes");
+    }
+    try {
+      return Files.readString(file).replace("\uFEFF", "");
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(file + " is not UTF-8 text", e);
+    }
+  }
+
+  private static void writeEntries(Path file, Collection<String> entries) {
+    StringBuilder text = new StringBuilder();
+    entries.forEach(entry -> text.append(entry).append('\n'));
+    DurableFiles.replaceFile(file, text.toString().getBytes(StandardCharsets.UTF_8));
+  }
+}

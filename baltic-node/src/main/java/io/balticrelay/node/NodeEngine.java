@@ -1,0 +1,216 @@
+package io.balticrelay.node;
+
+import io.balticrelay.node.identity.Crypto;
+import io.balticrelay.node.identity.DeviceAuthenticator;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.ProtocolNode;
+import io.balticrelay.protocol.membership.MembershipConfig;
+import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.store.DiskStore;
+import io.balticrelay.transport.DeviceKeys;
+import io.balticrelay.transport.QuicTransport;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/** Opens a node's resources, connects them to the protocol, and releases them. */
+final class NodeEngine {
+  private static final int MAX_CRYPTO_THREAD_COUNT = 4;
+  private static final int FINAL_SYNC_TIMEOUT_SECONDS = 5;
+
+  final DeviceIdentity identity;
+  final NodeRuntime runtime;
+  final DiskStore store;
+  final FollowedChannels followedChannels;
+  final Transport transport;
+  final ProtocolCalls calls;
+  final Subscriptions subscriptions;
+  final ProtocolNode protocol;
+  final PostTracker posts;
+  final Random random = new SecureRandom();
+
+  private final EventLoop eventLoop;
+  private final EventLoopScheduler scheduler;
+
+  /** Releases the resources, the last acquired first. */
+  private final Deque<AutoCloseable> resources;
+
+  private boolean isStopped;
+
+  static NodeEngine start(NodeBuilder settings) throws IOException {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new NodeEngine(settings, resources);
+    } catch (IOException | RuntimeException e) {
+      releaseResources(resources);
+      throw e;
+    }
+  }
+
+  private NodeEngine(NodeBuilder settings, Deque<AutoCloseable> resources) throws IOException {
+    this.resources = resources;
+    identity = DeviceIdentity.load(settings.dataDirectory);
+    if (settings.runtime == null) {
+      int processorCount = Runtime.getRuntime().availableProcessors();
+      runtime = new NodeRuntime(1, Math.min(MAX_CRYPTO_THREAD_COUNT, processorCount));
+      resources.push(runtime);
+    } else {
+      runtime = settings.runtime;
+    }
+    runtime.getCryptoExecutor().execute(Crypto::preload);
+    eventLoop = runtime.selectEventLoop();
+    scheduler = new EventLoopScheduler(eventLoop);
+    calls = new ProtocolCalls(scheduler, runtime.getCallbackExecutor());
+
+    // The store's lock guards the whole data directory, so nothing is written before it is held.
+    store =
+        DiskStore.open(
+            settings.dataDirectory.resolve("store"),
+            identity.getMemberId(),
+            scheduler,
+            runtime.getDiskExecutor());
+    resources.push(() -> runOnEventLoop(this::closeStore));
+    subscriptions = new Subscriptions(store, runtime.getDiskExecutor());
+    NodeConfiguration configuration = new NodeConfiguration(settings.dataDirectory);
+    followedChannels = new FollowedChannels(configuration);
+    MembershipConfig membershipConfig =
+        new MembershipConfig(
+            identity.getDeviceClass(),
+            settings.reachability,
+            resolveContacts(settings.contacts, configuration.readContacts()));
+
+    QuicTransport socket = bindSocket(settings);
+    resources.push(() -> socket.close().awaitUninterruptibly());
+    transport = settings.transportDecorator.apply(socket);
+    followedChannels.addAll(settings.channels);
+
+    Authenticator authenticator =
+        new DeviceAuthenticator(identity, scheduler, runtime.getCryptoExecutor());
+    Ports ports = new Ports(scheduler, transport, store, authenticator, random);
+    EventDispatcher events =
+        new EventDispatcher(settings.listeners, followedChannels, this::getPosts);
+    protocol =
+        eventLoop
+            .submit(() -> new ProtocolNode(membershipConfig, ports, events, events))
+            .syncUninterruptibly()
+            .getNow();
+    posts =
+        new PostTracker(
+            identity.getMemberId(), protocol.getMessaging(), store, calls, followedChannels);
+    runOnEventLoop(() -> startProtocol(settings.isOffline));
+  }
+
+  private PostTracker getPosts() {
+    return posts;
+  }
+
+  private QuicTransport bindSocket(NodeBuilder settings) throws IOException {
+    DeviceKeys keys =
+        new DeviceKeys(identity.getPrivateKey(), identity.getCredential(), identity::isTrusted);
+    Future<QuicTransport> binding =
+        QuicTransport.bind(eventLoop, settings.listenAddress, keys, settings.packetHandler)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on UDP "
+              + Addresses.format(settings.listenAddress)
+              + ": "
+              + binding.cause().getMessage(),
+          binding.cause());
+    }
+    return binding.getNow();
+  }
+
+  /** Skips a configured name that does not resolve, so that a device without a network starts. */
+  private static List<InetSocketAddress> resolveContacts(
+      Set<InetSocketAddress> givenContacts, List<InetSocketAddress> configuredContacts) {
+    Set<InetSocketAddress> contacts = new LinkedHashSet<>(givenContacts);
+    for (InetSocketAddress contact : configuredContacts) {
+      try {
+        contacts.add(Addresses.resolve(contact));
+      } catch (IllegalArgumentException e) {
+        LoggerFactory.getLogger(BalticNode.class).warn("skipping a contact: {}", e.getMessage());
+      }
+    }
+    return List.copyOf(contacts);
+  }
+
+  private void startProtocol(boolean isOffline) {
+    store.setDeliveryListener(subscriptions::onDelivery);
+    followedChannels.getAll().values().forEach(protocol.getMessaging()::follow);
+    if (!isOffline) {
+      protocol.getMembership().connect();
+    }
+  }
+
+  /** Stops the node. If {@code isGraceful}, first tells the neighbors and syncs the store. */
+  void stop(boolean isGraceful) {
+    if (eventLoop.inEventLoop()) {
+      throw new IllegalStateException("a node cannot be closed from its protocol thread");
+    }
+    synchronized (this) {
+      if (isStopped) {
+        return;
+      }
+      isStopped = true;
+      if (isGraceful) {
+        disconnectAndSync();
+      }
+      scheduler.stop();
+      resources.push(subscriptions::close);
+      resources.push(calls::close);
+      releaseResources(resources);
+    }
+  }
+
+  private void disconnectAndSync() {
+    CountDownLatch syncLatch = new CountDownLatch(1);
+    scheduler.execute(
+        () -> {
+          protocol.getMembership().disconnect();
+          store.sync(failure -> syncLatch.countDown());
+        });
+    try {
+      if (!syncLatch.await(FINAL_SYNC_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        LoggerFactory.getLogger(BalticNode.class)
+            .warn("the final sync has not ended within {} s", FINAL_SYNC_TIMEOUT_SECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void closeStore() {
+    scheduler.stop();
+    releaseResource(store);
+  }
+
+  private void runOnEventLoop(Runnable task) {
+    eventLoop.submit(task).syncUninterruptibly();
+  }
+
+  private static void releaseResources(Deque<AutoCloseable> resources) {
+    resources.forEach(NodeEngine::releaseResource);
+  }
+
+  private static void releaseResource(AutoCloseable resource) {
+    try {
+      resource.close();
+    } catch (Exception e) {
+      LoggerFactory.getLogger(BalticNode.class).warn("cannot release a resource of the node", e);
+    }
+  }
+}

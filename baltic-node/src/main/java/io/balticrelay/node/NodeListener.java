@@ -1,0 +1,19 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.membership.Membership;
+
+/** Receives a node's events, in order, on its protocol thread. A method must not block. */
+public interface NodeListener {
+  /** Reports that the node went offline, is looking for its first link, or has a link. */
+  default void onStateChanged(Membership.State state) {}
+
+  /** Reports a link that entered the active view, or whose shared channels changed. */
+  default void onLinkUp(Membership.LinkStatus link) {}
+
+  /** Reports that the link to {@code peer} left the active view. */
+  default void onLinkDown(MemberId peer) {}
+
+  /** Reports that a followed channel has caught up with its neighbors, or has fallen behind. */
+  default void onCaughtUpChanged(String channel, boolean isCaughtUp) {}
+}

@@ -1,0 +1,30 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.overlay.NatType;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A snapshot of a node.
+ *
+ * @param addresses the addresses of the local UDP socket
+ * @param contacts the configured and learned contacts
+ * @param links the active view
+ * @param channels the progress of each followed channel, by name
+ * @param counters monotonic since the node started, by snake_case name
+ */
+public record NodeStatus(
+    MemberId id,
+    DeviceClass deviceClass,
+    Membership.State state,
+    NatType natType,
+    List<InetSocketAddress> addresses,
+    List<InetSocketAddress> contacts,
+    List<Membership.LinkStatus> links,
+    int pendingHandshakeCount,
+    Map<String, ChannelProgress> channels,
+    Map<String, Long> counters) {}

@@ -1,0 +1,89 @@
+package io.balticrelay.node;
+
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes calls to the protocol thread, and their results back to threads on which the application
+ * may block. Every future completes, at the latest when the node closes.
+ */
+final class ProtocolCalls {
+  private final Executor protocolExecutor;
+  private final Executor callbackExecutor;
+  private final Set<Promise<?>> pendingPromises = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosed;
+
+  ProtocolCalls(Executor protocolExecutor, Executor callbackExecutor) {
+    this.protocolExecutor = protocolExecutor;
+    this.callbackExecutor = callbackExecutor;
+  }
+
+  static BalticException createClosedException() {
+    return new BalticException(BalticException.Reason.CLOSED, "the node is closed");
+  }
+
+  /** Returns the result of {@code call}, which runs on the protocol thread. */
+  <T> CompletableFuture<T> supply(Supplier<T> call) {
+    return submit(promise -> promise.complete(call.get()));
+  }
+
+  CompletableFuture<Void> run(Runnable call) {
+    return submit(
+        promise -> {
+          call.run();
+          promise.complete(null);
+        });
+  }
+
+  /** Runs {@code call} on the protocol thread. It completes the promise then or later. */
+  <T> CompletableFuture<T> submit(Consumer<Promise<T>> call) {
+    Promise<T> promise = new Promise<>();
+    pendingPromises.add(promise);
+    if (isClosed) {
+      pendingPromises.remove(promise);
+      return CompletableFuture.failedFuture(createClosedException());
+    }
+    protocolExecutor.execute(
+        () -> {
+          try {
+            call.accept(promise);
+          } catch (RuntimeException e) {
+            promise.fail(e);
+          }
+        });
+    return promise.future;
+  }
+
+  /** Fails all pending and later calls. */
+  void close() {
+    isClosed = true;
+    for (Promise<?> promise : new ArrayList<>(pendingPromises)) {
+      if (pendingPromises.remove(promise)) {
+        promise.future.completeExceptionally(createClosedException());
+      }
+    }
+  }
+
+  /** The writing end of a call's future. */
+  final class Promise<T> {
+    private final CompletableFuture<T> future = new CompletableFuture<>();
+
+    void complete(@Nullable T value) {
+      if (pendingPromises.remove(this)) {
+        callbackExecutor.execute(() -> future.complete(value));
+      }
+    }
+
+    void fail(Throwable failure) {
+      if (pendingPromises.remove(this)) {
+        callbackExecutor.execute(() -> future.completeExceptionally(failure));
+      }
+    }
+  }
+}

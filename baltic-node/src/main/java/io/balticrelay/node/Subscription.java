@@ -1,0 +1,154 @@
+package io.balticrelay.node;
+
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.StoredMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one channel's messages from the disk, in offset order: first the stored ones, then new ones
+ * as they become durable. Nothing is buffered for it, so a slow reader costs the node nothing and
+ * misses nothing.
+ *
+ * <p>A subscription has one read at a time. A read that is cancelled or times out consumes no
+ * message. A callback of a read may block, but must not wait for the same subscription's next read.
+ */
+public final class Subscription implements AutoCloseable {
+  private static final int MAX_BATCH_MESSAGE_COUNT = 1024;
+  private static final int MAX_BATCH_PAYLOAD_BYTES = 256 * 1024;
+
+  private final Supplier<ChannelReader> readerSupplier;
+  private final Executor diskExecutor;
+  private final Consumer<Subscription> onClosed;
+
+  // Confined to the one task that runs serveRequests.
+  private long offset;
+  private @Nullable MessageId uncheckedId;
+
+  // Guarded by this.
+  private CompletableFuture<List<Message>> request = CompletableFuture.completedFuture(List.of());
+  private boolean acceptsEmptyBatch;
+  private boolean shouldRead;
+  private boolean isTaskRunning;
+  private @Nullable BalticException closeReason;
+
+  Subscription(
+      Supplier<ChannelReader> readerSupplier,
+      long afterOffset,
+      @Nullable MessageId afterId,
+      Executor diskExecutor,
+      Consumer<Subscription> onClosed) {
+    this.readerSupplier = readerSupplier;
+    this.offset = afterOffset;
+    this.uncheckedId = afterId;
+    this.diskExecutor = diskExecutor;
+    this.onClosed = onClosed;
+  }
+
+  /**
+   * Returns the next messages, at least one, as soon as there are any. While a read is incomplete,
+   * another call returns the same future. The future fails with {@link BalticException} if the
+   * offset does not match its id, the channel is unfollowed, or the subscription or node closes.
+   */
+  public CompletableFuture<List<Message>> readNext() {
+    return requestBatch(false);
+  }
+
+  /** Like {@link #readNext}, but returns an empty list instead of waiting for a new message. */
+  public CompletableFuture<List<Message>> readAvailable() {
+    return requestBatch(true);
+  }
+
+  /** Ends the subscription, and fails its incomplete read. */
+  @Override
+  public void close() {
+    terminate(new BalticException(Reason.CLOSED, "the subscription is closed"));
+  }
+
+  void terminate(BalticException reason) {
+    CompletableFuture<List<Message>> lastRequest;
+    synchronized (this) {
+      if (closeReason != null) {
+        return;
+      }
+      closeReason = reason;
+      lastRequest = request;
+    }
+    onClosed.accept(this);
+    lastRequest.completeExceptionally(reason);
+  }
+
+  /** Reports that the channel has more durable messages. Never blocks on the reader. */
+  synchronized void onDelivery() {
+    shouldRead = true;
+    if (!isTaskRunning && !request.isDone() && closeReason == null) {
+      isTaskRunning = true;
+      diskExecutor.execute(this::serveRequests);
+    }
+  }
+
+  private synchronized CompletableFuture<List<Message>> requestBatch(boolean acceptsEmptyBatch) {
+    if (closeReason != null) {
+      return CompletableFuture.failedFuture(closeReason);
+    }
+    if (request.isDone()) {
+      request = new CompletableFuture<>();
+      this.acceptsEmptyBatch = acceptsEmptyBatch;
+      onDelivery();
+    }
+    return request;
+  }
+
+  private void serveRequests() {
+    while (true) {
+      CompletableFuture<List<Message>> currentRequest;
+      boolean mayBeEmpty;
+      synchronized (this) {
+        if (request.isDone() || !shouldRead) {
+          isTaskRunning = false;
+          return;
+        }
+        shouldRead = false;
+        currentRequest = request;
+        mayBeEmpty = acceptsEmptyBatch;
+      }
+      try {
+        List<Message> batch = readBatch();
+        long lastOffset = batch.isEmpty() ? offset : batch.get(batch.size() - 1).offset();
+        if ((mayBeEmpty || !batch.isEmpty()) && currentRequest.complete(batch)) {
+          offset = lastOffset;
+        }
+      } catch (RuntimeException e) {
+        currentRequest.completeExceptionally(e);
+      }
+    }
+  }
+
+  private List<Message> readBatch() {
+    ChannelReader reader = readerSupplier.get();
+    if (uncheckedId != null
+        && !reader.hasMessage(offset, uncheckedId.author(), uncheckedId.postId())) {
+      throw new BalticException(
+          Reason.OFFSET_MISMATCH,
+          "offset "
+              + offset
+              + " does not hold message "
+              + uncheckedId
+              + "; read again from offset 0 and skip the ids that you have processed");
+    }
+    uncheckedId = null;
+    List<Message> batch = new ArrayList<>();
+    for (StoredMessage message :
+        reader.read(offset, MAX_BATCH_MESSAGE_COUNT, MAX_BATCH_PAYLOAD_BYTES)) {
+      MessageId id = new MessageId(message.author(), message.postId());
+      batch.add(new Message(message.offset(), id, message.sequence(), message.payload()));
+    }
+    return batch;
+  }
+}
