@@ -17,13 +17,15 @@ import java.util.function.Predicate;
 /** Tells every peer of every advance of a channel's log, by eager push or by a batched IHAVE. */
 public final class Broadcaster {
   private final Channel channel;
+  private final TreePolicy tree;
   private final Runnable flushRequest;
   private final Map<ChannelPeer, Map<MemberId, List<FeedPosition>>> unannouncedHeads =
       new HashMap<>();
 
   /** Takes the task that schedules a call of {@link #flushAnnouncements()}. */
-  public Broadcaster(Channel channel, Runnable flushRequest) {
+  public Broadcaster(Channel channel, TreePolicy tree, Runnable flushRequest) {
     this.channel = channel;
+    this.tree = tree;
     this.flushRequest = flushRequest;
   }
 
@@ -52,7 +54,11 @@ public final class Broadcaster {
       // Sequence numbers do not tell which branches of a forked feed a peer has.
       if (!isInformed || heads.size() > 1) {
         unannouncedHeads.computeIfAbsent(peer, unused -> new LinkedHashMap<>()).put(author, heads);
-        flushRequest.run();
+        if (tree.isBatchingAnnouncements()) {
+          flushRequest.run();
+        } else {
+          sendAnnouncements(peer, gossip.hopCount());
+        }
       } else {
         Map<MemberId, List<FeedPosition>> pending = unannouncedHeads.get(peer);
         if (pending != null) {
@@ -90,6 +96,10 @@ public final class Broadcaster {
 
   /** Sends the pending announcements. Returns false if the peer's queue has no room for them. */
   public boolean flushAnnouncements(ChannelPeer peer) {
+    return sendAnnouncements(peer, 0);
+  }
+
+  private boolean sendAnnouncements(ChannelPeer peer, int hopCount) {
     if (peer.getLink().isLiveLaneFull()) {
       flushRequest.run();
       return false;
@@ -99,7 +109,7 @@ public final class Broadcaster {
       List<FeedPosition> heads = new ArrayList<>(pending.size());
       pending.values().forEach(heads::addAll);
       for (List<FeedPosition> chunk : Positions.splitList(heads)) {
-        peer.send(new IHaveFrame(channel.getId(), chunk));
+        peer.send(new IHaveFrame(channel.getId(), chunk, hopCount));
       }
     }
     return true;

@@ -9,10 +9,15 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.List;
 
-/** A version vector delta: all current heads of each author whose feed has advanced. */
-public record IHaveFrame(ChannelId channel, List<FeedPosition> heads) implements ChannelFrame {
+/**
+ * A version vector delta: all current heads of each author whose feed has advanced.
+ *
+ * @param hopCount the one that a push of the single announced message would have; 0 in a batch
+ */
+public record IHaveFrame(ChannelId channel, List<FeedPosition> heads, int hopCount)
+    implements ChannelFrame {
   public static IHaveFrame readFrom(ChannelId channel, WireReader reader) {
-    return new IHaveFrame(channel, Positions.readList(reader));
+    return new IHaveFrame(channel, Positions.readList(reader), reader.readByte());
   }
 
   @Override
@@ -23,5 +28,6 @@ public record IHaveFrame(ChannelId channel, List<FeedPosition> heads) implements
   @Override
   public void writeFields(WireWriter writer) {
     writer.writeList(heads, FeedPosition::writeTo);
+    writer.writeByte(hopCount);
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * broadcasts. Penalties keep phones, congested members and members that are catching up at the
  * leaves wherever another route exists.
  */
-public final class RootedTree implements TreePolicy {
+final class RootedTree implements TreePolicy {
   private static final int HOP_COST = 2;
   private static final int PHONE_COST = 150;
   private static final int CATCHING_UP_COST = 300;
@@ -56,12 +56,17 @@ public final class RootedTree implements TreePolicy {
     }
   }
 
-  public RootedTree(Channel channel, ChildBudget budget) {
+  RootedTree(Channel channel, ChildBudget budget) {
     this.channel = channel;
     this.context = channel.getContext();
     this.budget = budget;
     this.updateAlarm = context.createAlarm(this::updateTree);
     this.shortId = context.getSelf().hashCode();
+  }
+
+  @Override
+  public boolean isBatchingAnnouncements() {
+    return true;
   }
 
   @Override

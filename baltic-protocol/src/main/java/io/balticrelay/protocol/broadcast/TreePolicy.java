@@ -7,6 +7,9 @@ import io.balticrelay.protocol.channel.ChannelPeer;
  * is announced and then requested.
  */
 public interface TreePolicy {
+  /** Returns false if each message is to be announced at once, with its hop count. */
+  boolean isBatchingAnnouncements();
+
   void onPeerAdded(ChannelPeer peer);
 
   void onPeerRemoved(ChannelPeer peer);
@@ -15,7 +18,9 @@ public interface TreePolicy {
 
   void onPrune(ChannelPeer peer, PruneFrame prune);
 
-  void onRoute(ChannelPeer peer, RouteFrame route);
+  default void onRoute(ChannelPeer peer, RouteFrame route) {}
+
+  default void onIHave(ChannelPeer peer, IHaveFrame frame) {}
 
   /** Reports an eager push from {@code peer}, before it is verified. */
   void onGossip(ChannelPeer peer, GossipFrame gossip, boolean isDuplicate);
@@ -24,5 +29,5 @@ public interface TreePolicy {
   void onRepaired(ChannelPeer peer);
 
   /** Reconsiders the links. Called once a second, and when the channel's state changes. */
-  void updateTree();
+  default void updateTree() {}
 }

@@ -4,7 +4,6 @@ import io.balticrelay.protocol.broadcast.Broadcaster;
 import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.broadcast.PruneFrame;
-import io.balticrelay.protocol.broadcast.RootedTree;
 import io.balticrelay.protocol.broadcast.RouteFrame;
 import io.balticrelay.protocol.broadcast.TreePolicy;
 import io.balticrelay.protocol.channel.Channel;
@@ -66,8 +65,8 @@ final class ChannelSession implements Publisher.Host {
     this.channel = channel;
     this.context = channel.getContext();
     this.shared = shared;
-    tree = new RootedTree(channel, shared.childBudget());
-    broadcaster = new Broadcaster(channel, shared.announcementRequest());
+    tree = shared.treeMode().createPolicy(channel, shared.childBudget());
+    broadcaster = new Broadcaster(channel, tree, shared.announcementRequest());
     missingFeeds = new MissingFeeds(channel, shared.downloader());
     vectorExchange = new VectorExchange(channel, missingFeeds);
     receiver = new RangeReceiver(channel, missingFeeds, shared.downloader(), this::onAppended);
@@ -212,6 +211,7 @@ final class ChannelSession implements Publisher.Host {
     for (FeedPosition head : announcement.heads()) {
       broadcaster.cancelAnnouncement(peer, head);
     }
+    tree.onIHave(peer, announcement);
     missingFeeds.addOffers(peer, announcement.heads(), false);
   }
 

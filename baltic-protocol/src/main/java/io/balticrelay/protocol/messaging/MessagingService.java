@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.broadcast.ChildBudget;
+import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelFrame;
@@ -49,6 +50,12 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
 
   /** Resumes carrying the channels of the previous run, and registers with the store. */
   public MessagingService(Ports ports, Overlay overlay, Messaging.Listener listener) {
+    this(ports, overlay, listener, TreeMode.ROOTED);
+  }
+
+  /** Uses {@code treeMode} instead of the default. */
+  public MessagingService(
+      Ports ports, Overlay overlay, Messaging.Listener listener, TreeMode treeMode) {
     context = new NodeContext(ports, overlay);
     maintenanceAlarm = context.createAlarm(this::runMaintenance);
     Alarm announceAlarm =
@@ -56,6 +63,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     int announceMillis = context.isLaptop() ? LAPTOP_ANNOUNCE_MILLIS : PHONE_ANNOUNCE_MILLIS;
     shared =
         new SharedServices(
+            treeMode,
             new Downloader(context),
             new Uploader(context),
             new ChildBudget(context),

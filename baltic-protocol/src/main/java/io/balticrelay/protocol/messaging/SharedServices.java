@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.broadcast.ChildBudget;
+import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.replication.CarriedChannels;
 import io.balticrelay.protocol.sync.Downloader;
 import io.balticrelay.protocol.sync.Uploader;
@@ -11,6 +12,7 @@ import io.balticrelay.protocol.sync.Uploader;
  * @param announcementRequest schedules the next batch of announcements of all channels
  */
 record SharedServices(
+    TreeMode treeMode,
     Downloader downloader,
     Uploader uploader,
     ChildBudget childBudget,

@@ -1,0 +1,24 @@
+package io.balticrelay.protocol.broadcast;
+
+import io.balticrelay.protocol.channel.Channel;
+
+/**
+ * The rules that choose a channel's eager links. All members of a deployment must use the same.
+ *
+ * <p>The modes of the Plumtree paper are off by default. They need no root and no routes, and suit
+ * one sender at a time, but overlapping broadcasts make them prune and graft without end. Turn them
+ * on to reproduce the paper's experiments. See journal/broadcast-tree.md.
+ */
+public enum TreeMode {
+  ROOTED,
+  /** Prunes on a duplicate, grafts on a timeout, and announces each message at once. */
+  PAPER,
+  /** Also swaps an eager link for a lazy one that has announced a message from fewer hops. */
+  PAPER_WITH_HOP_OPTIMIZATION;
+
+  public TreePolicy createPolicy(Channel channel, ChildBudget budget) {
+    return this == ROOTED
+        ? new RootedTree(channel, budget)
+        : new PaperTree(channel, this == PAPER_WITH_HOP_OPTIMIZATION);
+  }
+}

@@ -1,0 +1,202 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.broadcast.IHaveFrame;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.sync.RequestFrame;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatchUpTest {
+  private final FakeFleet fleet = new FakeFleet(1);
+  private final List<FakeDevice> laptops = fleet.addMesh(4);
+  private final FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+  private void storeHistory(int authorCount, int messageCount, int payloadBytes) {
+    for (int index = 0; index < authorCount; index++) {
+      FakeFleet.storeRanges(laptops, fleet.createFeed(messageCount, payloadBytes));
+    }
+  }
+
+  private void assertCaughtUp(FakeDevice device, FakeDevice source) {
+    assertThat(device.getLog().getMessageCount()).isEqualTo(source.getLog().getMessageCount());
+    assertThat(device.getLog().getVectorHash()).isEqualTo(source.getLog().getVectorHash());
+    assertThat(device.getStatus().isCaughtUp()).isTrue();
+    assertThat(device.getStatus().missingCount()).isZero();
+    assertThat(device.rejections).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300,40,1024", "1,12000,1024", "3,60,65536", "20000,1,0"})
+  void fetchesHistoryFromAllNeighborsAboutOnce(int authorCount, int messageCount, int size) {
+    storeHistory(authorCount, messageCount, size);
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(100);
+    assertThat(phone.getStatus().isCaughtUp()).isFalse();
+    fleet.advanceTime(2_500);
+
+    assertCaughtUp(phone, laptops.get(0));
+    assertThat(phone.getCounter("fetched_messages"))
+        .isLessThan((long) (1.1 * authorCount * messageCount));
+    assertThat(laptops).allMatch(laptop -> laptop.getCounter("served_bytes") > 100_000);
+    assertThat(fleet.sumCounter("gossip_received")).isZero();
+    assertThat(phone.getCounter("grafts_sent")).isLessThan(4);
+  }
+
+  @Test
+  void changesSourceWhenOneFallsSilentAndAnotherDies() {
+    storeHistory(50, 300, 1024);
+    fleet.linkToAll(phone, laptops);
+
+    fleet.advanceTime(500);
+    laptops.get(1).findLink(phone).filter = frame -> null;
+    fleet.advanceTime(500);
+    laptops.get(2).disconnect();
+    assertThat(phone.getStatus().missingCount()).isBetween(1L, 14_000L);
+    fleet.advanceTime(3_000);
+
+    assertCaughtUp(phone, laptops.get(0));
+    assertThat(phone.getCounter("fetched_messages")).isLessThan(16_500);
+  }
+
+  @Test
+  void keepsLiveMessagesThatArriveBeyondTheGap() {
+    FakeDevice author = laptops.get(0);
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(author.authenticator, null, 5_000, 1024));
+    fleet.linkToAll(phone, laptops);
+
+    for (int index = 0; index < 50; index++) {
+      author.postMessage();
+      fleet.advanceTime(30);
+    }
+    fleet.advanceTime(1_000);
+
+    assertCaughtUp(phone, author);
+    assertThat(phone.getLog().getPostIds()).hasSize(5_050).isSorted();
+  }
+
+  @Test
+  void sendsHeadsInProportionToTheDifference() {
+    storeHistory(2_000, 1, 10);
+    FakeFleet.storeRanges(List.of(phone), laptops.get(0).getLog().getRanges());
+    storeHistory(2, 1, 10);
+
+    fleet.linkDevices(phone, laptops.get(0));
+    fleet.advanceTime(500);
+
+    assertCaughtUp(phone, laptops.get(0));
+    assertThat(fleet.sumCounter("digest_heads_sent")).isLessThan(60);
+  }
+
+  @Test
+  void spreadsMessagesOfReturningHolderInSilentChannel() {
+    storeHistory(10, 100, 10);
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(5, 10));
+
+    fleet.linkDevices(phone, laptops.get(0));
+    fleet.advanceTime(2_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(1_005);
+    laptops.forEach(laptop -> assertCaughtUp(laptop, phone));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1,1", "10,1,1", "10,3,40", "10,40,3", "600,900,700", "600,700,900"})
+  void replicatesBothBranchesOfForkedFeed(int commonCount, int laptopCount, int phoneCount) {
+    List<VerifiedRange> common = fleet.extendFeed(phone.authenticator, null, commonCount, 500);
+    VerifiedRange last = common.isEmpty() ? null : common.get(common.size() - 1);
+    FakeFleet.storeRanges(fleet.devices, common);
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(phone.authenticator, last, laptopCount, 500));
+    FakeFleet.storeRanges(
+        List.of(phone), fleet.extendFeed(phone.authenticator, last, phoneCount, 500));
+
+    fleet.linkToAll(phone, laptops.subList(0, 2));
+    fleet.advanceTime(4_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(commonCount + laptopCount + phoneCount);
+    laptops.forEach(laptop -> assertCaughtUp(laptop, phone));
+  }
+
+  @Test
+  void refetchesMessagesAfterDamage() {
+    storeHistory(5, 100, 100);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(2_000);
+
+    phone.getLog().truncateRanges(2);
+    phone.store.damageListener.accept(FakeFleet.CHANNEL);
+    assertThat(phone.getStatus().isCaughtUp()).isFalse();
+    fleet.advanceTime(1_000);
+
+    assertCaughtUp(phone, laptops.get(0));
+  }
+
+  @Test
+  void findsUnannouncedMessagesByHashComparison() {
+    FakeFleet.storeRanges(laptops.subList(0, 1), fleet.createFeed(3, 10));
+
+    fleet.advanceTime(7_000);
+
+    laptops.forEach(laptop -> assertCaughtUp(laptop, laptops.get(0)));
+  }
+
+  @Test
+  void resumesWhenFullDiskHasRoomAgain() {
+    storeHistory(5, 100, 100);
+    phone.store.isDiskFull = true;
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(5_000);
+    assertThat(phone.getStatus().isCaughtUp()).isFalse();
+
+    phone.store.isDiskFull = false;
+    fleet.advanceTime(2_000);
+
+    assertCaughtUp(phone, laptops.get(0));
+  }
+
+  @Test
+  void forgetsHeadThatItsAnnouncerCannotSupply() {
+    FeedPosition head = new FeedPosition(new MemberId(7), 1L << 50, 0);
+    FakeLink link = laptops.get(0).findLink(laptops.get(1));
+
+    link.send(new IHaveFrame(FakeFleet.CHANNEL, List.of(head), 0));
+    fleet.advanceTime(2_000);
+
+    assertCaughtUp(laptops.get(1), laptops.get(0));
+    assertThat(link.reverse.getSentFrames(RequestFrame.class))
+        .as("the requests of one initial window")
+        .hasSizeBetween(1, 4);
+  }
+
+  @Test
+  void refusesRequestsAboveCapacityAndStarvesNobody() {
+    storeHistory(10, 100, 1024);
+    List<FakeDevice> crowd = new ArrayList<>();
+    while (crowd.size() < 40) {
+      crowd.add(fleet.addFollower(DeviceClass.PHONE));
+      fleet.linkDevices(crowd.get(crowd.size() - 1), laptops.get(0));
+    }
+    fleet.advanceTime(6_000);
+
+    assertThat(laptops.get(0).getCounter("requests_refused")).isPositive();
+    crowd.forEach(device -> assertCaughtUp(device, laptops.get(0)));
+  }
+
+  @Test
+  void isNotCaughtUpWithoutLinks() {
+    fleet.advanceTime(10_000);
+    assertThat(phone.getStatus().isCaughtUp()).isFalse();
+
+    laptops.get(0).disconnect();
+    fleet.advanceTime(10_000);
+    assertThat(laptops.get(0).getStatus().isCaughtUp()).isFalse();
+  }
+}

@@ -1,0 +1,139 @@
+package io.balticrelay.protocol.messaging;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.overlay.Overlay;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.Scheduler;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+
+/** A messaging service on fake ports, with a membership that the test controls. */
+final class FakeDevice implements Overlay {
+  final MemberId id;
+  final FakeAuthenticator authenticator;
+  final List<FakeLink> links = new ArrayList<>();
+  final List<String> rejections = new ArrayList<>();
+  FakeStore store;
+  MessagingService service;
+
+  private final FakeFleet fleet;
+  private final DeviceClass deviceClass;
+  private List<ChannelId> channels = List.of();
+  private int generation;
+
+  FakeDevice(FakeFleet fleet, int index, DeviceClass deviceClass) {
+    this.fleet = fleet;
+    this.deviceClass = deviceClass;
+    this.authenticator = FakeAuthenticator.createForIndex(index, fleet.scheduler);
+    this.id = authenticator.getCredential().getMemberId();
+    restartWithEmptyDisk();
+  }
+
+  void restartWithEmptyDisk() {
+    store = new FakeStore(id, fleet.scheduler);
+    restart();
+  }
+
+  /** Starts a new service on the same store. It follows nothing and has no link. */
+  void restart() {
+    disconnect();
+    generation++;
+    Ports ports = new Ports(createScheduler(), null, store, authenticator, fleet.random);
+    service = new MessagingService(ports, this, new Messaging.Listener() {}, fleet.treeMode);
+  }
+
+  private Scheduler createScheduler() {
+    int ownGeneration = generation;
+    return new Scheduler() {
+      @Override
+      public long getTimeMillis() {
+        return fleet.scheduler.getTimeMillis();
+      }
+
+      @Override
+      public Timer schedule(long delayMillis, Runnable task) {
+        return fleet.scheduler.schedule(
+            delayMillis,
+            () -> {
+              if (generation == ownGeneration) {
+                task.run();
+              }
+            });
+      }
+    };
+  }
+
+  void disconnect() {
+    new ArrayList<>(links).forEach(FakeLink::close);
+  }
+
+  FakeLink findLink(FakeDevice target) {
+    return links.stream().filter(link -> link.target == target).findFirst().orElse(null);
+  }
+
+  /** Posts a new message in the fleet's channel and returns its id. */
+  long postMessage() {
+    Post post = fleet.createPost(100);
+    service.post(FakeFleet.CHANNEL, post, failure -> {});
+    return post.id();
+  }
+
+  FakeLog getLog() {
+    return store.openLog(FakeFleet.CHANNEL);
+  }
+
+  List<MemberId> getHolders(long postId) {
+    return service.getHolders(FakeFleet.CHANNEL, postId);
+  }
+
+  Messaging.ChannelStatus getStatus() {
+    return service.getChannelStatus(FakeFleet.CHANNEL);
+  }
+
+  long getCounter(String name) {
+    return service.getCounters().get(name);
+  }
+
+  @Override
+  public PeerDescriptor getDescriptor() {
+    return new PeerDescriptor(id, deviceClass, NatType.CONE, channels);
+  }
+
+  @Override
+  public void setCarriedChannels(Collection<ChannelId> carried) {
+    channels = List.copyOf(new TreeSet<>(carried));
+    for (FakeLink link : links) {
+      fleet.scheduler.schedule(10, () -> link.target.service.onNeighborChanged(link.reverse));
+    }
+  }
+
+  @Override
+  public MemberId getLeader(ChannelId channel) {
+    return id;
+  }
+
+  @Override
+  public boolean isSettled(ChannelId channel) {
+    return !links.isEmpty();
+  }
+
+  @Override
+  public void requestLink(ChannelId channel) {}
+
+  @Override
+  public void retainLink(Neighbor neighbor) {}
+
+  @Override
+  public void rejectPeer(Neighbor neighbor, String reason) {
+    rejections.add(reason);
+    fleet.scheduler.schedule(0, ((FakeLink) neighbor)::close);
+  }
+}

@@ -1,0 +1,102 @@
+package io.balticrelay.protocol.messaging;
+
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** One direction of a link with a fixed delay and rate. Frames pass through their wire format. */
+final class FakeLink implements Neighbor {
+  private static final int DELAY_MILLIS = 10;
+  private static final int BULK_BYTES_PER_MILLI = 2_500;
+
+  final FakeDevice target;
+  FakeLink reverse;
+  boolean isOpen = true;
+
+  /** Replaces each frame before it is sent; null drops it. */
+  UnaryOperator<Frame> filter = frame -> frame;
+
+  int roundTripMillis = 2 * DELAY_MILLIS;
+  long queuedLiveBytes;
+  final List<Frame> sentFrames = new ArrayList<>();
+
+  private final Scheduler scheduler;
+  private long bulkIdleMillis;
+
+  FakeLink(FakeDevice target, Scheduler scheduler) {
+    this.target = target;
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public PeerDescriptor getDescriptor() {
+    return target.getDescriptor();
+  }
+
+  @Override
+  public void send(Frame original) {
+    Frame frame = filter.apply(original);
+    if (frame == null || !isOpen) {
+      return;
+    }
+    sentFrames.add(frame);
+    byte[] bytes = WireWriter.encode(frame::writeTo);
+    if (bytes.length >= Frame.MAX_BYTES) {
+      throw new AssertionError("frame of " + bytes.length + " bytes");
+    }
+    long nowMillis = scheduler.getTimeMillis();
+    long delayMillis = DELAY_MILLIS;
+    if (frame.getLane() == Lane.BULK) {
+      bulkIdleMillis = Math.max(bulkIdleMillis, nowMillis) + bytes.length / BULK_BYTES_PER_MILLI;
+      delayMillis += bulkIdleMillis - nowMillis;
+    }
+    Frame decoded =
+        WireReader.decode(
+            ByteBuffer.wrap(bytes), reader -> MessagingFrames.readFrame(frame.getType(), reader));
+    scheduler.schedule(
+        delayMillis,
+        () -> {
+          if (isOpen) {
+            target.service.onFrame(reverse, decoded);
+          }
+        });
+  }
+
+  @Override
+  public long getQueuedBytes(Lane lane) {
+    return lane == Lane.BULK
+        ? Math.max(0, bulkIdleMillis - scheduler.getTimeMillis()) * BULK_BYTES_PER_MILLI
+        : queuedLiveBytes;
+  }
+
+  @Override
+  public int getRoundTripMillis() {
+    return roundTripMillis;
+  }
+
+  @Override
+  public boolean isRelayed() {
+    return false;
+  }
+
+  <T> List<T> getSentFrames(Class<T> type) {
+    return sentFrames.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  void close() {
+    if (isOpen) {
+      isOpen = false;
+      reverse.close();
+      target.links.remove(reverse);
+      target.service.onNeighborDown(reverse);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.balticrelay.protocol.messaging;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.port.Outbox;
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.port.StoreException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A store in memory, whose writes and syncs can be made to fail. */
+final class FakeStore implements MessageStore, Outbox {
+  private static final int SYNC_MILLIS = 3;
+
+  boolean isDiskFull;
+  boolean isSyncFailing;
+  Consumer<ChannelId> damageListener;
+
+  private final MemberId self;
+  private final Scheduler scheduler;
+  private final Map<ChannelId, FakeLog> logs = new HashMap<>();
+  private final Map<String, byte[]> states = new HashMap<>();
+  private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
+  private final Map<Long, List<MemberId>> holdersByPostId = new HashMap<>();
+
+  FakeStore(MemberId self, Scheduler scheduler) {
+    this.self = self;
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public FakeLog openLog(ChannelId channel) {
+    return logs.computeIfAbsent(channel, unused -> new FakeLog(self, () -> isDiskFull));
+  }
+
+  @Override
+  public Outbox getOutbox() {
+    return this;
+  }
+
+  @Override
+  public byte[] readState(String key) {
+    return states.get(key);
+  }
+
+  @Override
+  public void writeState(String key, byte[] value) {
+    states.put(key, value);
+  }
+
+  @Override
+  public void sync(SyncCallback callback) {
+    StoreException failure = isSyncFailing ? new StoreException("sync failed", false, null) : null;
+    scheduler.schedule(SYNC_MILLIS, () -> callback.onResult(failure));
+  }
+
+  @Override
+  public void setDamageListener(Consumer<ChannelId> listener) {
+    damageListener = listener;
+  }
+
+  @Override
+  public void add(ChannelId channel, Post post) {
+    if (isDiskFull) {
+      throw new StoreException("the disk is full", true, null);
+    }
+    getPending(channel).put(post.id(), post);
+  }
+
+  @Override
+  public List<ChannelId> getPendingChannels() {
+    return pendingPosts.keySet().stream().filter(id -> !getPending(id).isEmpty()).toList();
+  }
+
+  @Override
+  public List<Post> getPendingPosts(ChannelId channel) {
+    return List.copyOf(getPending(channel).values());
+  }
+
+  @Override
+  public boolean isPending(ChannelId channel, long postId) {
+    return getPending(channel).containsKey(postId);
+  }
+
+  @Override
+  public void markSaved(ChannelId channel, long postId, List<MemberId> holders) {
+    getPending(channel).remove(postId);
+    holdersByPostId.put(postId, holders);
+  }
+
+  @Override
+  public List<MemberId> getHolders(ChannelId channel, long postId) {
+    return holdersByPostId.getOrDefault(postId, List.of());
+  }
+
+  private Map<Long, Post> getPending(ChannelId channel) {
+    return pendingPosts.computeIfAbsent(channel, unused -> new LinkedHashMap<>());
+  }
+}

@@ -1,0 +1,81 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random posts, link changes, restarts and restores, after which all logs must converge. */
+class RandomFaultTest {
+  private static final int DEVICE_COUNT = 8;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("baltic.seedCount", 20));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void convergesAndSavesEveryPendingPost(long seed) {
+    FakeFleet fleet = new FakeFleet(seed);
+    for (int index = 0; index < DEVICE_COUNT; index++) {
+      fleet.addFollower(index % 2 == 0 ? DeviceClass.LAPTOP : DeviceClass.PHONE);
+    }
+    for (int step = 0; step < 600; step++) {
+      applyRandomEvent(fleet);
+      fleet.advanceTime(fleet.random.nextInt(fleet.random.nextBoolean() ? 15 : 300));
+    }
+    Set<Long> survivingPostIds = new HashSet<>();
+    for (FakeDevice device : fleet.devices) {
+      survivingPostIds.addAll(device.getLog().getPostIds());
+      device.store.getPendingPosts(FakeFleet.CHANNEL).forEach(p -> survivingPostIds.add(p.id()));
+      device.store.isDiskFull = false;
+      device.service.follow(FakeFleet.CHANNEL);
+      fleet.linkToAll(device, fleet.devices);
+    }
+    fleet.advanceTime(20_000);
+
+    for (FakeDevice device : fleet.devices) {
+      assertThat(device.getLog().getPostIds()).containsAll(survivingPostIds);
+      assertThat(device.getLog().getVectorHash())
+          .isEqualTo(fleet.devices.get(0).getLog().getVectorHash());
+      assertThat(device.store.getPendingChannels()).isEmpty();
+      assertThat(device.getStatus().isCaughtUp()).isTrue();
+      assertThat(device.getStatus().missingCount()).isZero();
+      assertThat(device.rejections).isEmpty();
+    }
+    assertThat(fleet.devices.stream().mapToInt(d -> d.getStatus().eagerPeers().size()).sum())
+        .isEqualTo(2 * (DEVICE_COUNT - 1));
+  }
+
+  private static void applyRandomEvent(FakeFleet fleet) {
+    FakeDevice device = fleet.devices.get(fleet.random.nextInt(DEVICE_COUNT));
+    FakeDevice other = fleet.devices.get(fleet.random.nextInt(DEVICE_COUNT));
+    int kind = fleet.random.nextInt(100);
+    if (kind < 45) {
+      device.service.follow(FakeFleet.CHANNEL);
+      for (int count = kind == 0 ? 150 : 1 + kind % 3; count > 0; count--) {
+        device.postMessage();
+      }
+    } else if (kind < 65) {
+      fleet.linkDevices(device, other);
+    } else if (kind < 80) {
+      device.disconnect();
+    } else if (kind < 84) {
+      device.restart();
+    } else if (kind < 88) {
+      device.restartWithEmptyDisk();
+    } else if (kind < 92) {
+      device.store.isDiskFull = false;
+      device.getLog().truncateRanges(fleet.random.nextInt(device.getLog().getRanges().size() + 1));
+      device.store.damageListener.accept(FakeFleet.CHANNEL);
+    } else if (kind < 96) {
+      device.store.isDiskFull = kind == 92;
+    } else {
+      device.service.unfollow(FakeFleet.CHANNEL);
+    }
+  }
+}
