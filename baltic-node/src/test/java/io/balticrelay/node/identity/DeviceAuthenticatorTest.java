@@ -1,0 +1,129 @@
+package io.balticrelay.node.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+
+class DeviceAuthenticatorTest {
+  private static final ChannelId CHANNEL = new ChannelId(1);
+
+  private final Authority authority = Authority.fromSeed(1);
+  private final DeviceIdentity author = authority.deriveDevice(0, DeviceClass.PHONE);
+  private final DeviceIdentity reader = authority.deriveDevice(1, DeviceClass.PHONE);
+  private final List<Post> posts = List.of(createPost(1, "a"), createPost(2, "b"));
+  private final Deque<Runnable> workerTasks = new ArrayDeque<>();
+  private final Deque<Runnable> protocolTasks = new ArrayDeque<>();
+  private final Authenticator authenticator =
+      new DeviceAuthenticator(reader, protocolTasks::add, workerTasks::add);
+
+  @Test
+  void hashesRangeLikeSingleMessages() {
+    Authenticator signer = new DeviceAuthenticator(author, protocolTasks::add, workerTasks::add);
+    VerifiedRange first = signer.sign(CHANNEL, 1, Hash.ZERO, posts.get(0));
+    VerifiedRange second = signer.sign(CHANNEL, 2, first.getLastHash(), posts.get(1));
+    MessageRange joined =
+        new MessageRange(
+            author.getMemberId(),
+            1,
+            Hash.ZERO,
+            author.getCredential(),
+            posts,
+            second.range().signature());
+    assertThat(reader.verifyRange(CHANNEL, joined, author.getCredential()).hashes())
+        .containsExactly(first.getLastHash(), second.getLastHash());
+  }
+
+  @Test
+  void rejectsChangeOfAnyByte() {
+    for (long firstSequence : List.of(1L, 5L)) {
+      MessageRange range = author.signRange(CHANNEL, firstSequence, Hash.ZERO, posts).range();
+      byte[] bytes = WireWriter.encode(range::writeTo);
+      assertThat(isAccepted(bytes)).isTrue();
+      for (int index = 0; index < bytes.length; index++) {
+        byte[] altered = bytes.clone();
+        altered[index] ^= 2;
+        assertThat(isAccepted(altered)).as("byte %d", index).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void rejectsOtherChannelAuthorOrDeployment() {
+    MessageRange range = author.signRange(CHANNEL, 1, Hash.ZERO, posts).range();
+    assertThat(reader.verifyRange(new ChannelId(2), range, author.getCredential())).isNull();
+    assertThat(reader.verifyRange(CHANNEL, range, reader.getCredential())).isNull();
+    DeviceIdentity outsider = Authority.fromSeed(2).deriveDevice(0, DeviceClass.PHONE);
+    MessageRange foreign = outsider.signRange(CHANNEL, 1, Hash.ZERO, posts).range();
+    assertThat(reader.verifyRange(CHANNEL, foreign, outsider.getCredential())).isNull();
+  }
+
+  @Test
+  void reportsResultsInOrderOfCalls() {
+    List<Long> sequences = new ArrayList<>();
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      authenticator.verify(
+          CHANNEL,
+          author.signRange(CHANNEL, sequence, Hash.ZERO, posts).range(),
+          author.getCredential(),
+          result -> sequences.add(result.range().firstSequence()));
+    }
+    while (!workerTasks.isEmpty()) {
+      assertThat(sequences).isEmpty();
+      workerTasks.removeLast().run();
+      protocolTasks.remove().run();
+    }
+    assertThat(sequences).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void providersAgree() {
+    Assumptions.assumeTrue(ConscryptProvider.isAvailable());
+    byte[] message = {1, 2, 3};
+    byte[] publicKey = author.getCredential().getPublicKey();
+    byte[] invalidKey = new byte[CryptoProvider.KEY_BYTES];
+    invalidKey[0] = 2;
+    byte[] expected =
+        new PortableProvider().createSigner(author.getPrivateKey()).signMessage(message);
+    for (CryptoProvider provider : List.of(new ConscryptProvider(), new PortableProvider())) {
+      assertThat(provider.createSigner(author.getPrivateKey()).signMessage(message))
+          .isEqualTo(expected);
+      assertThat(provider.verifySignature(publicKey, message, expected)).isTrue();
+      assertThat(provider.verifySignature(publicKey, new byte[3], expected)).isFalse();
+      assertThat(provider.verifySignature(invalidKey, message, expected)).isFalse();
+      assertThat(provider.createSha256().digest())
+          .startsWith(HexFormat.of().parseHex("e3b0c44298fc1c14"));
+    }
+    Crypto.preload();
+  }
+
+  private boolean isAccepted(byte[] encodedRange) {
+    try {
+      MessageRange range = WireReader.decode(ByteBuffer.wrap(encodedRange), MessageRange::readFrom);
+      return reader.verifyRange(CHANNEL, range, author.getCredential()) != null;
+    } catch (MalformedDataException e) {
+      return false;
+    }
+  }
+
+  private static Post createPost(long id, String text) {
+    return new Post(id, ByteBuffer.wrap(text.getBytes(StandardCharsets.UTF_8)));
+  }
+}

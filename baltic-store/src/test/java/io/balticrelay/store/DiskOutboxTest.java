@@ -1,0 +1,165 @@
+package io.balticrelay.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.Outbox;
+import io.balticrelay.protocol.port.StoreException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskOutboxTest {
+  private static final ChannelId CHANNEL = TestStore.CHANNEL;
+  private static final List<MemberId> HOLDERS =
+      List.of(new MemberId(4), new MemberId(5), new MemberId(6));
+
+  private TestStore store;
+  private Path file;
+
+  @BeforeEach
+  void openStore(@TempDir Path directory) throws IOException {
+    store = new TestStore(directory);
+    file = store.directory.resolve(DiskOutbox.FILE_NAME);
+  }
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+  }
+
+  @Test
+  void keepsPendingPostsAndHoldersThroughCompaction() throws IOException {
+    getOutbox().add(CHANNEL, createPost(-1, 10));
+    for (int id = 0; id < 100; id++) {
+      getOutbox().add(CHANNEL, createPost(id, Post.MAX_PAYLOAD_BYTES));
+      getOutbox().markSaved(CHANNEL, id, HOLDERS);
+    }
+    getOutbox().add(CHANNEL, createPost(-2, 0));
+    store.restartStore();
+
+    assertThat(Files.size(file)).isLessThan(CompactingLog.MIN_OBSOLETE_BYTES + 200_000);
+    assertThat(getOutbox().getPendingChannels()).containsExactly(CHANNEL);
+    assertThat(getOutbox().getPendingPosts(CHANNEL))
+        .containsExactly(createPost(-1, 10), createPost(-2, 0));
+    for (int id = 0; id < 100; id++) {
+      assertThat(getOutbox().isPending(CHANNEL, id)).isFalse();
+      assertThat(getOutbox().getHolders(CHANNEL, id)).isEqualTo(HOLDERS);
+    }
+  }
+
+  @Test
+  void keepsWholePostsAfterCrashAtEveryByte() throws IOException {
+    List<Post> posts = addPosts();
+    byte[] bytes = Files.readAllBytes(file);
+    for (int size = 0; size <= bytes.length; size++) {
+      store.close();
+      Files.write(file, Arrays.copyOf(bytes, size));
+      store.openStore();
+      List<Post> expected = new ArrayList<>(posts.subList(0, size * posts.size() / bytes.length));
+      expected.add(createPost(9, 0));
+      getOutbox().add(CHANNEL, createPost(9, 0));
+      store.restartStore();
+      assertThat(getOutbox().getPendingPosts(CHANNEL)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void losesOnlyDamagedPost() throws IOException {
+    List<Post> posts = addPosts();
+    int size = (int) Files.size(file);
+    for (int position = 0; position < size; position++) {
+      TestStore.flipByte(file, position);
+      store.restartStore();
+      List<Post> expected = new ArrayList<>(posts);
+      expected.remove(position * posts.size() / size);
+      assertThat(getOutbox().getPendingPosts(CHANNEL)).isEqualTo(expected);
+      TestStore.flipByte(file, position);
+    }
+  }
+
+  @Test
+  void acceptsPostsWhenSpaceReturns() throws IOException {
+    store.disk.freeBytes = 50;
+    assertThatThrownBy(() -> getOutbox().add(CHANNEL, createPost(1, 100)))
+        .isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.isDiskFull()).isTrue());
+    assertThat(getOutbox().isPending(CHANNEL, 1)).isFalse();
+    store.disk.freeBytes = Long.MAX_VALUE;
+    getOutbox().add(CHANNEL, createPost(2, 0));
+    store.restartStore();
+    assertThat(getOutbox().getPendingPosts(CHANNEL)).containsExactly(createPost(2, 0));
+  }
+
+  @Test
+  void rewritesFileAfterFailedSync() throws IOException {
+    List<Post> posts = addPosts();
+    store.disk.isSyncFailing = true;
+    assertThat(store.syncStore()).hasMessageContaining("Input/output error");
+    assertThat(store.syncStore()).isNotNull();
+    // The operating system may have dropped the pages whose write failed.
+    Files.write(file, new byte[0]);
+    store.disk.isSyncFailing = false;
+    assertThat(store.syncStore()).isNull();
+    store.restartStore();
+    assertThat(getOutbox().getPendingPosts(CHANNEL)).isEqualTo(posts);
+  }
+
+  @Test
+  void syncsPostsThatWereUnsyncedAtCrash() throws IOException {
+    addPosts();
+    store.restartStore();
+    store.syncStore();
+    assertThat(store.disk.syncedSizes).containsEntry(file, Files.size(file));
+  }
+
+  @Test
+  void refusesPostsBeyondPendingLimit() {
+    ByteBuffer payload = ByteBuffer.allocate(Post.MAX_PAYLOAD_BYTES);
+    for (int id = 0; id < 511; id++) {
+      getOutbox().add(CHANNEL, new Post(id, payload));
+    }
+    Post last = new Post(511, payload);
+    assertThatThrownBy(() -> getOutbox().add(CHANNEL, last)).hasMessageContaining("outbox is full");
+    getOutbox().markSaved(CHANNEL, 0, HOLDERS);
+    getOutbox().add(CHANNEL, last);
+    assertThat(getOutbox().isPending(CHANNEL, 511)).isTrue();
+  }
+
+  @Test
+  void keepsLastValueOfEachStateKey() throws IOException {
+    store.store.writeState("replicas", new byte[] {1});
+    for (int size = 100_000; size <= 100_050; size++) {
+      store.store.writeState("contacts", new byte[size]);
+    }
+    store.restartStore();
+    assertThat(store.store.readState("replicas")).containsExactly(1);
+    assertThat(store.store.readState("contacts")).hasSize(100_050);
+    assertThat(store.store.readState("other")).isNull();
+    assertThat(Files.size(store.directory.resolve(StateMap.FILE_NAME))).isLessThan(2_500_000);
+  }
+
+  private Outbox getOutbox() {
+    return store.store.getOutbox();
+  }
+
+  private List<Post> addPosts() {
+    List<Post> posts = List.of(createPost(1, 20), createPost(2, 20), createPost(3, 20));
+    posts.forEach(post -> getOutbox().add(CHANNEL, post));
+    return posts;
+  }
+
+  private static Post createPost(long id, int payloadBytes) {
+    return TestMessage.create(TestMessage.ALICE, null, id, payloadBytes).post();
+  }
+}

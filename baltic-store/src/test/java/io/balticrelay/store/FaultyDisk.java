@@ -1,0 +1,148 @@
+package io.balticrelay.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Real files with injected faults. Syncs are only recorded, which keeps the tests fast. */
+final class FaultyDisk extends Disk {
+  /** The bytes that can still be written. A write that exceeds them is partial, then fails. */
+  long freeBytes = Long.MAX_VALUE;
+
+  boolean isSyncFailing;
+  boolean isOpenFailing;
+
+  /** The size of each file at its last sync, and 0 for each synced directory. */
+  final Map<Path, Long> syncedSizes = new HashMap<>();
+
+  int syncCount;
+  int openFileCount;
+
+  @Override
+  FileChannel openFile(Path path, OpenOption... options) throws IOException {
+    if (isOpenFailing) {
+      throw new IOException("Too many open files");
+    }
+    FileChannel file = FileChannel.open(path, options);
+    openFileCount++;
+    return new FaultyChannel(path, file);
+  }
+
+  private final class FaultyChannel extends FileChannel {
+    private final Path path;
+    private final FileChannel file;
+
+    FaultyChannel(Path path, FileChannel file) {
+      this.path = path;
+      this.file = file;
+    }
+
+    @Override
+    public int write(ByteBuffer source, long position) throws IOException {
+      if (freeBytes == 0) {
+        throw new IOException("No space left on device");
+      }
+      int byteCount =
+          file.write(source.slice().limit((int) Math.min(source.remaining(), freeBytes)), position);
+      source.position(source.position() + byteCount);
+      freeBytes -= byteCount;
+      return byteCount;
+    }
+
+    @Override
+    public int write(ByteBuffer source) throws IOException {
+      return write(source, file.size());
+    }
+
+    @Override
+    public long write(ByteBuffer[] sources, int offset, int length) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void force(boolean includesMetadata) throws IOException {
+      long size = file.size();
+      if (isSyncFailing) {
+        throw new IOException("Input/output error");
+      }
+      syncCount++;
+      syncedSizes.put(path, Files.isDirectory(path) ? 0 : size);
+    }
+
+    @Override
+    public int read(ByteBuffer target, long position) throws IOException {
+      return file.read(target, position);
+    }
+
+    @Override
+    public int read(ByteBuffer target) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long read(ByteBuffer[] targets, int offset, int length) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long size() throws IOException {
+      return file.size();
+    }
+
+    @Override
+    public FileChannel truncate(long size) throws IOException {
+      file.truncate(size);
+      return this;
+    }
+
+    @Override
+    public FileLock tryLock(long position, long size, boolean isShared) throws IOException {
+      return file.tryLock(position, size, isShared);
+    }
+
+    @Override
+    protected void implCloseChannel() throws IOException {
+      openFileCount--;
+      file.close();
+    }
+
+    @Override
+    public long position() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public FileChannel position(long position) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long transferTo(long position, long count, WritableByteChannel target) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long transferFrom(ReadableByteChannel source, long position, long count) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public MappedByteBuffer map(MapMode mode, long position, long size) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public FileLock lock(long position, long size, boolean isShared) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

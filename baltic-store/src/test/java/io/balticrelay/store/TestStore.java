@@ -1,0 +1,130 @@
+package io.balticrelay.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.StoreException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+
+/** A store whose executors run on the test's thread, when {@link #runTasks} is called. */
+final class TestStore implements Closeable {
+  static final ChannelId CHANNEL = new ChannelId(7);
+
+  final FaultyDisk disk = new FaultyDisk();
+  final Queue<Runnable> tasks = new ArrayDeque<>();
+  final Path directory;
+  private final int segmentBytes;
+  DiskStore store;
+  int damageCount;
+  int deliveryCount;
+
+  TestStore(Path directory, int segmentBytes) throws IOException {
+    this.directory = Files.createDirectories(directory).toRealPath();
+    this.segmentBytes = segmentBytes;
+    openStore();
+  }
+
+  TestStore(Path directory) throws IOException {
+    this(directory, LogWriter.DEFAULT_SEGMENT_BYTES);
+  }
+
+  static void deleteTree(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  static void flipByte(Path file, int index) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[index] ^= 0x55;
+    Files.write(file, bytes);
+  }
+
+  void openStore() throws IOException {
+    tasks.clear();
+    store =
+        DiskStore.open(
+            disk,
+            directory,
+            TestMessage.ALICE,
+            segmentBytes,
+            new GroupCommitter(tasks::add, tasks::add));
+    store.setDamageListener(channel -> damageCount++);
+    store.setDeliveryListener(channel -> deliveryCount++);
+  }
+
+  /** Closes without a sync and opens again, as after a process crash. */
+  void restartStore() throws IOException {
+    close();
+    openStore();
+  }
+
+  ChannelLog getLog() {
+    return store.openLog(CHANNEL);
+  }
+
+  ChannelReader getReader() {
+    return store.getReader(CHANNEL);
+  }
+
+  ChannelLog.AppendResult appendChain(List<TestMessage> chain) {
+    return getLog().append(TestMessage.toRange(chain));
+  }
+
+  /** Syncs, and returns the failure or null. */
+  StoreException syncStore() {
+    List<StoreException> results = new ArrayList<>();
+    store.sync(results::add);
+    runTasks();
+    assertThat(results).hasSize(1);
+    return results.get(0);
+  }
+
+  void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  List<StoredMessage> readMessages() {
+    return getReader().read(0, Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** Asserts that the application reads exactly {@code expected}, at offsets from 1. */
+  void assertDelivered(List<TestMessage> expected) {
+    List<StoredMessage> messages = new ArrayList<>();
+    for (TestMessage message : expected) {
+      Post post = message.post();
+      messages.add(
+          new StoredMessage(
+              messages.size() + 1L,
+              message.author(),
+              message.sequence(),
+              post.id(),
+              post.payload()));
+    }
+    assertThat(readMessages()).isEqualTo(messages);
+  }
+
+  SegmentDirectory listSegments() throws IOException {
+    return new SegmentDirectory(SegmentDirectory.getChannelPath(directory, CHANNEL));
+  }
+
+  @Override
+  public void close() throws IOException {
+    store.close();
+  }
+}
