@@ -87,6 +87,7 @@ class Disk {
     boolean isDiskFull =
         reason.contains("No space left")
             || reason.contains("quota exceeded")
+            || reason.contains("File too large")
             || (location.exists() && location.getUsableSpace() < MIN_FREE_BYTES);
     return new StoreException(
         "cannot "

@@ -149,7 +149,7 @@ class ChannelLogModelTest {
         if (Files.exists(path)) {
           long syncedSize = store.disk.syncedSizes.getOrDefault(path, 0L);
           try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
-            file.truncate(random.nextLong(syncedSize, file.size() + 1));
+            file.truncate(random.nextLong(Math.min(syncedSize, file.size()), file.size() + 1));
           }
         }
       }
@@ -171,17 +171,21 @@ class ChannelLogModelTest {
     syncedCount = count;
   }
 
-  /** Damages the body of the last record, and supplies every message again, one at a time. */
+  /** Damages a record that others follow, and supplies every message again, one at a time. */
   private void damageAndRepair() throws IOException {
-    assertThat(store.syncStore()).isNull();
-    syncedCount = held.size();
+    int previousCount = held.size();
+    while (held.size() == previousCount) {
+      appendChain(pickChain());
+    }
     SegmentDirectory segments = store.listSegments();
     Path path = segments.getSegmentPath(segments.findStartPosition(Long.MAX_VALUE));
-    Long size = store.disk.syncedSizes.get(path);
-    if (size == null || size == 0) {
-      return;
+    int recordEnd = (int) Files.size(path);
+    for (int count = random.nextInt(6); count > 0; count--) {
+      appendChain(pickChain());
     }
-    TestStore.flipByte(path, size.intValue() - 1);
+    assertThat(store.syncStore()).isNull();
+    syncedCount = held.size();
+    TestStore.flipByte(path, recordEnd - 1);
     for (TestMessage message : held) {
       store.getLog().read(message.getPosition(), message.sequence(), message.sequence(), 0);
     }
