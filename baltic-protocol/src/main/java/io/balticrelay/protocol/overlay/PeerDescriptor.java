@@ -44,4 +44,8 @@ public record PeerDescriptor(
   public boolean isPublic() {
     return natType == NatType.PUBLIC;
   }
+
+  public boolean isSymmetric() {
+    return natType == NatType.SYMMETRIC;
+  }
 }

@@ -1,0 +1,71 @@
+package io.balticrelay.protocol.handshake;
+
+import java.util.List;
+
+/**
+ * Passes offers, answers and refusals between two members that are both connected to this one, and
+ * opens relays. It keeps no state about a handshake, so its crash leaves nothing half done.
+ */
+public final class Broker {
+  private static final int OFFERS_PER_SECOND = 400;
+  private static final int RETRY_MILLIS = 500;
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final TokenBucket budget = new TokenBucket(OFFERS_PER_SECOND, OFFERS_PER_SECOND);
+
+  public Broker(LocalMember self, SessionTable sessions) {
+    this.self = self;
+    this.sessions = sessions;
+  }
+
+  /** Forwards an offer that comes from its offerer: an offer never passes two brokers. */
+  public void forwardOffer(Session source, Offer offer) {
+    if (!offer.offerer().id().equals(source.getPeer()) || offer.target().equals(source.getPeer())) {
+      return;
+    }
+    sessions.keepOpen(source);
+    Session target = sessions.find(offer.target());
+    if (target == null || !sessions.isResponsive(target)) {
+      refuse(source, offer, Refusal.Reason.NO_ROUTE);
+    } else if (!budget.tryAcquire(self.getTimeMillis(), offer.isPrivileged())) {
+      refuse(source, offer, Refusal.Reason.BROKER_BUSY);
+    } else {
+      self.increment(Counter.OFFERS_BROKERED);
+      target.send(offer.withObservedAddress(source.getPeerAddress()));
+    }
+  }
+
+  public void forwardAnswer(Session source, Answer answer) {
+    Session target = sessions.find(answer.target());
+    if (target != null && answer.answerer().id().equals(source.getPeer())) {
+      target.send(answer.withObservedAddress(source.getPeerAddress()));
+    }
+  }
+
+  public void forwardRefusal(Refusal refusal) {
+    Session target = sessions.find(refusal.target());
+    if (target != null) {
+      target.send(refusal);
+    }
+  }
+
+  public void openRelay(Session source, RelayRequest request) {
+    if (self.getDescriptor().isPublic() && self.getPorts().transport().openRelay(request.nonce())) {
+      self.increment(Counter.RELAYS_OPENED);
+    } else {
+      source.send(
+          new Refusal(
+              request.nonce(),
+              source.getPeer(),
+              Refusal.Reason.NO_RELAY,
+              self.addJitter(RETRY_MILLIS),
+              List.of()));
+    }
+  }
+
+  private void refuse(Session source, Offer offer, Refusal.Reason reason) {
+    self.increment(Counter.OFFERS_REFUSED_AS_BROKER);
+    source.send(Refusal.of(offer, reason, self.addJitter(RETRY_MILLIS)));
+  }
+}

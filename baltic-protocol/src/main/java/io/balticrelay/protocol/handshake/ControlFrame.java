@@ -1,0 +1,12 @@
+package io.balticrelay.protocol.handshake;
+
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+
+/** A frame of the control lane. */
+public interface ControlFrame extends Frame {
+  @Override
+  default Lane getLane() {
+    return Lane.CONTROL;
+  }
+}

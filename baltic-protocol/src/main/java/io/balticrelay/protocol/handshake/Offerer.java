@@ -1,0 +1,119 @@
+package io.balticrelay.protocol.handshake;
+
+import io.balticrelay.protocol.identity.MemberId;
+
+/** The offering end of handshakes. */
+public final class Offerer {
+  private static final int BASE_TIMEOUT_MILLIS = 4000;
+  private static final int TIMEOUT_ROUND_TRIP_COUNT = 6;
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final PendingHandshakes pending;
+  private final RelaySelector relays;
+  private int seniority;
+
+  public Offerer(
+      LocalMember self, SessionTable sessions, PendingHandshakes pending, RelaySelector relays) {
+    this.self = self;
+    this.sessions = sessions;
+    this.pending = pending;
+    this.relays = relays;
+  }
+
+  /**
+   * Sends an offer to {@code target} through {@code broker}, which is the target's own signaling
+   * connection if the target is a contact that no third member can broker.
+   *
+   * @param isTargetPublic true if the target is known to need no relay
+   */
+  public void sendOffer(
+      Session broker,
+      MemberId target,
+      boolean isTargetPublic,
+      Offer.Purpose purpose,
+      Handshake.Callback callback) {
+    long nonce = self.getRandom().nextLong();
+    Session existing = purpose == Offer.Purpose.TRANSIT ? null : sessions.findAuxiliary(target);
+    boolean reusesConnection =
+        existing != null && (existing.equals(broker) || sessions.isResponsive(existing));
+    boolean needsRelay =
+        !isTargetPublic && !self.getDescriptor().isPublic() && relays.shouldOfferRelay(target);
+    int timeoutMillis =
+        (int)
+            Math.min(
+                Offer.MAX_TIMEOUT_MILLIS,
+                BASE_TIMEOUT_MILLIS
+                    + (long) TIMEOUT_ROUND_TRIP_COUNT
+                        * broker.getConnection().getRoundTripMillis());
+    Offer offer =
+        new Offer(
+            nonce,
+            self.getDescriptor(),
+            target,
+            purpose,
+            seniority,
+            timeoutMillis,
+            self.createEndpoint(needsRelay ? relays.allocateRelay(nonce) : null, reusesConnection));
+    Handshake handshake = new Handshake(offer, true, broker, self.getTimeMillis());
+    handshake.callback = callback;
+    pending.add(handshake, timeoutMillis);
+    self.increment(Counter.OFFERS_SENT);
+    sessions.keepOpen(broker);
+    broker.send(offer);
+  }
+
+  /** Takes an answer only once, from the offer's target, and through the offer's broker. */
+  public void onAnswer(Session source, Answer answer) {
+    Handshake handshake = pending.get(answer.nonce());
+    if (handshake == null
+        || handshake.peer != null
+        || !source.equals(handshake.broker)
+        || !answer.answerer().id().equals(handshake.offer.target())) {
+      return;
+    }
+    handshake.peer = answer.answerer();
+    seniority = 0;
+    if (!answer.endpoint().reusesConnection()) {
+      if (source.getPeer().equals(handshake.getPeerId())) {
+        pending.fail(handshake, null);
+      } else {
+        pending.openConnection(handshake, answer.endpoint(), answer.endpoint().relay());
+      }
+      return;
+    }
+    Session existing = sessions.findAuxiliary(handshake.getPeerId());
+    if (existing == null || !handshake.offer.endpoint().reusesConnection()) {
+      pending.fail(handshake, null);
+      return;
+    }
+    existing.send(new LinkOpen(answer.nonce()));
+    pending.promote(handshake, existing);
+  }
+
+  /**
+   * Ends the handshake that {@code refusal} names. Only its ends, broker and relay know the nonce.
+   */
+  public void onRefusal(Refusal refusal) {
+    Handshake handshake = pending.get(refusal.nonce());
+    if (handshake == null) {
+      return;
+    }
+    if (handshake.isOfferer) {
+      self.increment(Counter.HANDSHAKES_REFUSED);
+      seniority = Math.min(Offer.MAX_SENIORITY, seniority + 1);
+    }
+    pending.fail(handshake, refusal);
+  }
+
+  /** Abandons the direct attempts that cannot succeed, now that this member's NAT is symmetric. */
+  public void abandonDirectOffers() {
+    pending.failAll(
+        handshake ->
+            handshake.isOfferer
+                && handshake.broker != null
+                && !handshake.offer.offerer().isSymmetric()
+                && !handshake.offer.endpoint().reusesConnection()
+                && (handshake.peer == null || !handshake.peer.isPublic()));
+  }
+}

@@ -1,0 +1,75 @@
+package io.balticrelay.protocol.handshake;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which links need a relay, and allocates one at a connected public member. */
+public final class RelaySelector {
+  private static final int FAILURE_MEMORY_MILLIS = 60_000;
+  private static final int MAX_FAILURE_COUNT = 64;
+
+  /** After this many failures in a row, this member's own NAT is the likely cause. */
+  private static final int SUSPICIOUS_FAILURE_COUNT = 2;
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final ExpiringSet<MemberId> unreachablePeers;
+  private int consecutiveFailureCount;
+  private long lastFailureMillis;
+
+  public RelaySelector(LocalMember self, SessionTable sessions) {
+    this.self = self;
+    this.sessions = sessions;
+    this.unreachablePeers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_FAILURE_COUNT);
+  }
+
+  /** Returns whether the NAT types of two members rule out a direct link. */
+  public static boolean needsRelay(PeerDescriptor first, PeerDescriptor second) {
+    return !first.isPublic() && !second.isPublic() && (first.isSymmetric() || second.isSymmetric());
+  }
+
+  void recordPunch(PeerDescriptor peer, boolean isSuccess) {
+    if (peer.isPublic()) {
+      return;
+    }
+    consecutiveFailureCount = isSuccess ? 0 : consecutiveFailureCount + 1;
+    if (!isSuccess) {
+      lastFailureMillis = self.getTimeMillis();
+      unreachablePeers.add(peer.id(), FAILURE_MEMORY_MILLIS);
+    }
+  }
+
+  /**
+   * Returns whether an offer to {@code target} should name a relay, which the target may ignore.
+   */
+  boolean shouldOfferRelay(MemberId target) {
+    return self.getDescriptor().isSymmetric()
+        || unreachablePeers.contains(target)
+        || (consecutiveFailureCount >= SUSPICIOUS_FAILURE_COUNT
+            && self.getTimeMillis() - lastFailureMillis < FAILURE_MEMORY_MILLIS);
+  }
+
+  /** Asks a random public member to relay {@code nonce}. Returns its address, or null. */
+  @Nullable InetSocketAddress allocateRelay(long nonce) {
+    List<Session> candidates = new ArrayList<>();
+    for (Session session : sessions.getAll()) {
+      PeerDescriptor peer = session.getDescriptor();
+      if (peer != null
+          && peer.isPublic()
+          && !session.isRelayed()
+          && sessions.isResponsive(session)) {
+        candidates.add(session);
+      }
+    }
+    Session relay = self.pickRandom(candidates);
+    if (relay == null) {
+      return null;
+    }
+    relay.send(new RelayRequest(nonce));
+    return relay.getPeerAddress();
+  }
+}

@@ -1,0 +1,160 @@
+package io.balticrelay.protocol.handshake;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.wire.Frame;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An established connection and what is known about its peer. */
+public final class Session {
+  private static final int MAX_VIEW_SIZE = 8192;
+  private static final int FRAMES_PER_SECOND = 500;
+
+  /** What a connection may carry. */
+  public enum Role {
+    /** Opened to a contact without a ticket: joins, offers and answers only. */
+    SIGNALING,
+    /** A ticketed hop of a walk: offers and answers only. */
+    TRANSIT,
+    /** A link of the active view. */
+    LINK
+  }
+
+  private final Connection connection;
+  private final MemberId peer;
+  private final boolean isInitiator;
+  private final boolean isRelayed;
+  private final long startMillis;
+  private final List<PeerDescriptor> view = new ArrayList<>(0);
+  private final TokenBucket frameBudget =
+      new TokenBucket(FRAMES_PER_SECOND, 10 * FRAMES_PER_SECOND);
+  private Role role;
+  private @Nullable PeerDescriptor descriptor;
+  private long receiveMillis;
+  private long expiryMillis;
+  private boolean isClosed;
+
+  Session(
+      Connection connection, Role role, boolean isInitiator, boolean isRelayed, long startMillis) {
+    this.connection = connection;
+    this.peer = connection.getPeer();
+    this.role = role;
+    this.isInitiator = isInitiator;
+    this.isRelayed = isRelayed;
+    this.startMillis = startMillis;
+  }
+
+  public void send(Frame frame) {
+    if (!isClosed) {
+      connection.send(frame);
+    }
+  }
+
+  public Connection getConnection() {
+    return connection;
+  }
+
+  public MemberId getPeer() {
+    return peer;
+  }
+
+  public Role getRole() {
+    return role;
+  }
+
+  void setRole(Role role) {
+    this.role = role;
+  }
+
+  public boolean isInitiator() {
+    return isInitiator;
+  }
+
+  public boolean isRelayed() {
+    return isRelayed;
+  }
+
+  /** Returns the peer's external address, or null if a relay hides it. */
+  public @Nullable InetSocketAddress getPeerAddress() {
+    return isRelayed ? null : connection.getRemoteAddress();
+  }
+
+  /** Returns when the attempt to connect began. */
+  public long getStartMillis() {
+    return startMillis;
+  }
+
+  /** Returns the peer's descriptor, or null before its first {@link Hello}. */
+  public @Nullable PeerDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  public void setDescriptor(PeerDescriptor descriptor) {
+    this.descriptor = descriptor;
+  }
+
+  /** Returns the members that the peer has said it can broker. */
+  public List<PeerDescriptor> getView() {
+    return view;
+  }
+
+  public boolean canBroker(MemberId member) {
+    for (PeerDescriptor entry : view) {
+      if (entry.id().equals(member)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Removes {@code removed} from the peer's view, and adds or replaces {@code added}. */
+  public void updateView(List<PeerDescriptor> added, List<MemberId> removed) {
+    if (!view.isEmpty()) {
+      Set<MemberId> outdated = new HashSet<>(removed);
+      for (PeerDescriptor entry : added) {
+        outdated.add(entry.id());
+      }
+      view.removeIf(entry -> outdated.contains(entry.id()));
+    }
+    view.addAll(added.subList(0, Math.min(added.size(), MAX_VIEW_SIZE - view.size())));
+  }
+
+  /** Returns when the last frame arrived. */
+  public long getReceiveMillis() {
+    return receiveMillis;
+  }
+
+  /** Renews the lease. */
+  public void setReceiveMillis(long receiveMillis) {
+    this.receiveMillis = receiveMillis;
+  }
+
+  /** Returns false if the peer has exceeded its rate of control frames. */
+  public boolean tryAcquireFrame(long nowMillis) {
+    return frameBudget.tryAcquire(nowMillis, true);
+  }
+
+  /** Keeps a signaling or transit connection open until at least {@code deadlineMillis}. */
+  public void keepOpenUntil(long deadlineMillis) {
+    expiryMillis = Math.max(expiryMillis, deadlineMillis);
+  }
+
+  public long getExpiryMillis() {
+    return expiryMillis;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+    connection.close();
+  }
+}

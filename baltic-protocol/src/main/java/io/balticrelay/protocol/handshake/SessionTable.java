@@ -1,0 +1,153 @@
+package io.balticrelay.protocol.handshake;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.wire.Lane;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All established connections: for each peer at most one link and one auxiliary (signaling or
+ * transit) connection. A newer connection replaces the older one of its kind, so a restarted peer
+ * does not wait for its old lease.
+ */
+public final class SessionTable {
+  /** The silence after which a connection is dropped, before allowing for the round trip. */
+  public static final int LEASE_MILLIS = 4000;
+
+  private static final int MAX_LEASE_EXTENSION_MILLIS = 4000;
+  private static final int MAX_CONTROL_QUEUE_BYTES = 1 << 20;
+  private static final int INITIATOR_IDLE_MILLIS = 1500;
+  private static final int ACCEPTOR_IDLE_MILLIS = 20_000;
+
+  private final LocalMember self;
+  private final Consumer<Session> closeListener;
+  private final Map<Connection, Session> sessionsByConnection = new LinkedHashMap<>();
+  private final Map<MemberId, Session> links = new HashMap<>();
+  private final Map<MemberId, Session> auxiliaries = new LinkedHashMap<>();
+
+  /** Creates a table that calls {@code closeListener} after any session has closed. */
+  public SessionTable(LocalMember self, Consumer<Session> closeListener) {
+    this.self = self;
+    this.closeListener = closeListener;
+  }
+
+  /** Registers an established connection and greets its peer. */
+  public Session open(
+      Connection connection,
+      Session.Role role,
+      boolean isInitiator,
+      boolean isRelayed,
+      long startMillis) {
+    Session session = new Session(connection, role, isInitiator, isRelayed, startMillis);
+    session.setReceiveMillis(self.getTimeMillis());
+    keepOpen(session);
+    sessionsByConnection.put(connection, session);
+    register(session);
+    sendHello(session);
+    return session;
+  }
+
+  /** Postpones the idle timeout of an auxiliary connection. Its initiator normally closes it. */
+  public void keepOpen(Session session) {
+    session.keepOpenUntil(
+        self.getTimeMillis()
+            + (session.isInitiator() ? INITIATOR_IDLE_MILLIS : ACCEPTOR_IDLE_MILLIS));
+  }
+
+  void promote(Session session) {
+    auxiliaries.remove(session.getPeer(), session);
+    session.setRole(Session.Role.LINK);
+    register(session);
+  }
+
+  private void register(Session session) {
+    Map<MemberId, Session> table = session.getRole() == Session.Role.LINK ? links : auxiliaries;
+    Session previous = table.get(session.getPeer());
+    if (previous != null) {
+      close(previous);
+    }
+    table.put(session.getPeer(), session);
+  }
+
+  public void sendHello(Session session) {
+    session.send(new Hello(self.getDescriptor(), session.getPeerAddress()));
+  }
+
+  public void close(Session session) {
+    if (session.isClosed()) {
+      return;
+    }
+    session.close();
+    sessionsByConnection.remove(session.getConnection());
+    links.remove(session.getPeer(), session);
+    auxiliaries.remove(session.getPeer(), session);
+    closeListener.accept(session);
+  }
+
+  public @Nullable Session get(Connection connection) {
+    return sessionsByConnection.get(connection);
+  }
+
+  /** Returns the connection to {@code peer} that was heard from last, or null. */
+  public @Nullable Session find(MemberId peer) {
+    Session link = links.get(peer);
+    Session auxiliary = auxiliaries.get(peer);
+    return link == null
+            || (auxiliary != null && auxiliary.getReceiveMillis() > link.getReceiveMillis())
+        ? auxiliary
+        : link;
+  }
+
+  public @Nullable Session findAuxiliary(MemberId peer) {
+    return auxiliaries.get(peer);
+  }
+
+  /** Returns a live view, which closing a session modifies. */
+  public Collection<Session> getAll() {
+    return sessionsByConnection.values();
+  }
+
+  /** Returns a live view, which closing a session modifies. */
+  public Collection<Session> getAuxiliaries() {
+    return auxiliaries.values();
+  }
+
+  /** Returns whether {@code session} has not missed two heartbeats. */
+  public boolean isResponsive(Session session) {
+    return self.getTimeMillis() - session.getReceiveMillis() < LEASE_MILLIS / 2 + 500;
+  }
+
+  /**
+   * Closes the connections that are silent, idle, or not read by their peer.
+   *
+   * @param stallMillis how long this process did not run; frames of that time are still unread
+   */
+  public void expireSessions(long stallMillis, Predicate<Session> isInUse) {
+    long nowMillis = self.getTimeMillis();
+    for (Session session : new ArrayList<>(getAll())) {
+      Connection connection = session.getConnection();
+      if (stallMillis < LEASE_MILLIS) {
+        session.setReceiveMillis(Math.min(nowMillis, session.getReceiveMillis() + stallMillis));
+      }
+      long overdueMillis = nowMillis - session.getReceiveMillis() - LEASE_MILLIS;
+      if ((overdueMillis > 0
+              && overdueMillis
+                  > Math.min(MAX_LEASE_EXTENSION_MILLIS, connection.getRoundTripMillis()))
+          || connection.getQueuedBytes(Lane.CONTROL) > MAX_CONTROL_QUEUE_BYTES) {
+        self.increment(Counter.LEASES_EXPIRED);
+        close(session);
+      } else if (session.getRole() != Session.Role.LINK
+          && nowMillis > session.getExpiryMillis()
+          && !isInUse.test(session)) {
+        close(session);
+      }
+    }
+  }
+}
