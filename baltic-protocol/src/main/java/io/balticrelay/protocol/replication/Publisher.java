@@ -172,7 +172,13 @@ public final class Publisher {
   private @Nullable FeedPosition appendPost(Post post, List<ChannelPeer> holders) {
     FeedPosition head = channel.findLongestHead(context.getSelf());
     long sequence = head == null ? 1 : head.sequence() + 1;
-    Hash previousHash = head == null ? Hash.ZERO : channel.getLog().getHeadHash(head);
+    Hash previousHash;
+    try {
+      previousHash = head == null ? Hash.ZERO : channel.getLog().getHeadHash(head);
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+      return null;
+    }
     VerifiedRange range =
         context.getAuthenticator().sign(channel.getId(), sequence, previousHash, post);
     if (channel.appendRange(range) == null) {
