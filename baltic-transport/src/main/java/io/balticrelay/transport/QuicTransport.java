@@ -1,54 +1,273 @@
 package io.balticrelay.transport;
 
+import io.balticrelay.protocol.FrameCodec;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.wire.Frame;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.quic.QuicChannel;
+import io.netty.handler.codec.quic.QuicConnectionAddress;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** QUIC connections, hole punching and relaying on one UDP socket. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * QUIC connections, hole punching and relaying on one UDP socket. Except for {@link #bind} and
+ * {@link #close}, every method must be called on the event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
 public final class QuicTransport implements Transport {
-  private QuicTransport() {}
+  private static final Logger LOGGER = LoggerFactory.getLogger(QuicTransport.class);
+  private static final int INBOUND_HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
+  private final EventLoop eventLoop;
+  private final Function<ByteBuffer, Frame> frameDecoder;
+  private final CredentialTrustManager trustManager;
+  private final ConnectionTable connections = new ConnectionTable();
+  private final PacketRouter router = new PacketRouter(connections, this::acceptSignaling);
+  private final ConnectionEvents events = new ConnectionEvents();
+  private final SecureRandom random = new SecureRandom();
+  private @Nullable Listener listener;
+
+  @SuppressWarnings("NullAway.Init") // Set before bind completes.
+  private Channel socket;
+
+  private QuicTransport(
+      EventLoop eventLoop, DeviceKeys keys, Function<ByteBuffer, Frame> frameDecoder) {
+    this.eventLoop = eventLoop;
+    this.frameDecoder = frameDecoder;
+    trustManager = new CredentialTrustManager(keys.isTrusted());
+  }
+
+  /**
+   * Binds a socket. Inbound connections are ignored until {@link #setListener}.
+   *
+   * @param eventLoop from {@link Sockets#createEventLoopGroup}; it also runs the protocol
+   * @param packetHandler sees every {@code DatagramPacket} next to the socket, in both directions
+   */
   public static Future<QuicTransport> bind(
       EventLoop eventLoop,
       InetSocketAddress address,
       DeviceKeys keys,
       @Nullable ChannelHandler packetHandler) {
-    return eventLoop.newFailedFuture(new UnsupportedOperationException());
+    return bind(eventLoop, address, keys, packetHandler, FrameCodec::decode);
   }
 
+  /** Binds a socket whose connections carry the frames that {@code frameDecoder} reads. */
+  public static Future<QuicTransport> bind(
+      EventLoop eventLoop,
+      InetSocketAddress address,
+      DeviceKeys keys,
+      @Nullable ChannelHandler packetHandler,
+      Function<ByteBuffer, Frame> frameDecoder) {
+    QuicTransport transport = new QuicTransport(eventLoop, keys, frameDecoder);
+    QuicCodecs codecs = new QuicCodecs(new DeviceKeyManager(keys), transport.trustManager);
+    ChannelHandler serverCodec =
+        codecs.createServerCodec(transport.new AcceptedChannelInitializer());
+    ChannelHandler clientCodec = codecs.createClientCodec();
+    ChannelFuture binding =
+        Sockets.bindDatagramSocket(
+            eventLoop,
+            address,
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel socket) {
+                transport.socket = socket;
+                if (packetHandler != null) {
+                  socket.pipeline().addLast(packetHandler);
+                }
+                socket
+                    .pipeline()
+                    .addLast(transport.router)
+                    .addLast(PacketRouter.SERVER_CODEC_NAME, serverCodec)
+                    .addLast(clientCodec);
+              }
+            });
+    Promise<QuicTransport> result = eventLoop.newPromise();
+    binding.addListener(
+        bound -> {
+          if (bound.isSuccess()) {
+            result.setSuccess(transport);
+          } else {
+            result.setFailure(bound.cause());
+          }
+        });
+    return result;
+  }
+
+  /** Closes every connection, telling its peer, and then the socket. No event follows. */
   public Future<Void> close() {
-    throw new UnsupportedOperationException();
+    if (socket.isOpen()) {
+      eventLoop.execute(
+          () -> {
+            listener = null;
+            connections.getAll().forEach(QuicConnection::close);
+            router.flushTurn();
+            socket.close();
+          });
+    }
+    return socket.closeFuture();
   }
 
   @Override
   public void setListener(Listener listener) {
-    throw new UnsupportedOperationException();
+    this.listener = listener;
   }
 
   @Override
   public List<InetSocketAddress> getLocalAddresses() {
-    throw new UnsupportedOperationException();
+    return LocalAddresses.expandWildcard((InetSocketAddress) socket.localAddress());
   }
 
   @Override
   public Connection dialContact(InetSocketAddress address) {
-    throw new UnsupportedOperationException();
+    long localId = ConnectionIds.createSignalingId(random.nextLong());
+    return openConnection(localId, new PeerPath(router, localId, List.of(address), false), null);
   }
 
   @Override
   public Connection openLink(Ticket ticket) {
-    throw new UnsupportedOperationException();
+    long dialerId = ConnectionIds.fromNonce(ticket.nonce());
+    long localId = ticket.isDialer() ? dialerId : ConnectionIds.toPeerId(dialerId);
+    InetSocketAddress relay = ticket.relay();
+    InetSocketAddress earlySource = router.removeEarlySource(localId);
+    List<InetSocketAddress> candidates =
+        new ArrayList<>(relay == null ? ticket.addresses() : List.of(relay));
+    if (relay == null && earlySource != null) {
+      candidates.add(0, earlySource);
+    }
+    return openConnection(
+        localId, new PeerPath(router, localId, candidates, relay != null), ticket.peer());
   }
 
   @Override
   public boolean openRelay(long nonce) {
-    throw new UnsupportedOperationException();
+    return router.openRelay(ConnectionIds.fromNonce(nonce));
+  }
+
+  private Connection openConnection(long localId, PeerPath path, @Nullable MemberId expectedPeer) {
+    QuicConnection connection = new QuicConnection(events, localId, path, expectedPeer);
+    if (!socket.isOpen() || !connections.admitRequested(localId)) {
+      connection.fail("the nonce is used, or the transport is full or closed");
+      return connection;
+    }
+    connections.add(connection);
+    connection.startAttempt(QuicCodecs.IDLE_TIMEOUT_MILLIS);
+    if (ConnectionIds.isAcceptor(localId)) {
+      path.probeCandidates();
+    } else {
+      dial(connection);
+    }
+    return connection;
+  }
+
+  private void dial(QuicConnection connection) {
+    ByteBuffer id = ByteBuffer.allocate(ConnectionIds.ID_BYTES).putLong(0, connection.getLocalId());
+    QuicChannel.newBootstrap(socket)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+        .handler(connection)
+        .localAddress(ConnectionTable.LOCAL_VIRTUAL_ADDRESS)
+        .remoteAddress(connection.getVirtualAddress())
+        .localConnectionAddress(new QuicConnectionAddress(id))
+        .connect()
+        .addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                connection.fail(result.cause());
+              }
+            });
+  }
+
+  private @Nullable QuicConnection acceptSignaling(long localId) {
+    if (listener == null || !connections.admitInbound(localId)) {
+      return null;
+    }
+    PeerPath path = new PeerPath(router, localId, List.of(), false);
+    QuicConnection connection = new QuicConnection(events, localId, path, null);
+    connections.add(connection);
+    connection.startAttempt(INBOUND_HANDSHAKE_TIMEOUT_MILLIS);
+    return connection;
+  }
+
+  /** Joins a QUIC channel that the server codec created to the connection that expects it. */
+  private final class AcceptedChannelInitializer extends ChannelInitializer<QuicChannel> {
+    @Override
+    protected void initChannel(QuicChannel channel) {
+      QuicConnection connection =
+          connections.getByVirtualAddress(
+              (InetSocketAddress) Objects.requireNonNull(channel.remoteSocketAddress()));
+      if (connection == null || connection.hasChannel()) {
+        channel.close();
+      } else {
+        channel.pipeline().addLast(connection);
+      }
+    }
+  }
+
+  /** Passes the connections' events on to the listener. */
+  private final class ConnectionEvents implements QuicConnection.Owner {
+    @Override
+    public EventLoop getEventLoop() {
+      return eventLoop;
+    }
+
+    @Override
+    public void requestFlush(QuicConnection connection) {
+      router.requestFlush(connection);
+    }
+
+    @Override
+    public @Nullable MemberId getVerifiedPeer(QuicChannel channel) {
+      return trustManager.removeVerifiedPeer(channel.sslEngine());
+    }
+
+    @Override
+    public void onEstablished(QuicConnection connection) {
+      connections.markEstablished(connection);
+      notifyListener(connection, receiver -> receiver.onConnected(connection));
+    }
+
+    @Override
+    public void onFrameBytes(QuicConnection connection, ByteBuffer bytes) {
+      Frame frame = frameDecoder.apply(bytes);
+      notifyListener(connection, receiver -> receiver.onFrame(connection, frame));
+    }
+
+    @Override
+    public void onTerminated(QuicConnection connection, boolean isReported) {
+      connections.remove(connection);
+      if (isReported) {
+        notifyListener(connection, receiver -> receiver.onClosed(connection));
+      }
+    }
+
+    private void notifyListener(QuicConnection connection, Consumer<Listener> event) {
+      try {
+        if (listener != null) {
+          event.accept(listener);
+        }
+      } catch (RuntimeException e) {
+        LOGGER.error(
+            "The listener failed on the connection to {}", connection.getRemoteAddress(), e);
+        connection.fail(e);
+      }
+    }
   }
 }

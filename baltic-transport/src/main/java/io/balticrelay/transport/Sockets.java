@@ -1,14 +1,17 @@
 package io.balticrelay.transport;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
@@ -59,7 +62,19 @@ public final class Sockets {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new FixedRecvByteBufAllocator(READ_BUFFER_BYTES)
                     .maxMessagesPerRead(MAX_READS_PER_TURN))
-            .handler(handler);
+            .option(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES))
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel socket) {
+                    boolean hasOffload =
+                        Epoll.isAvailable()
+                            && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
+                    socket.pipeline().addLast(new SegmentCoalescer(hasOffload), handler);
+                  }
+                });
     if (Epoll.isAvailable()) {
       bootstrap.option(EpollChannelOption.UDP_GRO, true);
     }

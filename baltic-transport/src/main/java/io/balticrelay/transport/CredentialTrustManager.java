@@ -1,0 +1,81 @@
+package io.balticrelay.transport;
+
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
+import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts a TLS peer whose certificate is a trusted credential, and remembers who it is. */
+final class CredentialTrustManager extends X509ExtendedTrustManager {
+  private final Predicate<Credential> isTrusted;
+  private final Map<SSLEngine, MemberId> verifiedPeers = new WeakHashMap<>();
+
+  CredentialTrustManager(Predicate<Credential> isTrusted) {
+    this.isTrusted = isTrusted;
+  }
+
+  /**
+   * Returns the peer that the completed handshake of {@code engine} verified. The result is null
+   * for a resumed session, which would bypass revocation and is therefore refused.
+   */
+  @Nullable MemberId removeVerifiedPeer(@Nullable SSLEngine engine) {
+    return verifiedPeers.remove(engine);
+  }
+
+  private MemberId verifyChain(X509Certificate[] chain) throws CertificateException {
+    Credential credential =
+        chain.length == 1 ? CredentialCertificate.decode(chain[0].getEncoded()) : null;
+    if (credential == null || !isTrusted.test(credential)) {
+      throw new CertificateException("the peer has no valid credential of this deployment");
+    }
+    return credential.getMemberId();
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
+      throws CertificateException {
+    verifiedPeers.put(engine, verifyChain(chain));
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
+      throws CertificateException {
+    verifiedPeers.put(engine, verifyChain(chain));
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String authType, Socket socket)
+      throws CertificateException {
+    verifyChain(chain);
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String authType, Socket socket)
+      throws CertificateException {
+    verifyChain(chain);
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String authType)
+      throws CertificateException {
+    verifyChain(chain);
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String authType)
+      throws CertificateException {
+    verifyChain(chain);
+  }
+
+  @Override
+  public X509Certificate[] getAcceptedIssuers() {
+    return new X509Certificate[0];
+  }
+}

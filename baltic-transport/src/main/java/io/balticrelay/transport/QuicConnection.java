@@ -1,0 +1,309 @@
+package io.balticrelay.transport;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.quic.QuicChannel;
+import io.netty.handler.codec.quic.QuicConnectionCloseEvent;
+import io.netty.handler.codec.quic.QuicConnectionPathStats;
+import io.netty.handler.codec.quic.QuicConnectionStats;
+import io.netty.handler.codec.quic.QuicStreamChannel;
+import io.netty.handler.codec.quic.QuicStreamPriority;
+import io.netty.handler.codec.quic.QuicStreamType;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection, from the attempt to its end, and the handler of its QUIC channel. The protocol's
+ * calls only change state; {@link #flush} acts on it later, so that no event is reentrant.
+ */
+@SuppressWarnings({"FutureReturnValueIgnored", "EnumOrdinal"}) // A lane's ordinal is its stream's.
+final class QuicConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QuicConnection.class);
+  private static final int FIRST_PROBE_DELAY_MILLIS = 150;
+  private static final int MAX_PROBE_DELAY_MILLIS = 1000;
+  private static final long ROUND_TRIP_CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** What a connection needs from its transport. */
+  interface Owner {
+    EventLoop getEventLoop();
+
+    /** Arranges one call of {@link #flush} before the event loop next waits. */
+    void requestFlush(QuicConnection connection);
+
+    @Nullable MemberId getVerifiedPeer(QuicChannel channel);
+
+    void onEstablished(QuicConnection connection);
+
+    void onFrameBytes(QuicConnection connection, ByteBuffer frame);
+
+    /** Reports the end; {@code isReported} tells whether the listener must hear of it. */
+    void onTerminated(QuicConnection connection, boolean isReported);
+  }
+
+  private enum State {
+    CONNECTING,
+    ESTABLISHED,
+    CLOSING,
+    TERMINATED
+  }
+
+  private final Owner owner;
+  private final long localId;
+  private final InetSocketAddress virtualAddress;
+  private final PeerPath path;
+  private final LaneWriter[] lanes = {
+    new LaneWriter(4 << 20), new LaneWriter(16 << 20), new LaneWriter(32 << 20)
+  };
+  private State state = State.CONNECTING;
+  private @Nullable MemberId peer;
+  private @Nullable QuicChannel channel;
+  private @Nullable Future<?> probeTimer;
+  private boolean isKnownToListener;
+  private boolean isFlushRequested;
+  private int streamCount;
+  private int roundTripMillis;
+  private long roundTripExpiryNanos = System.nanoTime();
+
+  /** With {@code expectedPeer} null, any member of the deployment is accepted. */
+  QuicConnection(Owner owner, long localId, PeerPath path, @Nullable MemberId expectedPeer) {
+    this.owner = owner;
+    this.localId = localId;
+    this.path = path;
+    virtualAddress = ConnectionTable.toVirtualAddress(localId);
+    peer = expectedPeer;
+    isKnownToListener = !isInboundSignaling();
+  }
+
+  long getLocalId() {
+    return localId;
+  }
+
+  InetSocketAddress getVirtualAddress() {
+    return virtualAddress;
+  }
+
+  PeerPath getPath() {
+    return path;
+  }
+
+  boolean isInboundSignaling() {
+    return ConnectionIds.isAcceptor(localId) && !ConnectionIds.isLink(localId);
+  }
+
+  boolean isConnecting() {
+    return state == State.CONNECTING;
+  }
+
+  boolean hasChannel() {
+    return channel != null;
+  }
+
+  /** Returns the number of packets that QUIC has decrypted and not seen before. */
+  long getAcceptedPacketCount() {
+    QuicConnectionStats stats = channel == null ? null : channel.collectStats().getNow();
+    return stats == null ? 0 : stats.recv();
+  }
+
+  /** Probes at growing intervals until the connection is established or the timeout ends it. */
+  void startAttempt(int timeoutMillis) {
+    scheduleProbe(FIRST_PROBE_DELAY_MILLIS, timeoutMillis);
+  }
+
+  private void scheduleProbe(int delayMillis, int remainingMillis) {
+    Runnable probe =
+        () -> {
+          if (remainingMillis <= delayMillis) {
+            fail("the handshake timed out");
+            return;
+          }
+          path.probeCandidates();
+          int nextDelayMillis = Math.min(delayMillis * 5 / 4, MAX_PROBE_DELAY_MILLIS);
+          scheduleProbe(nextDelayMillis, remainingMillis - delayMillis);
+        };
+    probeTimer = owner.getEventLoop().schedule(probe, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private void stopProbing() {
+    if (probeTimer != null) {
+      probeTimer.cancel(false);
+      probeTimer = null;
+    }
+  }
+
+  @Override
+  public MemberId getPeer() {
+    return Objects.requireNonNull(peer, "the peer is unknown until the connection is established");
+  }
+
+  @Override
+  public InetSocketAddress getRemoteAddress() {
+    return path.getAddress();
+  }
+
+  @Override
+  public void send(Frame frame) {
+    if (!isOpen()) {
+      return;
+    }
+    if (lanes[frame.getLane().ordinal()].offerFrame(frame)) {
+      requestFlush();
+    } else {
+      fail("the send queue of lane " + frame.getLane() + " is full");
+    }
+  }
+
+  @Override
+  public long getQueuedBytes(Lane lane) {
+    return lanes[lane.ordinal()].getQueuedBytes();
+  }
+
+  @Override
+  public int getRoundTripMillis() {
+    long now = System.nanoTime();
+    if (state == State.ESTABLISHED && channel != null && now - roundTripExpiryNanos >= 0) {
+      roundTripExpiryNanos = now + ROUND_TRIP_CACHE_NANOS;
+      QuicConnectionPathStats stats = channel.collectPathStats(0).getNow();
+      if (stats != null) {
+        roundTripMillis = (int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(stats.rtt()));
+      }
+    }
+    return roundTripMillis;
+  }
+
+  @Override
+  public void close() {
+    isKnownToListener = false;
+    fail("closed locally");
+  }
+
+  /** Ends the connection at the next flush. */
+  void fail(Object reason) {
+    if (isOpen()) {
+      LOGGER.debug("Connection to {} at {} ends: {}", peer, path.getAddress(), reason);
+      state = State.CLOSING;
+      stopProbing();
+      requestFlush();
+    }
+  }
+
+  private boolean isOpen() {
+    return state == State.CONNECTING || state == State.ESTABLISHED;
+  }
+
+  private void requestFlush() {
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      owner.requestFlush(this);
+    }
+  }
+
+  /** Writes the queued frames, or completes a close. */
+  void flush() {
+    isFlushRequested = false;
+    if (state == State.ESTABLISHED) {
+      for (int index = 0; index < lanes.length; index++) {
+        writeLane(index);
+      }
+    } else if (state == State.CLOSING) {
+      terminate();
+    }
+  }
+
+  private void writeLane(int index) {
+    if (channel == null || lanes[index].getQueuedBytes() == 0) {
+      return;
+    }
+    // Streams are numbered in the order of their creation.
+    for (; streamCount <= index; streamCount++) {
+      QuicStreamChannel stream = channel.createStream(QuicStreamType.UNIDIRECTIONAL, null).getNow();
+      if (stream == null) {
+        fail("the peer allows no stream " + streamCount);
+        return;
+      }
+      stream.updatePriority(new QuicStreamPriority(streamCount, false));
+      lanes[streamCount].setStream(stream);
+    }
+    lanes[index].writeFrames();
+  }
+
+  private void terminate() {
+    if (channel != null) {
+      if (channel.isActive()) {
+        writeLane(Lane.CONTROL.ordinal());
+      }
+      channel.close(true, 0, Unpooled.EMPTY_BUFFER);
+    }
+    state = State.TERMINATED;
+    for (LaneWriter lane : lanes) {
+      lane.clear();
+    }
+    owner.onTerminated(this, isKnownToListener);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = (QuicChannel) context.channel();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    MemberId verifiedPeer = owner.getVerifiedPeer((QuicChannel) context.channel());
+    if (state != State.CONNECTING
+        || verifiedPeer == null
+        || (peer != null && !peer.equals(verifiedPeer))) {
+      // Frames that were queued for the expected peer must not reach another.
+      lanes[Lane.CONTROL.ordinal()].clear();
+      fail("the peer authenticated as " + verifiedPeer);
+      return;
+    }
+    peer = verifiedPeer;
+    state = State.ESTABLISHED;
+    isKnownToListener = true;
+    stopProbing();
+    path.markEstablished();
+    requestFlush();
+    owner.onEstablished(this);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object stream) {
+    ((QuicStreamChannel) stream).pipeline().addLast(new LaneReader(this::onFrameBytes));
+    context.fireChannelRead(stream); // The pipeline's tail registers the stream.
+  }
+
+  private void onFrameBytes(ByteBuffer frame) {
+    if (state == State.ESTABLISHED) {
+      owner.onFrameBytes(this, frame);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof QuicConnectionCloseEvent) {
+      // Frames that arrived with the close are still to be read in this turn.
+      context.executor().execute(() -> fail("closed by the peer"));
+    }
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    fail("the QUIC connection closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+}

@@ -1,0 +1,358 @@
+package io.balticrelay.transport;
+
+import static io.balticrelay.transport.TestEndpoint.createKeys;
+import static io.balticrelay.transport.TestEndpoint.takeNext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoopGroup;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings({"FutureReturnValueIgnored", "EnumOrdinal"})
+class QuicTransportTest {
+  private static final int DEPLOYMENT = 1;
+  private static final long NONCE = -42;
+  private static final TestFrame REQUEST = TestFrame.createRandom(Lane.CONTROL, 100, 1);
+  private static final TestFrame RESPONSE = TestFrame.createRandom(Lane.LIVE, 1000, 2);
+
+  private final EventLoopGroup group = Sockets.createEventLoopGroup(1, Thread::new);
+  private final List<TestEndpoint> endpoints = new ArrayList<>();
+  private final PacketTap dialerTap = new PacketTap();
+  private final PacketTap acceptorTap = new PacketTap();
+  private final TestEndpoint dialer = createEndpoint(createKeys(DEPLOYMENT), dialerTap);
+  private final TestEndpoint acceptor = createEndpoint(createKeys(DEPLOYMENT), acceptorTap);
+
+  private TestEndpoint createEndpoint(DeviceKeys keys, PacketTap tap) {
+    TestEndpoint endpoint = new TestEndpoint(group.next(), keys, tap);
+    endpoints.add(endpoint);
+    return endpoint;
+  }
+
+  @AfterEach
+  void closeEndpoints() {
+    endpoints.forEach(endpoint -> endpoint.transport.close().syncUninterruptibly());
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private void assertExchangesFrames(Connection outbound) throws InterruptedException {
+    assertThat(takeNext(dialer.connected)).isSameAs(outbound);
+    dialer.run(() -> outbound.send(REQUEST));
+    Connection inbound = takeNext(acceptor.connected);
+    assertThat(takeNext(acceptor.frames)).isEqualTo(REQUEST);
+    acceptor.run(() -> inbound.send(RESPONSE));
+    assertThat(takeNext(dialer.frames)).isEqualTo(RESPONSE);
+    assertThat(outbound.getPeer()).isEqualTo(acceptor.id);
+    assertThat(inbound.getPeer()).isEqualTo(dialer.id);
+  }
+
+  @Test
+  void connectsToContact() throws InterruptedException {
+    Connection connection = dialer.dialContact(acceptor);
+
+    assertExchangesFrames(connection);
+    assertThat(dialer.call(connection::getRemoteAddress)).isEqualTo(acceptor.address);
+    assertThat(dialer.call(connection::getRoundTripMillis)).isPositive();
+  }
+
+  @Test
+  void deliversFirstFrameWithThirdFlight() {
+    dialerTap.isHolding = true;
+    acceptorTap.isHolding = true;
+    acceptor.openLink(NONCE, dialer, false);
+    Connection connection = dialer.openLink(NONCE, acceptor, true);
+    dialer.run(() -> connection.send(REQUEST));
+
+    dialer.run(() -> dialerTap.deliverFlight(acceptorTap));
+    dialer.run(() -> acceptorTap.deliverFlight(dialerTap));
+    assertThat(dialer.connected).containsExactly(connection);
+    dialer.run(() -> dialerTap.deliverFlight(acceptorTap));
+
+    assertThat(acceptor.frames).containsExactly(REQUEST);
+  }
+
+  @Test
+  void keepsEachLaneInOrderUnderLoss() throws InterruptedException {
+    Random random = new Random(7);
+    dialerTap.isDropped = packet -> random.nextInt(50) == 0;
+    List<Frame> expected = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      int byteCount = index == 2 ? Frame.MAX_BYTES - 4 : index * index / 2;
+      expected.add(TestFrame.createRandom(Lane.values()[index % 3], byteCount, index));
+    }
+    Connection connection = dialer.dialContact(acceptor);
+
+    dialer.run(() -> expected.forEach(connection::send));
+    List<Frame> actual = new ArrayList<>();
+    while (actual.size() < expected.size()) {
+      actual.add(takeNext(acceptor.frames));
+    }
+
+    expected.sort(Comparator.comparing(Frame::getLane));
+    actual.sort(Comparator.comparing(Frame::getLane));
+    assertThat(actual).isEqualTo(expected);
+    assertThat(dialer.call(() -> connection.getQueuedBytes(Lane.BULK))).isZero();
+  }
+
+  @Test
+  void controlFrameOvertakesQueuedBulkFrames() throws InterruptedException {
+    Connection connection = dialer.dialContact(acceptor);
+    assertExchangesFrames(connection);
+    dialerTap.isDropped = packet -> true;
+    TestFrame bulk = TestFrame.createRandom(Lane.BULK, 200_000, 3);
+    dialer.run(() -> Collections.nCopies(40, bulk).forEach(connection::send));
+    dialer.run(() -> connection.send(REQUEST));
+    assertThat(dialer.call(() -> connection.getQueuedBytes(Lane.BULK)))
+        .isBetween(7_500_000L, 8_001_000L);
+
+    dialerTap.isDropped = packet -> false;
+    int precedingCount = 0;
+    while (takeNext(acceptor.frames).getLane() == Lane.BULK) {
+      precedingCount++;
+    }
+
+    assertThat(precedingCount).isLessThan(5);
+  }
+
+  @Test
+  void closesConnectionWhenSendQueueOverflows() throws InterruptedException {
+    Connection connection = dialer.dialContact(acceptor);
+    TestFrame bulk = TestFrame.createRandom(Lane.BULK, 200_000, 3);
+
+    dialer.run(() -> Collections.nCopies(200, bulk).forEach(connection::send));
+
+    assertThat(takeNext(dialer.closed)).isSameAs(connection);
+  }
+
+  @Test
+  void rejectsOversizedFrame() {
+    Connection connection = dialer.dialContact(acceptor);
+    TestFrame frame = TestFrame.createRandom(Lane.BULK, Frame.MAX_BYTES, 3);
+
+    assertThatThrownBy(() -> dialer.run(() -> connection.send(frame)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("262144");
+  }
+
+  @Test
+  void closesConnectionOnMalformedFrame() throws InterruptedException {
+    Connection connection = dialer.dialContact(acceptor);
+    Frame unknownType =
+        new Frame() {
+          @Override
+          public int getType() {
+            return 200;
+          }
+
+          @Override
+          public Lane getLane() {
+            return Lane.CONTROL;
+          }
+
+          @Override
+          public void writeTo(WireWriter writer) {}
+        };
+
+    dialer.run(() -> List.of(unknownType, REQUEST).forEach(connection::send));
+
+    assertThat(takeNext(acceptor.closed)).isSameAs(takeNext(acceptor.connected));
+    assertThat(takeNext(dialer.closed)).isSameAs(connection);
+    assertThat(acceptor.frames).isEmpty();
+  }
+
+  @Test
+  void sendsQueuedControlFramesBeforeClosing() throws InterruptedException {
+    Connection connection = dialer.dialContact(acceptor);
+    takeNext(dialer.connected);
+
+    dialer.run(
+        () -> {
+          connection.send(REQUEST);
+          connection.close();
+        });
+
+    takeNext(acceptor.closed);
+    assertThat(acceptor.frames).containsExactly(REQUEST);
+    assertThat(dialer.closed).isEmpty();
+  }
+
+  @Test
+  void reportsNoConnectionBetweenDeployments() throws InterruptedException {
+    TestEndpoint outsider = createEndpoint(createKeys(DEPLOYMENT + 1), null);
+
+    outsider.dialContact(acceptor);
+    dialer.dialContact(outsider);
+
+    takeNext(outsider.closed);
+    takeNext(dialer.closed);
+    assertThat(List.of(outsider.connected, acceptor.connected, dialer.connected, acceptor.closed))
+        .allMatch(Collection::isEmpty);
+  }
+
+  @Test
+  void refusesUntrustedDialerThatTrustsAcceptor() throws InterruptedException {
+    DeviceKeys keys = createKeys(DEPLOYMENT + 1);
+    assertAcceptorRefuses(new DeviceKeys(keys.privateKey(), keys.credential(), credential -> true));
+  }
+
+  @Test
+  void refusesCredentialWithoutItsPrivateKey() throws InterruptedException {
+    DeviceKeys keys = createKeys(DEPLOYMENT);
+    assertAcceptorRefuses(
+        new DeviceKeys(createKeys(DEPLOYMENT).privateKey(), keys.credential(), keys.isTrusted()));
+  }
+
+  private void assertAcceptorRefuses(DeviceKeys keys) throws InterruptedException {
+    TestEndpoint outsider = createEndpoint(keys, null);
+    Connection connection = outsider.dialContact(acceptor);
+    outsider.run(() -> connection.send(REQUEST));
+
+    takeNext(outsider.closed);
+    assertThat(acceptor.connected).isEmpty();
+    assertThat(acceptor.frames).isEmpty();
+  }
+
+  @Test
+  void refusesTicketPresentedByAnotherMember() throws InterruptedException {
+    TestEndpoint other = createEndpoint(createKeys(DEPLOYMENT), null);
+    Connection expected = acceptor.openLink(NONCE, dialer, false);
+    acceptor.run(() -> expected.send(REQUEST));
+
+    other.openLink(NONCE, acceptor, true);
+
+    assertThat(takeNext(acceptor.closed)).isSameAs(expected);
+    takeNext(other.closed);
+    assertThat(acceptor.connected).isEmpty();
+    assertThat(other.frames).isEmpty();
+  }
+
+  @Test
+  void refusesAcceptorThatIsAnotherMember() throws InterruptedException {
+    acceptor.openLink(NONCE, dialer, false);
+
+    dialer.openLink(new Ticket(NONCE, new MemberId(1), List.of(acceptor.address), null, true));
+
+    takeNext(dialer.closed);
+    assertThat(dialer.connected).isEmpty();
+  }
+
+  @Test
+  void refusesUsedNonce() throws InterruptedException {
+    acceptor.openLink(NONCE, dialer, false);
+    Connection first = dialer.openLink(NONCE, acceptor, true);
+    assertExchangesFrames(first);
+
+    Connection duringFirst = dialer.openLink(NONCE, acceptor, true);
+    assertThat(takeNext(dialer.closed)).isSameAs(duringFirst);
+    dialer.run(first::close);
+    takeNext(acceptor.closed);
+    Connection afterFirst = acceptor.openLink(NONCE, dialer, false);
+
+    assertThat(takeNext(acceptor.closed)).isSameAs(afterFirst);
+  }
+
+  @Test
+  void ignoresUnknownNonceUntilItsTicketArrives() throws InterruptedException {
+    Connection connection = dialer.openLink(NONCE, acceptor, true);
+    takeNext(acceptorTap.sources);
+    takeNext(acceptorTap.sources);
+    assertThat(dialerTap.sources).isEmpty();
+
+    acceptor.openLink(new Ticket(NONCE, dialer.id, List.of(), null, false));
+
+    assertExchangesFrames(connection);
+  }
+
+  @Test
+  void dialsSourceOfEarlyPunch() throws InterruptedException {
+    acceptor.openLink(NONCE, dialer, false);
+    takeNext(dialerTap.sources);
+    acceptorTap.isDropped = packet -> ConnectionIds.isPunch(packet.content());
+
+    assertExchangesFrames(dialer.openLink(new Ticket(NONCE, acceptor.id, List.of(), null, true)));
+  }
+
+  @Test
+  void dialsSourceOfLatePunch() throws InterruptedException {
+    Connection connection = dialer.openLink(new Ticket(NONCE, acceptor.id, List.of(), null, true));
+    acceptor.openLink(NONCE, dialer, false);
+
+    assertExchangesFrames(connection);
+  }
+
+  @Test
+  void repeatsLostInitialUnchanged() throws InterruptedException {
+    BlockingQueue<String> packets = new LinkedBlockingQueue<>();
+    dialerTap.isDropped = packet -> packets.add(ByteBufUtil.hexDump(packet.content()));
+    Connection connection = dialer.dialContact(acceptor);
+
+    // A retransmission by QUIC has another packet number.
+    assertThat(takeNext(packets)).isEqualTo(takeNext(packets));
+    dialerTap.isDropped = packet -> false;
+    assertExchangesFrames(connection);
+  }
+
+  @Test
+  void linksThroughRelayThatOpensLate() throws InterruptedException {
+    PacketTap relayTap = new PacketTap();
+    TestEndpoint relay = createEndpoint(createKeys(DEPLOYMENT), relayTap);
+    acceptor.openLink(new Ticket(NONCE, dialer.id, List.of(), relay.address, false));
+    Connection connection =
+        dialer.openLink(new Ticket(NONCE, acceptor.id, List.of(), relay.address, true));
+    takeNext(relayTap.sources);
+    takeNext(relayTap.sources);
+
+    assertThat(relay.call(() -> relay.transport.openRelay(NONCE))).isTrue();
+
+    assertExchangesFrames(connection);
+    assertThat(dialerTap.sources).containsOnly(relay.address);
+    assertThat(acceptorTap.sources).containsOnly(relay.address);
+    assertThat(relay.connected).isEmpty();
+  }
+
+  @Test
+  void keepsPeerAddressWhenInvalidPacketsArrive() throws Exception {
+    Connection inbound = acceptor.openLink(NONCE, dialer, false);
+    assertExchangesFrames(dialer.openLink(NONCE, acceptor, true));
+    Random random = new Random(5);
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      for (int size = 1; size < 1400; size += 7) {
+        byte[] bytes = new byte[size];
+        random.nextBytes(bytes);
+        if (size > 8 && size % 2 == 0) {
+          ByteBuffer.wrap(bytes).putLong(1, ConnectionIds.toPeerId(ConnectionIds.fromNonce(NONCE)));
+        }
+        socket.send(new DatagramPacket(bytes, size, acceptor.address));
+        InetSocketAddress source;
+        do {
+          source = takeNext(acceptorTap.sources);
+        } while (!source.equals(socket.getLocalSocketAddress()));
+      }
+    }
+
+    assertThat(acceptor.call(inbound::getRemoteAddress)).isEqualTo(dialer.address);
+    acceptor.run(() -> inbound.send(RESPONSE));
+    assertThat(takeNext(dialer.frames)).isEqualTo(RESPONSE);
+  }
+}

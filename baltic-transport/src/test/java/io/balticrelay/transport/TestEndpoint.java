@@ -1,0 +1,107 @@
+package io.balticrelay.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.wire.Frame;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.interfaces.EdECPrivateKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** A transport on loopback whose events a test thread can await. */
+final class TestEndpoint implements Transport.Listener {
+  static final int TIMEOUT_SECONDS = 30;
+
+  final BlockingQueue<Connection> connected = new LinkedBlockingQueue<>();
+  final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
+  final BlockingQueue<Connection> closed = new LinkedBlockingQueue<>();
+  final QuicTransport transport;
+  final MemberId id;
+  final InetSocketAddress address;
+  private final EventLoop eventLoop;
+
+  TestEndpoint(EventLoop eventLoop, DeviceKeys keys, ChannelHandler packetHandler) {
+    this.eventLoop = eventLoop;
+    id = keys.credential().getMemberId();
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    transport =
+        QuicTransport.bind(eventLoop, anyPort, keys, packetHandler, TestFrame::decode)
+            .syncUninterruptibly()
+            .getNow();
+    run(() -> transport.setListener(this));
+    address = call(transport::getLocalAddresses).get(0);
+  }
+
+  /** Returns new keys whose authority signature is {@code deployment}, repeated. */
+  static DeviceKeys createKeys(int deployment) {
+    try {
+      KeyPair pair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+      byte[] encoded = pair.getPublic().getEncoded();
+      byte[] signature = new byte[Credential.SIGNATURE_BYTES];
+      Arrays.fill(signature, (byte) deployment);
+      return new DeviceKeys(
+          ((EdECPrivateKey) pair.getPrivate()).getBytes().orElseThrow(),
+          new Credential(
+              Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length), signature),
+          credential -> Arrays.equals(credential.getAuthoritySignature(), signature));
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  static <T> T takeNext(BlockingQueue<T> events) throws InterruptedException {
+    T event = events.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    assertThat(event).as("the next event").isNotNull();
+    return event;
+  }
+
+  <T> T call(Callable<T> task) {
+    return eventLoop.submit(task).syncUninterruptibly().getNow();
+  }
+
+  void run(Runnable task) {
+    eventLoop.submit(task).syncUninterruptibly();
+  }
+
+  Connection dialContact(TestEndpoint contact) {
+    return call(() -> transport.dialContact(contact.address));
+  }
+
+  Connection openLink(long nonce, TestEndpoint peer, boolean isDialer) {
+    return openLink(new Ticket(nonce, peer.id, List.of(peer.address), null, isDialer));
+  }
+
+  Connection openLink(Ticket ticket) {
+    return call(() -> transport.openLink(ticket));
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    connected.add(connection);
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    frames.add(frame);
+  }
+
+  @Override
+  public void onClosed(Connection connection) {
+    closed.add(connection);
+  }
+}
