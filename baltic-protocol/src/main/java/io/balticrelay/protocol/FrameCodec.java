@@ -1,5 +1,7 @@
 package io.balticrelay.protocol;
 
+import io.balticrelay.protocol.membership.ControlFrames;
+import io.balticrelay.protocol.messaging.MessagingFrames;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
@@ -31,6 +33,9 @@ public final class FrameCodec {
   }
 
   private static Frame readFrame(WireReader reader) {
-    throw new MalformedDataException("unknown frame type " + reader.readByte());
+    int type = reader.readByte();
+    return type < ControlFrames.TYPE_LIMIT
+        ? ControlFrames.readFrame(type, reader)
+        : MessagingFrames.readFrame(type, reader);
   }
 }

@@ -1,25 +1,44 @@
 package io.balticrelay.protocol;
 
+import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.membership.MembershipConfig;
+import io.balticrelay.protocol.membership.MembershipService;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.messaging.MessagingService;
 import io.balticrelay.protocol.port.Ports;
 
 /** One device's protocol: the membership and the messaging on top of it. Not thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ProtocolNode {
+  private final MembershipService membership;
+  private final MessagingService messaging;
+
   /** Creates an offline node, and registers it with the transport and the store. */
   public ProtocolNode(
       MembershipConfig config,
       Ports ports,
       Membership.Listener membershipListener,
-      Messaging.Listener messagingListener) {}
+      Messaging.Listener messagingListener) {
+    this(config, ports, membershipListener, messagingListener, TreeMode.ROOTED);
+  }
+
+  /** Creates a node whose broadcast trees follow {@code treeMode}, for experiments. */
+  public ProtocolNode(
+      MembershipConfig config,
+      Ports ports,
+      Membership.Listener membershipListener,
+      Messaging.Listener messagingListener,
+      TreeMode treeMode) {
+    membership = new MembershipService(config, ports, membershipListener);
+    messaging = new MessagingService(ports, membership, messagingListener, treeMode);
+    membership.start(messaging);
+  }
 
   public Membership getMembership() {
-    throw new UnsupportedOperationException("the membership is not implemented");
+    return membership;
   }
 
   public Messaging getMessaging() {
-    throw new UnsupportedOperationException("the messaging is not implemented");
+    return messaging;
   }
 }

@@ -24,11 +24,14 @@ public final class LocalMember {
   private PeerDescriptor descriptor;
   private @Nullable InetSocketAddress externalAddress;
 
-  public LocalMember(Ports ports, DeviceClass deviceClass, NatType natType) {
+  public LocalMember(Ports ports, DeviceClass deviceClass) {
     this.ports = ports;
     this.descriptor =
         new PeerDescriptor(
-            ports.authenticator().getCredential().getMemberId(), deviceClass, natType, List.of());
+            ports.authenticator().getCredential().getMemberId(),
+            deviceClass,
+            NatType.CONE,
+            List.of());
   }
 
   public Ports getPorts() {

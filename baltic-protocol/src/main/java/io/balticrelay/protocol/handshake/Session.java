@@ -38,6 +38,7 @@ public final class Session {
   private @Nullable PeerDescriptor descriptor;
   private long receiveMillis;
   private long expiryMillis;
+  private boolean isGreeted;
   private boolean isClosed;
 
   Session(
@@ -97,6 +98,13 @@ public final class Session {
 
   public void setDescriptor(PeerDescriptor descriptor) {
     this.descriptor = descriptor;
+  }
+
+  /** Records a {@link Hello} from the peer, and returns whether it is the first. */
+  public boolean markGreeted() {
+    boolean isFirst = !isGreeted;
+    isGreeted = true;
+    return isFirst;
   }
 
   /** Returns the members that the peer has said it can broker. */

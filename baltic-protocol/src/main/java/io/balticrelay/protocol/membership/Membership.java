@@ -10,7 +10,10 @@ import java.util.Map;
 
 /** The application's control of the membership. Use it on the protocol thread only. */
 public interface Membership {
-  /** Goes online: joins through the known contacts and keeps the active view filled. */
+  /**
+   * Goes online: joins through the known contacts and keeps the active view filled. Call it again
+   * when the platform reports that the network is back, to skip the retry delay.
+   */
   void connect();
 
   /** Goes offline: tells the neighbors, closes every connection and refuses new ones. */
@@ -83,5 +86,8 @@ public interface Membership {
     default void onLinkUp(LinkStatus link) {}
 
     default void onLinkDown(MemberId peer) {}
+
+    /** Reports a peer that is dropped for violating the protocol. */
+    default void onPeerRejected(MemberId peer, String reason) {}
   }
 }

@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.overlay;
 
-import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 
@@ -33,8 +32,5 @@ public interface Neighbor {
 
     /** Delivers a frame of the live or bulk lane. */
     void onFrame(Neighbor neighbor, Frame frame);
-
-    /** Reports a change of {@link Overlay#getLeader}. */
-    void onLeaderChanged(ChannelId channel);
   }
 }

@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.overlay;
 
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.MemberId;
 import java.util.Collection;
 
 /** What messaging needs from the membership. */
@@ -9,17 +8,16 @@ public interface Overlay {
   /** Returns this member's descriptor. */
   PeerDescriptor getDescriptor();
 
+  /** Unused; to be removed with its last override. */
+  default MemberId getLeader(ChannelId channel) {
+    return getDescriptor().id();
+  }
+
   /**
    * Sets the channels that this member follows or replicates. The membership keeps about four links
    * to other carriers of each, laptops first, and joins the channel's islands.
    */
   void setCarriedChannels(Collection<ChannelId> channels);
-
-  /**
-   * Returns the leader of this member's component of a carried channel's overlay, a laptop where
-   * there is one. It is this member itself until a better one is known.
-   */
-  MemberId getLeader(ChannelId channel);
 
   /**
    * Returns whether the membership has looked for other carriers of {@code channel} and expects no

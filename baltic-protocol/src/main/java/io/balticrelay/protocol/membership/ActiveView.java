@@ -1,0 +1,236 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.handshake.Counter;
+import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.Offer;
+import io.balticrelay.protocol.handshake.PendingHandshakes;
+import io.balticrelay.protocol.handshake.Refusal;
+import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.handshake.SessionTable;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.Frame;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** HyParView's active view: the links, their capacity, and what neighbors know about them. */
+final class ActiveView {
+  private static final int PHONE_BASE_CAPACITY = 6;
+  private static final int LAPTOP_BASE_CAPACITY = 25;
+  private static final int CAPACITY_PER_CHANNEL = 5;
+  private static final int MAX_CAPACITY = 512;
+
+  /** A public member's separate capacity for the members that can reach nobody else. */
+  private static final int SYMMETRIC_CAPACITY = 192;
+
+  private static final int FULL_RETRY_MILLIS = 10_000;
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final Map<MemberId, Link> links = new LinkedHashMap<>();
+
+  /** The members whose entry has changed since neighbors were last told. */
+  private final Set<MemberId> changedMembers = new LinkedHashSet<>();
+
+  ActiveView(LocalMember self, SessionTable sessions) {
+    this.self = self;
+    this.sessions = sessions;
+  }
+
+  /** Returns a live view, which closing a link modifies. */
+  Collection<Link> getLinks() {
+    return links.values();
+  }
+
+  List<Link> select(Predicate<Link> filter) {
+    List<Link> selected = new ArrayList<>();
+    for (Link link : links.values()) {
+      if (filter.test(link)) {
+        selected.add(link);
+      }
+    }
+    return selected;
+  }
+
+  @Nullable Link get(MemberId peer) {
+    return links.get(peer);
+  }
+
+  boolean isEmpty() {
+    return links.isEmpty();
+  }
+
+  boolean hasLink(ChannelId scope) {
+    for (Link link : links.values()) {
+      if (Scopes.includes(link.getDescriptor(), scope)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void add(Link link) {
+    List<PeerDescriptor> view = new ArrayList<>();
+    for (Link other : links.values()) {
+      view.add(other.getDescriptor());
+    }
+    ViewUpdate.split(view, List.of()).forEach(link::send);
+    links.put(link.getPeer(), link);
+    markChanged(link);
+  }
+
+  /** Removes and returns the link of {@code session}, if it is one. */
+  @Nullable Link remove(Session session) {
+    Link link = links.get(session.getPeer());
+    if (link == null || !link.session.equals(session)) {
+      return null;
+    }
+    links.remove(session.getPeer());
+    markChanged(link);
+    return link;
+  }
+
+  void markChanged(Link link) {
+    changedMembers.add(link.getPeer());
+  }
+
+  /** Tells all neighbors what has changed since the last call. */
+  void publishChanges() {
+    if (changedMembers.isEmpty()) {
+      return;
+    }
+    List<PeerDescriptor> added = new ArrayList<>();
+    List<MemberId> removed = new ArrayList<>();
+    for (MemberId member : changedMembers) {
+      Link link = links.get(member);
+      if (link == null) {
+        removed.add(member);
+      } else {
+        added.add(link.getDescriptor());
+      }
+    }
+    changedMembers.clear();
+    for (ViewUpdate update : ViewUpdate.split(added, removed)) {
+      sendToAll(update);
+    }
+  }
+
+  void sendToAll(Frame frame) {
+    for (Link link : links.values()) {
+      link.send(frame);
+    }
+  }
+
+  /** Sends {@code reply} to the member that precedes this one on its path, if they are linked. */
+  void sendTowardsOrigin(PathReply reply) {
+    int index = reply.path().indexOf(self.getId());
+    Link previous = index > 0 ? links.get(reply.path().get(index - 1)) : null;
+    if (previous != null) {
+      previous.send(reply);
+    }
+  }
+
+  /** Returns the free slots among those that {@code peer} would use; negative above capacity. */
+  int countFreeSlots(PeerDescriptor peer) {
+    PeerDescriptor own = self.getDescriptor();
+    int capacity =
+        usesSymmetricSlot(peer)
+            ? SYMMETRIC_CAPACITY
+            : Math.min(
+                MAX_CAPACITY,
+                (own.isLaptop() ? LAPTOP_BASE_CAPACITY : PHONE_BASE_CAPACITY)
+                    + CAPACITY_PER_CHANNEL * Math.max(1, own.channels().size()));
+    return capacity - select(link -> sharesSlots(link.getDescriptor(), peer)).size();
+  }
+
+  /** Refuses an offer of low priority if no slot is free, and names neighbors to try instead. */
+  @Nullable Refusal checkCapacity(Offer offer, PendingHandshakes pending) {
+    PeerDescriptor peer = offer.offerer();
+    if (offer.purpose() != Offer.Purpose.LOW_PRIORITY
+        || links.containsKey(peer.id())
+        || countFreeSlots(peer) > pending.countReservedSlots(other -> sharesSlots(other, peer))) {
+      return null;
+    }
+    List<PeerDescriptor> alternatives = new ArrayList<>();
+    for (Link link :
+        self.pickSample(
+            select(
+                link ->
+                    link.getDescriptor().isLaptop()
+                        && !Scopes.getSharedChannels(link.getDescriptor(), peer).isEmpty()),
+            Refusal.MAX_ALTERNATIVE_COUNT)) {
+      alternatives.add(link.getDescriptor());
+    }
+    return new Refusal(
+        offer.nonce(),
+        peer.id(),
+        Refusal.Reason.FULL,
+        self.addJitter(FULL_RETRY_MILLIS),
+        alternatives);
+  }
+
+  /**
+   * Evicts a random link if {@code added} has exceeded the capacity. It happens only once the new
+   * link is up, so a failed handshake costs no link. Peers with few links are spared if possible.
+   */
+  void evictForLink(Link added) {
+    if (countFreeSlots(added.getDescriptor()) >= 0) {
+      return;
+    }
+    List<Link> candidates =
+        select(
+            link ->
+                !link.equals(added) && sharesSlots(link.getDescriptor(), added.getDescriptor()));
+    List<Link> redundant = new ArrayList<>(candidates);
+    redundant.removeIf(link -> !isRedundant(link));
+    Link victim = self.pickRandom(redundant.isEmpty() ? candidates : redundant);
+    if (victim != null) {
+      self.increment(Counter.LINKS_EVICTED);
+      disconnect(victim, self.addJitter(FULL_RETRY_MILLIS));
+    }
+  }
+
+  /** Returns whether the link is not pinned, and its peer has two others in every shared scope. */
+  boolean isRedundant(Link link) {
+    if (link.pinnedUntilMillis > self.getTimeMillis()) {
+      return false;
+    }
+    for (ChannelId scope : Scopes.listScopes(self.getDescriptor())) {
+      if (Scopes.includes(link.getDescriptor(), scope) && countOtherCarriers(link, scope) < 2) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void disconnect(Link link, int retryAfterMillis) {
+    link.send(new Disconnect(retryAfterMillis));
+    sessions.close(link.session);
+  }
+
+  private int countOtherCarriers(Link link, ChannelId scope) {
+    int carrierCount = 0;
+    for (PeerDescriptor member : link.session.getView()) {
+      if (Scopes.includes(member, scope) && !member.id().equals(self.getId())) {
+        carrierCount++;
+      }
+    }
+    return carrierCount;
+  }
+
+  private boolean sharesSlots(PeerDescriptor first, PeerDescriptor second) {
+    return usesSymmetricSlot(first) == usesSymmetricSlot(second);
+  }
+
+  private boolean usesSymmetricSlot(PeerDescriptor peer) {
+    return self.getDescriptor().isPublic() && peer.isSymmetric();
+  }
+}

@@ -1,0 +1,108 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.handshake.Counter;
+import io.balticrelay.protocol.handshake.ExpiringSet;
+import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The members that get no connection: revoked by the authority, or caught violating the protocol.
+ */
+final class Blocklist {
+  private static final int REJECTION_MILLIS = 60_000;
+  private static final int MAX_REJECTED_COUNT = 1024;
+
+  private final LocalMember self;
+  private final StateFile file;
+  private final ExpiringSet<MemberId> rejectedMembers;
+  private final Map<MemberId, Revocation> revocations = new LinkedHashMap<>();
+  private long setHash;
+  private boolean isDirty;
+
+  Blocklist(LocalMember self) {
+    this.self = self;
+    this.file = new StateFile(self.getPorts().store(), "revocations");
+    this.rejectedMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_REJECTED_COUNT);
+    List<Revocation> stored =
+        file.read(reader -> reader.readList(Integer.MAX_VALUE, Revocation::readFrom));
+    if (stored != null) {
+      stored.forEach(this::insert);
+    }
+  }
+
+  boolean isBlocked(MemberId member) {
+    return revocations.containsKey(member) || rejectedMembers.contains(member);
+  }
+
+  void rejectMember(MemberId member) {
+    self.increment(Counter.PEERS_REJECTED);
+    rejectedMembers.add(member, REJECTION_MILLIS);
+  }
+
+  /**
+   * Records {@code candidates}, and returns those that are new.
+   *
+   * @throws IllegalArgumentException if the authority did not sign one; then none is recorded
+   */
+  List<Revocation> addRevocations(List<Revocation> candidates) {
+    List<Revocation> added = new ArrayList<>(candidates);
+    added.removeIf(revocation -> revocations.containsKey(revocation.member()));
+    for (Revocation revocation : added) {
+      if (!self.getPorts().authenticator().isAuthentic(revocation)) {
+        throw new IllegalArgumentException(
+            "the revocation of "
+                + revocation.member()
+                + " is not signed by this deployment's authority");
+      }
+    }
+    added.forEach(this::insert);
+    isDirty |= !added.isEmpty();
+    saveIfDirty();
+    return added;
+  }
+
+  void saveIfDirty() {
+    isDirty =
+        isDirty
+            && !file.write(writer -> writer.writeList(revocations.values(), Revocation::writeTo));
+  }
+
+  /** Lets a new peer compare sets. Two members without revocations exchange nothing. */
+  void sendSetHash(Session session, boolean isEvenIfEmpty) {
+    if (isEvenIfEmpty || !revocations.isEmpty()) {
+      session.send(createFrame(List.of()));
+    }
+  }
+
+  /** Answers a peer's differing set hash with the whole set, or with the hash of an empty one. */
+  void onSetHash(Session session, long peerSetHash) {
+    if (peerSetHash == setHash) {
+      return;
+    }
+    List<Revocation> all = new ArrayList<>(revocations.values());
+    if (all.isEmpty()) {
+      sendSetHash(session, true);
+    }
+    for (int start = 0; start < all.size(); start += RevocationList.MAX_ENTRY_COUNT) {
+      session.send(
+          createFrame(
+              all.subList(start, Math.min(all.size(), start + RevocationList.MAX_ENTRY_COUNT))));
+    }
+  }
+
+  RevocationList createFrame(List<Revocation> entries) {
+    return new RevocationList(setHash, entries);
+  }
+
+  private void insert(Revocation revocation) {
+    if (revocations.putIfAbsent(revocation.member(), revocation) == null) {
+      setHash += revocation.member().value();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.handshake.Counter;
+import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.handshake.SessionTable;
+import io.balticrelay.protocol.handshake.TokenBucket;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a public member does for others: it admits joins and proposes members that it can broker.
+ */
+final class ContactService {
+  private static final int JOINS_PER_SECOND = 100;
+  private static final int MAX_SIGNALING_COUNT = 512;
+
+  /** Connections above {@link #MAX_SIGNALING_COUNT} stay just long enough to be refused. */
+  private static final int MAX_CONNECTION_COUNT = 1024;
+
+  private static final int MAX_STANDBY_COUNT = 96;
+  private static final int MAX_STANDBY_MILLIS = 240_000;
+  private static final int JOIN_RETRY_MILLIS = 1000;
+  private static final int STANDBY_RETRY_MILLIS = 120_000;
+  private static final int CANDIDATES_PER_SCOPE = 6;
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final ContactDirectory directory;
+  private final TokenBucket budget = new TokenBucket(JOINS_PER_SECOND, 2 * JOINS_PER_SECOND);
+  private final Set<Session> standbys = new HashSet<>();
+
+  ContactService(LocalMember self, SessionTable sessions, ContactDirectory directory) {
+    this.self = self;
+    this.sessions = sessions;
+    this.directory = directory;
+  }
+
+  boolean hasRoomForConnection() {
+    return sessions.getAuxiliaries().size() < MAX_CONNECTION_COUNT;
+  }
+
+  void onSessionClosed(Session session) {
+    standbys.remove(session);
+  }
+
+  void onJoin(Session session, PeerDescriptor joiner, Join join) {
+    standbys.removeIf(standby -> standby.getRole() != Session.Role.SIGNALING);
+    int retryAfterMillis = 0;
+    if (join.purpose() == Join.Purpose.STANDBY && standbys.size() >= MAX_STANDBY_COUNT) {
+      retryAfterMillis = self.addJitter(STANDBY_RETRY_MILLIS);
+    } else if (sessions.getAuxiliaries().size() > MAX_SIGNALING_COUNT
+        || !budget.tryAcquire(
+            self.getTimeMillis(), join.purpose() == Join.Purpose.ENTER && join.seniority() > 0)) {
+      retryAfterMillis = self.addJitter(JOIN_RETRY_MILLIS);
+    }
+    self.increment(retryAfterMillis == 0 ? Counter.JOINS_ACCEPTED : Counter.JOINS_REFUSED);
+    if (retryAfterMillis == 0 && join.purpose() == Join.Purpose.STANDBY) {
+      standbys.add(session);
+      session.keepOpenUntil(self.getTimeMillis() + MAX_STANDBY_MILLIS);
+    }
+    session.send(
+        new JoinReply(
+            retryAfterMillis,
+            retryAfterMillis == 0 ? selectCandidates(joiner) : List.of(),
+            directory.selectFor(joiner)));
+  }
+
+  /** Returns a few connected members for each of the joiner's scopes, the most suitable first. */
+  private List<PeerDescriptor> selectCandidates(PeerDescriptor joiner) {
+    List<PeerDescriptor> members = new ArrayList<>();
+    for (Session session : sessions.getAll()) {
+      PeerDescriptor member = session.getDescriptor();
+      if (member != null
+          && session.getRole() != Session.Role.TRANSIT
+          && sessions.isResponsive(session)
+          && !member.id().equals(joiner.id())) {
+        members.add(member);
+      }
+    }
+    Collections.shuffle(members, self.getRandom());
+    members.sort(
+        Comparator.comparingInt(
+            member -> (member.isSymmetric() ? 2 : 0) + (member.isLaptop() ? 0 : 1)));
+    Map<MemberId, PeerDescriptor> selected = new LinkedHashMap<>();
+    for (ChannelId scope : Scopes.listScopes(joiner)) {
+      int selectedCount = 0;
+      for (PeerDescriptor member : members) {
+        if (Scopes.includes(member, scope) && selectedCount++ < CANDIDATES_PER_SCOPE) {
+          selected.put(member.id(), member);
+        }
+      }
+    }
+    return JoinReply.truncate(selected.values(), PeerDescriptor::writeTo);
+  }
+}

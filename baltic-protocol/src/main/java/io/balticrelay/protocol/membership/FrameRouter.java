@@ -1,0 +1,234 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.handshake.Answer;
+import io.balticrelay.protocol.handshake.Hello;
+import io.balticrelay.protocol.handshake.LinkOpen;
+import io.balticrelay.protocol.handshake.Offer;
+import io.balticrelay.protocol.handshake.Refusal;
+import io.balticrelay.protocol.handshake.RelayRequest;
+import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/** Passes the transport's events to the parts of the membership, and data frames to messaging. */
+final class FrameRouter implements Transport.Listener {
+  private final MembershipService service;
+  private final Components parts;
+  private final Heartbeats heartbeats;
+  private final Neighbor.Listener neighborListener;
+
+  FrameRouter(
+      MembershipService service,
+      Components parts,
+      Heartbeats heartbeats,
+      Neighbor.Listener neighborListener) {
+    this.service = service;
+    this.parts = parts;
+    this.heartbeats = heartbeats;
+    this.neighborListener = neighborListener;
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    if (service.getState() == Membership.State.OFFLINE
+        || parts.blocklist.isBlocked(connection.getPeer())) {
+      connection.close();
+      onClosed(connection);
+    } else if (!parts.pending.onConnected(connection) && !parts.dialer.onConnected(connection)) {
+      acceptSignaling(connection);
+    }
+  }
+
+  private void acceptSignaling(Connection connection) {
+    if (connection.getPeer().equals(parts.self.getId())
+        || !parts.contactService.hasRoomForConnection()
+        || !parts.natDiscovery.onUnsolicitedConnection()) {
+      connection.close();
+      return;
+    }
+    service.applyNatType();
+    heartbeats.send(
+        parts.sessions.open(
+            connection, Session.Role.SIGNALING, false, false, parts.self.getTimeMillis()));
+  }
+
+  @Override
+  public void onClosed(Connection connection) {
+    Session session = parts.sessions.get(connection);
+    if (session != null) {
+      parts.sessions.close(session);
+    } else {
+      parts.pending.onClosed(connection);
+      parts.dialer.onClosed(connection);
+    }
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    Session session = parts.sessions.get(connection);
+    if (session == null) {
+      return;
+    }
+    long nowMillis = parts.self.getTimeMillis();
+    session.setReceiveMillis(nowMillis);
+    PeerDescriptor peer = session.getDescriptor();
+    if (frame.getLane() != Lane.CONTROL) {
+      deliverData(session, frame);
+    } else if (!session.tryAcquireFrame(nowMillis)) {
+      parts.sessions.close(session);
+    } else if (frame instanceof Hello hello) {
+      onHello(session, hello);
+    } else if (peer == null) {
+      parts.sessions.close(session);
+    } else if (frame instanceof Heartbeat heartbeat) {
+      heartbeats.onHeartbeat(session, peer, heartbeat);
+    } else if (!routeSignalingFrame(session, peer, frame)
+        && session.getRole() == Session.Role.LINK) {
+      routeLinkFrame(session, frame);
+    }
+  }
+
+  private void deliverData(Session session, Frame frame) {
+    if (session.getRole() != Session.Role.LINK && !parts.pending.acceptPromotion(session, null)) {
+      parts.sessions.close(session);
+      return;
+    }
+    Link link = parts.activeView.get(session.getPeer());
+    if (link != null) {
+      neighborListener.onFrame(link, frame);
+    }
+  }
+
+  private void onHello(Session session, Hello hello) {
+    PeerDescriptor peer = hello.descriptor();
+    if (!peer.id().equals(session.getPeer())) {
+      parts.sessions.close(session);
+      return;
+    }
+    PeerDescriptor previous = session.getDescriptor();
+    session.setDescriptor(peer);
+    InetSocketAddress peerAddress = session.getPeerAddress();
+    if (peerAddress != null) {
+      parts.directory.add(new ContactRecord(peerAddress, peer, 0));
+    }
+    if (session.markGreeted() && hello.observedAddress() != null) {
+      parts.natDiscovery.onObservation(session, hello.observedAddress());
+      service.applyNatType();
+    }
+    Link link = parts.activeView.get(peer.id());
+    if (link != null
+        && link.session.equals(session)
+        && previous != null
+        && (previous.natType() != peer.natType() || !previous.channels().equals(peer.channels()))) {
+      service.onLinkChanged(link);
+    }
+  }
+
+  /** Handles the frames that any connection may carry. Returns false for the others. */
+  private boolean routeSignalingFrame(Session session, PeerDescriptor peer, Frame frame) {
+    MemberId ownId = parts.self.getId();
+    if (frame instanceof Offer offer) {
+      if (offer.target().equals(ownId)) {
+        parts.answerer.onOffer(session, offer);
+      } else {
+        parts.broker.forwardOffer(session, offer);
+      }
+    } else if (frame instanceof Answer answer) {
+      if (answer.target().equals(ownId)) {
+        parts.offerer.onAnswer(session, answer);
+      } else {
+        parts.broker.forwardAnswer(session, answer);
+      }
+    } else if (frame instanceof Refusal refusal) {
+      if (refusal.target().equals(ownId)) {
+        parts.offerer.onRefusal(refusal);
+      } else {
+        parts.broker.forwardRefusal(refusal);
+      }
+    } else if (frame instanceof LinkOpen open) {
+      if (session.getRole() != Session.Role.LINK
+          && !parts.pending.acceptPromotion(session, open.nonce())) {
+        parts.sessions.close(session);
+      }
+    } else if (frame instanceof RelayRequest request) {
+      parts.broker.openRelay(session, request);
+    } else if (frame instanceof Join join) {
+      if (parts.self.getDescriptor().isPublic()) {
+        parts.contactService.onJoin(session, peer, join);
+      }
+    } else if (frame instanceof JoinReply reply) {
+      parts.dialer.onJoinReply(session, reply);
+      service.requestMaintenance();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void routeLinkFrame(Session session, Frame frame) {
+    if (frame instanceof ViewUpdate update) {
+      session.updateView(update.added(), update.removed());
+      service.onCandidatesChanged();
+    } else if (frame instanceof Disconnect disconnect) {
+      parts.walker.avoidMember(session.getPeer(), disconnect.retryAfterMillis());
+      parts.sessions.close(session);
+    } else if (frame instanceof Search search && isSentBy(session, search.path())) {
+      parts.search.onSearch(search);
+    } else if (frame instanceof ForwardJoin request && isSentBy(session, request.path())) {
+      parts.randomWalks.onForwardJoin(request);
+    } else if (frame instanceof Shuffle request && isSentBy(session, request.path())) {
+      parts.randomWalks.onShuffle(request);
+    } else if (frame instanceof PathReply reply) {
+      onPathReply(session, reply);
+    } else if (frame instanceof RevocationList list) {
+      onRevocations(session, list);
+    }
+  }
+
+  /** Returns whether {@code path} ends at the sender, and has room for this member. */
+  private static boolean isSentBy(Session session, List<MemberId> path) {
+    return !path.isEmpty()
+        && path.size() < Route.MAX_LENGTH
+        && path.get(path.size() - 1).equals(session.getPeer());
+  }
+
+  private void onPathReply(Session session, PathReply reply) {
+    int ownIndex = reply.path().indexOf(parts.self.getId());
+    if (ownIndex < 0
+        || reply.path().indexOf(session.getPeer()) != ownIndex + 1
+        || reply.entries().isEmpty()
+        || (reply.request() == PathReply.Request.SEARCH && !parts.search.admitReply(reply))) {
+      return;
+    }
+    if (ownIndex > 0) {
+      parts.activeView.sendTowardsOrigin(reply);
+      return;
+    }
+    List<Route> routes = reply.getRoutesFromOrigin();
+    switch (reply.request()) {
+      case FORWARD_JOIN -> parts.randomWalks.onForwardJoinReply(reply.scope(), routes.get(0));
+      case SEARCH -> parts.search.onReply(reply, routes.get(0));
+      case SHUFFLE -> routes.forEach(parts.passiveView::add);
+    }
+  }
+
+  private void onRevocations(Session session, RevocationList list) {
+    if (list.revocations().isEmpty()) {
+      parts.blocklist.onSetHash(session, list.setHash());
+      return;
+    }
+    try {
+      service.applyRevocations(list.revocations());
+    } catch (IllegalArgumentException e) {
+      parts.blocklist.rejectMember(session.getPeer());
+      parts.sessions.close(session);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import java.util.Objects;
+
+/** An entry of the active view. */
+final class Link implements Neighbor {
+  /** How the initiator chose the peer. */
+  enum Origin {
+    /** The peer chose this member. */
+    ACCEPTED,
+    /** A contact proposed the peer, or a search or a shuffle led to it. */
+    DISTANT,
+    /** The peer is a neighbor's neighbor, so the link closes a triangle. */
+    LOCAL,
+    /** A random walk ended at the peer. */
+    RANDOM
+  }
+
+  final Session session;
+  final String brokerName;
+  final long openMillis;
+  Origin origin = Origin.ACCEPTED;
+
+  /** Until then, this end does not release the link as surplus. */
+  long retainedUntilMillis;
+
+  /** Until then, the link may be the only one between two former islands, and is not evicted. */
+  long pinnedUntilMillis;
+
+  Link(Session session, String brokerName, long openMillis) {
+    this.session = session;
+    this.brokerName = brokerName;
+    this.openMillis = openMillis;
+  }
+
+  MemberId getPeer() {
+    return session.getPeer();
+  }
+
+  @Override
+  public PeerDescriptor getDescriptor() {
+    return Objects.requireNonNull(session.getDescriptor());
+  }
+
+  @Override
+  public void send(Frame frame) {
+    session.send(frame);
+  }
+
+  @Override
+  public long getQueuedBytes(Lane lane) {
+    return session.getConnection().getQueuedBytes(lane);
+  }
+
+  @Override
+  public int getRoundTripMillis() {
+    return session.getConnection().getRoundTripMillis();
+  }
+
+  @Override
+  public boolean isRelayed() {
+    return session.isRelayed();
+  }
+}

@@ -1,0 +1,239 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.handshake.Counter;
+import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.Offer;
+import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.handshake.SessionTable;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Fills the active view up to each scope's target, and releases the links that are surplus. */
+final class LinkPlanner {
+  /** How long a scope with a link waits for the best kind of peer before it takes others. */
+  private static final int PREFERENCE_MILLIS = 700;
+
+  private static final int REQUEST_LIFETIME_MILLIS = 3000;
+  private static final int MAX_REQUESTED_COUNT = 10;
+  private static final int MIN_LINK_AGE_MILLIS = 10_000;
+
+  /** Kinds of candidate, from the best. */
+  private enum Tier {
+    PREFERRED,
+    /** Their uplinks are all that members behind symmetric NATs have, so others spare them. */
+    PUBLIC,
+    PHONE,
+    RELAYED_LAPTOP,
+    RELAYED_PHONE
+  }
+
+  private record Request(int linkCount, long expiryMillis) {}
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final ActiveView activeView;
+  private final PassiveView passiveView;
+  private final Walker walker;
+  private final ContactDialer dialer;
+  private final Map<ChannelId, Long> deficitStartMillis = new HashMap<>();
+  private final Map<ChannelId, Request> requests = new HashMap<>();
+
+  LinkPlanner(
+      LocalMember self,
+      SessionTable sessions,
+      ActiveView activeView,
+      PassiveView passiveView,
+      Walker walker,
+      ContactDialer dialer) {
+    this.self = self;
+    this.sessions = sessions;
+    this.activeView = activeView;
+    this.passiveView = passiveView;
+    this.walker = walker;
+    this.dialer = dialer;
+  }
+
+  /** Raises the target of {@code channel} to one above its present links, for a few seconds. */
+  void requestLink(ChannelId channel) {
+    int linkCount = activeView.select(link -> link.getDescriptor().carries(channel)).size();
+    requests.put(
+        channel,
+        new Request(
+            Math.min(MAX_REQUESTED_COUNT, linkCount + 1),
+            self.getTimeMillis() + REQUEST_LIFETIME_MILLIS));
+  }
+
+  /** Starts the attempts that are missing. Returns whether to call again before the next tick. */
+  boolean fillView() {
+    List<PeerDescriptor> peers = getLinkedPeers();
+    peers.addAll(walker.getExpectedPeers());
+    boolean isWaiting = false;
+    for (ChannelId scope : Scopes.listScopes(self.getDescriptor())) {
+      isWaiting |= fillScope(scope, peers);
+    }
+    return isWaiting || walker.hasAttempts();
+  }
+
+  /** Returns whether the scope is still waiting for preferred peers. */
+  private boolean fillScope(ChannelId scope, List<PeerDescriptor> peers) {
+    PeerDescriptor own = self.getDescriptor();
+    int target = LinkTargets.getTarget(own, scope);
+    int totalTarget = Math.max(target, getRequestedCount(scope));
+    LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
+    if (sessions.getAll().isEmpty()
+        || (coverage.backboneCount() >= target && coverage.totalCount() >= totalTarget)) {
+      deficitStartMillis.remove(scope);
+      return false;
+    }
+    long nowMillis = self.getTimeMillis();
+    boolean isWaiting =
+        nowMillis - deficitStartMillis.computeIfAbsent(scope, unused -> nowMillis)
+            < PREFERENCE_MILLIS;
+    boolean needsHighPriority = !activeView.hasLink(scope);
+    List<Route> candidates = findCandidates(scope);
+    int dialCount = 0;
+    for (Tier tier : Tier.values()) {
+      for (Route route : candidates) {
+        if (getTier(route.member()) != tier) {
+          continue;
+        }
+        int totalCount = coverage.totalCount() + dialCount;
+        boolean isUseful =
+            switch (tier) {
+              case PREFERRED, PUBLIC ->
+                  totalCount < totalTarget || coverage.backboneCount() < target;
+              case PHONE -> totalCount < totalTarget;
+              case RELAYED_LAPTOP, RELAYED_PHONE ->
+                  totalCount < Math.max(LinkTargets.MINIMUM_TARGET, getRequestedCount(scope));
+            };
+        if (!isUseful || (tier != Tier.PREFERRED && isWaiting && totalCount > 0)) {
+          break;
+        }
+        if (startLink(route, needsHighPriority && totalCount == 0)) {
+          peers.add(route.member());
+          coverage = LinkTargets.Coverage.count(own, scope, peers);
+        }
+      }
+      if (tier == Tier.PREFERRED && own.isSymmetric()) {
+        int missingCount =
+            Math.max(target - coverage.backboneCount(), totalTarget - coverage.totalCount());
+        dialCount = dialer.dialCarriers(scope, missingCount, walker::isEligible);
+      }
+    }
+    return isWaiting || dialCount > 0;
+  }
+
+  private boolean startLink(Route route, boolean isHighPriority) {
+    if (!isHighPriority && activeView.countFreeSlots(route.member()) <= 0) {
+      return false;
+    }
+    boolean isLocal = route.brokers().size() == 1 && activeView.get(route.brokers().get(0)) != null;
+    return walker.startLink(
+        route,
+        isHighPriority ? Offer.Purpose.HIGH_PRIORITY : Offer.Purpose.LOW_PRIORITY,
+        isLocal ? Link.Origin.LOCAL : Link.Origin.DISTANT);
+  }
+
+  private int getRequestedCount(ChannelId scope) {
+    Request request = requests.get(scope);
+    return request == null || request.expiryMillis() < self.getTimeMillis()
+        ? 0
+        : request.linkCount();
+  }
+
+  private Tier getTier(PeerDescriptor peer) {
+    PeerDescriptor own = self.getDescriptor();
+    if (LinkTargets.isBackbone(own, peer)) {
+      return peer.isPublic() && !own.isSymmetric() ? Tier.PUBLIC : Tier.PREFERRED;
+    }
+    if (own.isSymmetric() || peer.isSymmetric()) {
+      return peer.isLaptop() ? Tier.RELAYED_LAPTOP : Tier.RELAYED_PHONE;
+    }
+    return Tier.PHONE;
+  }
+
+  /**
+   * Returns routes to the unlinked carriers of {@code scope}: the shortest first, else at random.
+   */
+  private List<Route> findCandidates(ChannelId scope) {
+    List<Route> routes = new ArrayList<>();
+    for (Session session : sessions.getAll()) {
+      PeerDescriptor peer = session.getDescriptor();
+      if (peer == null || !sessions.isResponsive(session)) {
+        continue;
+      }
+      if (session.getRole() == Session.Role.SIGNALING
+          && session.isInitiator()
+          && isCandidate(peer, scope)) {
+        routes.add(new Route(peer, List.of()));
+      }
+      for (PeerDescriptor member : session.getView()) {
+        if (isCandidate(member, scope)) {
+          routes.add(new Route(member, List.of(session.getPeer())));
+        }
+      }
+    }
+    for (Route route : passiveView.getRoutes()) {
+      if (isCandidate(route.member(), scope)) {
+        routes.add(route);
+      }
+    }
+    Collections.shuffle(routes, self.getRandom());
+    routes.sort((first, second) -> first.brokers().size() - second.brokers().size());
+    return routes;
+  }
+
+  private boolean isCandidate(PeerDescriptor member, ChannelId scope) {
+    return Scopes.includes(member, scope)
+        && activeView.get(member.id()) == null
+        && !member.id().equals(self.getId());
+  }
+
+  /** Releases at most one link that this member opened and that no scope needs, triangles first. */
+  void releaseSurplus() {
+    long nowMillis = self.getTimeMillis();
+    List<Link> releasable =
+        activeView.select(
+            link ->
+                link.origin != Link.Origin.ACCEPTED
+                    && link.retainedUntilMillis <= nowMillis
+                    && nowMillis - link.openMillis > MIN_LINK_AGE_MILLIS);
+    PeerDescriptor own = self.getDescriptor();
+    List<PeerDescriptor> peers = getLinkedPeers();
+    for (ChannelId scope : Scopes.listScopes(own)) {
+      LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
+      int target = LinkTargets.getTarget(own, scope);
+      releasable.removeIf(
+          link ->
+              Scopes.includes(link.getDescriptor(), scope)
+                  && (LinkTargets.isBackbone(own, link.getDescriptor())
+                          ? coverage.backboneCount()
+                          : coverage.totalCount())
+                      <= target);
+    }
+    for (Link.Origin origin : List.of(Link.Origin.LOCAL, Link.Origin.DISTANT)) {
+      for (Link link : releasable) {
+        if (link.origin == origin && activeView.isRedundant(link)) {
+          self.increment(Counter.LINKS_RELEASED);
+          activeView.disconnect(link, MIN_LINK_AGE_MILLIS);
+          return;
+        }
+      }
+    }
+  }
+
+  private List<PeerDescriptor> getLinkedPeers() {
+    List<PeerDescriptor> peers = new ArrayList<>();
+    for (Link link : activeView.getLinks()) {
+      if (sessions.isResponsive(link.session)) {
+        peers.add(link.getDescriptor());
+      }
+    }
+    return peers;
+  }
+}
