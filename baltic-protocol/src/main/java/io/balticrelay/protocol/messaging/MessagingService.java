@@ -186,9 +186,6 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     }
   }
 
-  @SuppressWarnings("MissingOverride")
-  public void onLeaderChanged(ChannelId channel) {}
-
   private void onRecruit(Link link, RecruitFrame recruit, @Nullable ChannelSession session) {
     if (session != null) {
       session.openPeer(link);

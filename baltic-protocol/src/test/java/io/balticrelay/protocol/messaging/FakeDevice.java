@@ -116,11 +116,6 @@ final class FakeDevice implements Overlay {
   }
 
   @Override
-  public MemberId getLeader(ChannelId channel) {
-    return id;
-  }
-
-  @Override
   public boolean isSettled(ChannelId channel) {
     return !links.isEmpty();
   }
