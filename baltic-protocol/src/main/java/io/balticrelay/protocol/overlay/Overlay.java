@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.overlay;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import java.util.Collection;
 
 /** What messaging needs from the membership. */
