@@ -8,6 +8,7 @@ import io.balticrelay.cli.device.InviteCommand;
 import io.balticrelay.cli.device.PostCommand;
 import io.balticrelay.cli.device.StatusCommand;
 import io.balticrelay.cli.device.TailCommand;
+import io.balticrelay.cli.testbed.BenchCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -46,6 +47,7 @@ final class BalticCommand {
     // Real processes.
 
     // Benchmarks.
+    commandLine.addSubcommand(new BenchCommand());
 
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -1,0 +1,194 @@
+package io.balticrelay.testbed.bench;
+
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.DiskStore;
+import io.balticrelay.store.StoredMessage;
+import io.balticrelay.testbed.history.HistoryCache;
+import io.balticrelay.testbed.jvm.NodeJvm;
+import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.ChannelMessages;
+import io.balticrelay.testbed.workload.Device;
+import io.balticrelay.testbed.workload.History;
+import io.balticrelay.testbed.workload.History.AuthorCount;
+import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.Payloads;
+import io.balticrelay.testbed.workload.Workload;
+import io.balticrelay.testbed.workload.WorkloadBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A temporary directory with a signed history of one channel. Each author has one message, and the
+ * rest follow Zipf's law with s = 1. Closing it, or the end of the JVM, stops the benchmark's
+ * processes and deletes the directory.
+ */
+final class BenchFixture implements AutoCloseable {
+  static final String CHANNEL = "bench";
+
+  private static final long SEED = 1;
+  private static final int READ_BATCH_BYTES = 1 << 20;
+
+  private final Authority authority = Authority.fromSeed(SEED);
+  private final Workload workload;
+  private final Path directory;
+  private final List<Process> processes = new ArrayList<>();
+  private final Thread shutdownHook = new Thread(this::releaseResources);
+  private @Nullable HistoryCache history;
+
+  BenchFixture(int messageCount, int authorCount, int payloadBytes) throws IOException {
+    workload = createWorkload(messageCount, authorCount, payloadBytes);
+    directory = Files.createTempDirectory("baltic-bench-");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Returns each author's message count, in descending order. */
+  static List<AuthorCount> distributeMessages(int messageCount, int authorCount) {
+    if (authorCount < 1 || authorCount > messageCount) {
+      throw new IllegalArgumentException(
+          "authors must be from 1 to messages (" + messageCount + "), got " + authorCount);
+    }
+    double totalWeight =
+        IntStream.rangeClosed(1, authorCount).mapToDouble(rank -> 1.0 / rank).sum();
+    int[] counts = new int[authorCount];
+    Arrays.setAll(
+        counts, index -> 1 + (int) ((messageCount - authorCount) / (index + 1.0) / totalWeight));
+    int remainder = messageCount - Arrays.stream(counts).sum();
+    return IntStream.range(0, authorCount)
+        .mapToObj(index -> new AuthorCount(index, counts[index] + (index < remainder ? 1 : 0)))
+        .toList();
+  }
+
+  /** Returns the data directory of a new device with an empty store. */
+  Path createDevice(DeviceClass deviceClass) throws IOException {
+    return saveIdentity(authority.enrollDevice(deviceClass));
+  }
+
+  /** Returns the data directory of a new laptop that holds the history. */
+  Path createHolder() throws IOException {
+    return populateStore(createDevice(DeviceClass.LAPTOP));
+  }
+
+  /** Returns the data directory of the busiest author, which holds the history. */
+  Path createBusiestAuthor() throws IOException {
+    return populateStore(saveIdentity(authority.deriveDevice(0, DeviceClass.LAPTOP)));
+  }
+
+  /** Starts a JVM with a node's options. */
+  synchronized Process startProcess(
+      String mainClassName, List<String> jvmOptions, List<String> arguments, boolean mergesErrors)
+      throws IOException {
+    Process process =
+        new ProcessBuilder(NodeJvm.createCommand(mainClassName, jvmOptions, arguments))
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .redirectErrorStream(mergesErrors)
+            .start();
+    processes.add(process);
+    return process;
+  }
+
+  /**
+   * Reopens a stopped device's store, and checks the count, each author's order and each payload.
+   */
+  void verifyStore(Path dataDirectory) throws IOException {
+    ChannelMessages expected = workload.getMessages(0);
+    List<MemberId> authors =
+        workload.getDevices().stream()
+            .map(device -> authority.deriveMemberId(device.index()))
+            .toList();
+    int[] lastSequences = new int[authors.size()];
+    try (DiskStore store =
+        DiskStore.open(dataDirectory.resolve("store"), authors.get(0), task -> {}, task -> {})) {
+      ChannelReader reader = store.getReader(ChannelId.fromName(CHANNEL));
+      if (reader.getMessageCount() != expected.getCount()) {
+        throw new IOException(
+            "expected " + expected.getCount() + " messages, got " + reader.getMessageCount());
+      }
+      long offset = 0;
+      while (offset < expected.getCount()) {
+        List<StoredMessage> batch = reader.read(offset, Integer.MAX_VALUE, READ_BATCH_BYTES);
+        if (batch.isEmpty()) {
+          throw new IOException("the message at offset " + (offset + 1) + " is damaged");
+        }
+        for (StoredMessage message : batch) {
+          int index = expected.findIndex(message.postId());
+          if (index < 0
+              || !message.author().equals(authors.get(expected.getAuthor(index)))
+              || message.sequence() != expected.getSequence(index)
+              || message.sequence() != ++lastSequences[expected.getAuthor(index)]
+              || message.payload().remaining() != expected.getSize(index)
+              || !Payloads.matches(message.postId(), message.payload())) {
+            throw new IOException(
+                "the message at offset "
+                    + message.offset()
+                    + " is unknown, altered or out of order");
+          }
+        }
+        offset += batch.size();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    releaseResources();
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException expected) {
+      // The JVM is shutting down already.
+    }
+  }
+
+  private synchronized void releaseResources() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    if (Files.exists(directory)) {
+      Directories.deleteTree(directory);
+    }
+  }
+
+  private Path saveIdentity(DeviceIdentity identity) throws IOException {
+    Path dataDirectory = directory.resolve(identity.getMemberId().toString());
+    identity.save(dataDirectory);
+    return dataDirectory;
+  }
+
+  private Path populateStore(Path dataDirectory) throws IOException {
+    if (history == null) {
+      history = HistoryCache.build(workload, authority, directory.resolve("history"), List.of(0));
+    }
+    history.populateStore(dataDirectory.resolve("store"), 0);
+    return dataDirectory;
+  }
+
+  private static Workload createWorkload(int messageCount, int authorCount, int payloadBytes) {
+    List<AuthorCount> counts = distributeMessages(messageCount, authorCount);
+    WorkloadBuilder builder = new WorkloadBuilder(CHANNEL, SEED, Micros.SECOND);
+    List<Integer> channels = List.of(builder.resolveChannel(CHANNEL));
+    for (int index = 0; index < authorCount; index++) {
+      builder.addDevice(
+          new Device(
+              index,
+              "d" + index,
+              DeviceClass.LAPTOP,
+              NatType.PUBLIC,
+              channels,
+              AccessLink.IDEAL,
+              false,
+              0));
+    }
+    return builder
+        .addHistory(new History(0, -3600 * Micros.SECOND, 0, payloadBytes, counts))
+        .build();
+  }
+}

@@ -1,0 +1,82 @@
+package io.balticrelay.testbed.bench;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Times new receiver processes with empty stores against one source process, over loopback.
+ *
+ * @param runCount the number of receiver processes, one after the other
+ * @param isWarm whether each receiver first catches up as other devices, which compiles its code
+ * @param jvmOptions added to the default options of the source and the receivers
+ */
+public record CatchUpBenchmark(
+    int messageCount, int authorCount, int runCount, boolean isWarm, List<String> jvmOptions) {
+  private static final int PAYLOAD_BYTES = 1024;
+  private static final int WARM_UP_COUNT = 3;
+
+  public CatchUpBenchmark {
+    if (runCount < 1) {
+      throw new IllegalArgumentException("runs must be positive, got " + runCount);
+    }
+  }
+
+  /** Returns the parameters, the figures of the median run, and those of every run. */
+  public Map<String, Object> runBenchmark() throws IOException {
+    List<Map<String, Number>> runs = new ArrayList<>();
+    try (BenchFixture fixture = new BenchFixture(messageCount, authorCount, PAYLOAD_BYTES)) {
+      Process source =
+          fixture.startProcess(
+              CatchUpSource.class.getName(),
+              jvmOptions,
+              List.of(fixture.createHolder().toString()),
+              false);
+      Number sourcePort = Measurements.readFrom(source).getValue("port");
+      for (int index = 0; index < runCount; index++) {
+        runs.add(runReceiver(fixture, sourcePort).getValues());
+      }
+      source.getOutputStream().close();
+      Measurements.awaitExit(source);
+    }
+    Map<String, Object> result = new LinkedHashMap<>();
+    result.put("messages", messageCount);
+    result.put("authors", authorCount);
+    result.put("warm", isWarm);
+    result.putAll(
+        runs.stream()
+            .sorted(
+                Comparator.comparingDouble(
+                    run -> Objects.requireNonNull(run.get("seconds")).doubleValue()))
+            .toList()
+            .get(runCount / 2));
+    result.put("results", runs);
+    return result;
+  }
+
+  private Measurements runReceiver(BenchFixture fixture, Number sourcePort) throws IOException {
+    List<Path> devices = new ArrayList<>();
+    for (int index = 0; index <= (isWarm ? WARM_UP_COUNT : 0); index++) {
+      devices.add(fixture.createDevice(DeviceClass.PHONE));
+    }
+    List<String> arguments =
+        Stream.concat(
+                Stream.of(System.currentTimeMillis(), sourcePort, messageCount), devices.stream())
+            .map(String::valueOf)
+            .toList();
+    Process receiver =
+        fixture.startProcess(CatchUpReceiver.class.getName(), jvmOptions, arguments, false);
+    Measurements measurements = Measurements.readFrom(receiver);
+    Measurements.awaitExit(receiver);
+    fixture.verifyStore(devices.get(devices.size() - 1));
+    devices.forEach(Directories::deleteTree);
+    return measurements.addCount("verifiedCount", messageCount);
+  }
+}

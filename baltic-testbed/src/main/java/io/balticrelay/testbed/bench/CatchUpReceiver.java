@@ -1,0 +1,62 @@
+package io.balticrelay.testbed.bench;
+
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.Message;
+import io.balticrelay.node.Subscription;
+import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The process that catches up, and measures the time from connecting to the final sync. */
+public final class CatchUpReceiver {
+  private CatchUpReceiver() {}
+
+  /**
+   * Takes the process's start time in epoch milliseconds, the source's port, the message count, and
+   * data directories. Only the last directory's catch-up is reported; the others warm the JVM up.
+   */
+  public static void main(String[] arguments) throws IOException {
+    Measurements last = new Measurements();
+    for (int index = 3; index < arguments.length; index++) {
+      last =
+          measureCatchUp(
+              Path.of(arguments[index]),
+              Integer.parseInt(arguments[1]),
+              Integer.parseInt(arguments[2]),
+              Long.parseLong(arguments[0]));
+    }
+    last.printLine();
+  }
+
+  private static Measurements measureCatchUp(
+      Path dataDirectory, int sourcePort, int messageCount, long processStartMillis)
+      throws IOException {
+    try (BalticNode node =
+            BenchNodes.configureNode(dataDirectory, Reachability.FIREWALLED)
+                .addContact(BenchNodes.getLoopbackAddress(sourcePort))
+                .setOffline(true)
+                .start();
+        Subscription subscription = node.subscribe(BenchFixture.CHANNEL, messageCount - 1)) {
+      // A message is readable only when it is synced, together with all earlier ones.
+      CompletableFuture<List<Message>> lastMessage = subscription.readNext();
+      Duration startCpuTime = getCpuTime();
+      long startupMillis = System.currentTimeMillis() - processStartMillis;
+      long startNanos = System.nanoTime();
+      BenchNodes.awaitResult(node.connect());
+      BenchNodes.awaitResult(lastMessage);
+      double seconds = Measurements.getSecondsSince(startNanos);
+      return new Measurements()
+          .addDecimal("seconds", seconds)
+          .addDecimal("cpuSeconds", getCpuTime().minus(startCpuTime).toMillis() / 1e3)
+          .addPeakRss(ProcessHandle.current())
+          .addDecimal("startupSeconds", startupMillis / 1e3);
+    }
+  }
+
+  private static Duration getCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
+}
