@@ -21,6 +21,8 @@ public final class BalticException extends RuntimeException {
     NOT_FOLLOWED,
     /** The device already follows {@link BalticNode#MAX_CHANNEL_COUNT} channels. */
     TOO_MANY_CHANNELS,
+    /** The call needs the node to be online. */
+    OFFLINE,
     /** Too many posts are in progress. Retry later. */
     OVERLOADED,
     /** An earlier post has the same idempotency key and a different payload. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,7 +199,10 @@ public final class BalticNode implements AutoCloseable {
         });
   }
 
-  /** Goes online. Completes when the node has started to join, not when it has a link. */
+  /**
+   * Goes online. Completes when the node has started to join, not when it has a link. Call it also
+   * when the network has changed, so that the node dials at once instead of after its backoff.
+   */
   public CompletableFuture<Void> connect() {
     return engine.calls.run(membership::connect);
   }
@@ -215,17 +219,31 @@ public final class BalticNode implements AutoCloseable {
 
   /** Returns an offer as text, to pass by hand to a member with which no broker is shared. */
   public CompletableFuture<String> createInvite() {
-    return engine.calls.supply(membership::createInvite);
+    return callIfOnline(promise -> promise.complete(membership.createInvite()));
   }
 
   /** Takes another member's offer and returns the answer to pass back. An offer works once. */
   public CompletableFuture<String> acceptInvite(String offer) {
-    return engine.calls.supply(() -> membership.acceptInvite(offer));
+    return callIfOnline(promise -> promise.complete(membership.acceptInvite(offer)));
   }
 
   /** Takes the answer to this node's offer, and starts to open the link. */
   public CompletableFuture<Void> completeInvite(String answer) {
-    return engine.calls.run(() -> membership.completeInvite(answer));
+    return callIfOnline(
+        promise -> {
+          membership.completeInvite(answer);
+          promise.complete(null);
+        });
+  }
+
+  private <T> CompletableFuture<T> callIfOnline(Consumer<ProtocolCalls.Promise<T>> call) {
+    return engine.calls.submit(
+        promise -> {
+          if (membership.getState() == Membership.State.OFFLINE) {
+            throw new BalticException(Reason.OFFLINE, "an invite needs the node to be online");
+          }
+          call.accept(promise);
+        });
   }
 
   /** Applies and spreads a revocation. Fails unless the deployment's authority signed it. */

@@ -42,6 +42,11 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
   }
 
   @Override
+  public void onPeerRejected(MemberId peer, String reason) {
+    LoggerFactory.getLogger(BalticNode.class).warn("rejected member {}: {}", peer, reason);
+  }
+
+  @Override
   public void onSaved(ChannelId channel, long postId, List<MemberId> holders) {
     posts.get().onSaved(channel, postId, holders);
   }

@@ -1,0 +1,288 @@
+package io.balticrelay.cli.http;
+
+import static io.balticrelay.cli.TestClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.cli.TestClient;
+import io.balticrelay.node.Addresses;
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.NodeBuilder;
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tests the API of one of four nodes. Each test that posts has its own channel. */
+class ApiServerTest {
+  private static final String TOKEN = "test-token";
+  private static final String HEADERS =
+      "Host: localhost\r\nAuthorization: Bearer " + TOKEN + "\r\n";
+  private static final List<String> CHANNELS =
+      List.of("limits", "keys", "events", "stalled", "resume", "empty");
+  private static final List<BalticNode> nodes = new ArrayList<>();
+  private static ApiServer server;
+  private static TestClient client;
+
+  @BeforeAll
+  static void startNodes(@TempDir Path directory) throws IOException {
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    for (int index = 0; index < 4; index++) {
+      Path dataDirectory = directory.resolve("device" + index);
+      Authority.fromSeed(1).enrollDevice(DeviceClass.LAPTOP).save(dataDirectory);
+      NodeBuilder builder = BalticNode.builder(dataDirectory).setListenAddress(anyPort);
+      CHANNELS.forEach(builder::addChannel);
+      if (index == 0) {
+        builder.setReachability(Reachability.PUBLIC);
+      } else {
+        builder.addContact(nodes.get(0).getStatus().join().addresses().get(0));
+      }
+      nodes.add(builder.start());
+    }
+    server = ApiServer.start(nodes.get(3), anyPort, TOKEN);
+    client = new TestClient(Addresses.format(server.getAddress()), TOKEN);
+  }
+
+  @AfterAll
+  static void stopNodes() {
+    server.close();
+    nodes.forEach(BalticNode::close);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/status, Host: localhost, 401",
+    "/v1/unknown, Host: localhost, 401",
+    "/v1/status, Host: localhost|Authorization: Bearer other-token, 401",
+    "/%76%31/status, Host: localhost, 404",
+    "http://localhost/v1/status, Host: localhost, 404",
+    "/healthz, Host: localhost:1, 200",
+    "/healthz, Host: [::1]:80, 200",
+    "/healthz, Accept: */*, 403",
+    "/healthz, Host: foreign.example, 403",
+    "/metrics, Host: 127.0.0.1.foreign.example, 403",
+    "/, Host: 192.0.2.1, 403",
+    "/healthz, Host: localhost:1|Origin: http://localhost:1, 200",
+    "/healthz, Host: localhost:1|Origin: http://localhost:2, 403",
+    "/healthz, Host: localhost|Origin: null, 403",
+    "/v1/status, Host: localhost|Origin: http://foreign.example|Authorization: Bearer test-token, 403"
+  })
+  void checksTokenHostAndOrigin(String target, String headers, int expectedStatus)
+      throws IOException {
+    assertThat(
+            readStatusLine(
+                "GET " + target + " HTTP/1.1\r\n" + headers.replace("|", "\r\n") + "\r\n\r\n"))
+        .startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POST, /v1/channels/other/messages, 409, not_followed",
+    "GET, /v1/channels/other/messages, 409, not_followed",
+    "POST, /v1/channels/empty/messages?wait=never, 400, invalid_request",
+    "POST, /v1/channels/empty/messages?timeout_ms=-1, 400, invalid_request",
+    "GET, /v1/channels/empty/messages?after=x, 400, invalid_request",
+    "GET, /v1/channels/empty/messages?after=1&after=2, 400, invalid_request",
+    "GET, /v1/channels/empty/messages/00000000000000000000000000000000, 404, unknown_message",
+    "PUT, /v1/channels/a%0Ab, 400, invalid_request",
+    "PUT, /v1/channels/%FF, 400, invalid_request",
+    "POST, /v1/revocations, 400, invalid_request",
+    "POST, /v1/invites/accept, 400, invalid_request",
+    "DELETE, /v1/status, 405, method_not_allowed"
+  })
+  void namesTheCauseOfARefusal(
+      String method, String target, int expectedStatus, String expectedCode) {
+    HttpResponse<String> response = client.sendRequest(method, target);
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(parseJson(response.body()).path("code").asText()).isEqualTo(expectedCode);
+    assertThat(client.readMessages("empty")).isEmpty();
+  }
+
+  @Test
+  void acceptsPayloadsFromZeroTo65536Bytes() throws IOException {
+    client.saveMessage("limits", new byte[0]);
+    client.saveMessage("limits", new byte[65_536]);
+
+    List<JsonNode> messages = client.awaitMessages("limits", 2);
+
+    assertThat(messages.get(0).path("payload").binaryValue()).isEmpty();
+    assertThat(messages.get(1).path("payload").binaryValue()).hasSize(65_536);
+    assertThat(
+            client
+                .sendRequest("POST", "/v1/channels/limits/messages", new byte[65_537])
+                .statusCode())
+        .isEqualTo(413);
+  }
+
+  @Test
+  void refusesAnOversizedRequestBeforeItsEnd() throws IOException {
+    String postHead = "POST /v1/channels/empty/messages HTTP/1.1\r\n" + HEADERS;
+
+    assertThat(readStatusLine(postHead + "Content-Length: 9000000000\r\n\r\n")).contains("413");
+    assertThat(
+            readStatusLine(
+                postHead + "Transfer-Encoding: chunked\r\n\r\nFFFFFF\r\n" + "x".repeat(70_000)))
+        .contains("413");
+    assertThat(readStatusLine(postHead + "Cookie: " + "x".repeat(20_000))).contains("431");
+    assertThat(readStatusLine("GET /" + "x".repeat(5_000))).contains("414");
+  }
+
+  @Test
+  void repeatsTheResultForAKeyAndRefusesAnotherPayload() {
+    String target = "/v1/channels/keys/messages?timeout_ms=60000";
+    JsonNode first =
+        parseJson(client.sendRequest("POST", target, new byte[1], "Idempotency-Key", "k").body());
+    JsonNode second =
+        parseJson(client.sendRequest("POST", target, new byte[1], "Idempotency-Key", "k").body());
+
+    assertThat(first.path("holders")).hasSize(3);
+    assertThat(second).isEqualTo(first);
+    assertThat(
+            parseJson(
+                client
+                    .sendRequest("GET", "/v1/channels/keys/messages/" + first.path("id").asText())
+                    .body()))
+        .isEqualTo(first);
+    assertThat(client.sendRequest("POST", target, new byte[2], "Idempotency-Key", "k").statusCode())
+        .isEqualTo(422);
+    assertThat(client.awaitMessages("keys", 1)).hasSize(1);
+  }
+
+  @Test
+  void answers410UnlessTheOffsetHoldsAfterId() {
+    String firstId = client.saveMessage("resume", new byte[1]);
+    String secondId = client.saveMessage("resume", new byte[1]);
+    client.awaitMessages("resume", 2);
+    String target = "/v1/channels/resume/messages?after=1&after_id=";
+
+    assertThat(client.sendRequest("GET", target + firstId).body())
+        .hasLineCount(1)
+        .contains(secondId);
+    assertThat(client.sendRequest("GET", target + secondId).statusCode()).isEqualTo(410);
+  }
+
+  @Test
+  void resumesServerSentEventsAfterTheLastEventId() throws IOException {
+    String firstId = client.saveMessage("events", new byte[1]);
+    client.awaitMessages("events", 1);
+    String headers =
+        HEADERS + "Accept: text/event-stream\r\nLast-Event-ID: 1:" + firstId + "\r\n\r\n";
+    try (Socket socket = sendText("GET /v1/channels/events/messages HTTP/1.1\r\n" + headers)) {
+      BufferedReader reader = createReader(socket);
+      assertThat(reader.readLine()).contains("200");
+
+      String secondId = client.saveMessage("events", new byte[1]);
+
+      assertThat(reader.lines().filter(line -> line.startsWith("id: ")).findFirst())
+          .contains("id: 2:" + secondId);
+      assertThat(reader.readLine()).startsWith("data: {\"offset\":2,");
+    }
+  }
+
+  @Test
+  void stalledClientDelaysNobodyAndMissesNothing() throws IOException {
+    int messageCount = 200;
+    try (Socket socket =
+        sendText("GET /v1/channels/stalled/messages?follow=true HTTP/1.1\r\n" + HEADERS + "\r\n")) {
+      // 17 MB of base64 exceed the socket buffers.
+      for (int index = 0; index < messageCount; index++) {
+        client.saveMessage("stalled", new byte[65_536]);
+      }
+      List<JsonNode> expectedMessages = client.awaitMessages("stalled", messageCount);
+
+      assertThat(
+              createReader(socket)
+                  .lines()
+                  .filter(line -> line.startsWith("{"))
+                  .limit(messageCount)
+                  .map(TestClient::parseJson))
+          .containsExactlyElementsOf(expectedMessages);
+    }
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws IOException {
+    String slowRequest = "GET /v1/channels/empty/messages HTTP/1.1\r\n" + HEADERS + "\r\n";
+    String refusedRequest = "GET /v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    try (Socket socket =
+        sendText(slowRequest + "GET /unknown HTTP/1.1\r\n" + HEADERS + "\r\n" + refusedRequest)) {
+      assertThat(createReader(socket).lines().filter(line -> line.startsWith("HTTP/")))
+          .containsExactly(
+              "HTTP/1.1 200 OK", "HTTP/1.1 404 Not Found", "HTTP/1.1 401 Unauthorized");
+    }
+  }
+
+  @Test
+  void keepsChannelNamesAsTextAndOutOfTheMetrics() {
+    assertThat(client.sendRequest("PUT", "/v1/channels/a%22%2F+%C4%AB").statusCode())
+        .isEqualTo(200);
+
+    assertThat(client.getStatus().path("channels").has("a\"/+ī")).isTrue();
+    assertThat(client.sendRequest("GET", "/metrics").body().lines())
+        .contains("baltic_channel_messages{channel_id=\"" + ChannelId.fromName("a\"/+ī") + "\"} 0")
+        .allMatch(
+            line ->
+                line.matches("# TYPE \\w+ (gauge|counter)|\\w+(\\{channel_id=\"\\w{16}\"})? \\d+"));
+    assertThat(client.sendRequest("DELETE", "/v1/channels/a%22%2F+%C4%AB").statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void openApiFileDescribesEveryRouteAndStatusField() {
+    JsonNode document = parseJson(client.sendRequest("GET", "/openapi.json").body());
+    List<String> routes =
+        new ArrayList<>(
+            List.of("GET /", "GET /dashboard.css", "GET /dashboard.js", "GET /openapi.json"));
+    for (Map.Entry<String, JsonNode> path : document.path("paths").properties()) {
+      path.getValue()
+          .fieldNames()
+          .forEachRemaining(
+              method -> routes.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey()));
+    }
+
+    assertThat(routes).hasSameElementsAs(ApiServer.createRouter(nodes.get(3)).getRouteNames());
+    assertThat(
+            document.at("/components/schemas/Status/properties").properties().stream()
+                .map(Map.Entry::getKey))
+        .hasSameElementsAs(
+            client.getStatus().properties().stream().map(Map.Entry::getKey).toList());
+  }
+
+  private static String readStatusLine(String request) throws IOException {
+    try (Socket socket = sendText(request)) {
+      return createReader(socket).readLine();
+    }
+  }
+
+  private static Socket sendText(String text) throws IOException {
+    Socket socket = new Socket(server.getAddress().getAddress(), server.getAddress().getPort());
+    socket.setSoTimeout((int) TestClient.TIMEOUT.toMillis());
+    socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+    return socket;
+  }
+
+  private static BufferedReader createReader(Socket socket) throws IOException {
+    return new BufferedReader(
+        new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+  }
+}

@@ -1,0 +1,241 @@
+package io.balticrelay.node;
+
+import static io.balticrelay.node.TestDeployment.CHANNEL;
+import static io.balticrelay.node.TestDeployment.await;
+import static io.balticrelay.node.TestDeployment.encodeText;
+import static io.balticrelay.node.TestDeployment.readMessages;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.protocol.membership.Membership;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BalticNodeTest {
+  private TestDeployment deployment;
+
+  @BeforeEach
+  void createDeployment(@TempDir Path directory) {
+    deployment = new TestDeployment(directory);
+  }
+
+  @AfterEach
+  void closeDeployment() {
+    deployment.close();
+  }
+
+  @Test
+  void savesAPostOnThreeOtherMembersAndDeliversItToALaterFollower() throws IOException {
+    InetSocketAddress contact = deployment.startHolders();
+    BalticNode author = deployment.startFollower("author", contact);
+    byte[] payload = new byte[BalticNode.MAX_PAYLOAD_BYTES];
+    new Random(1).nextBytes(payload);
+
+    PostReceipt receipt = author.post(CHANNEL, payload);
+
+    assertThat(await(receipt.saved()))
+        .hasSize(3)
+        .doesNotHaveDuplicates()
+        .doesNotContain(author.getId());
+    assertThat(await(author.getPostStatus(CHANNEL, receipt.id())).isSaved()).isTrue();
+    BalticNode reader = deployment.startFollower("reader", contact);
+    Message message = readMessages(reader.subscribe(CHANNEL, 0), 1).get(0);
+    assertThat(message).isEqualTo(new Message(1, receipt.id(), 1, ByteBuffer.wrap(payload)));
+  }
+
+  @Test
+  void savesAnOfflinePostAfterARestart() throws IOException {
+    BalticNode offlineNode = startOfflineNode();
+    PostReceipt receipt = offlineNode.post(CHANNEL, encodeText("offline"));
+    await(receipt.stored());
+    assertThat(await(offlineNode.getPostStatus(CHANNEL, receipt.id())).isSaved()).isFalse();
+    offlineNode.abort();
+    assertRefused(receipt.saved(), Reason.CLOSED);
+
+    BalticNode restartedNode = deployment.startFollower("device", deployment.startHolders());
+
+    assertThat(await(restartedNode.awaitSaved(CHANNEL, receipt.id()))).hasSize(3);
+  }
+
+  @Test
+  void postsOnceForEachKeyAndRefusesAnotherPayload() throws IOException {
+    BalticNode node = deployment.startFollower("author", deployment.startHolders());
+    PostReceipt first = node.post(CHANNEL, encodeText("one"), "key");
+    assertRefused(node.post(CHANNEL, encodeText("other"), "key").stored(), Reason.KEY_CONFLICT);
+    await(first.saved());
+
+    PostReceipt repeated = node.post(CHANNEL, encodeText("one"), "key");
+    PostReceipt second = node.post(CHANNEL, encodeText("two"));
+
+    assertThat(await(repeated.saved())).containsAll(await(first.saved()));
+    assertRefused(node.post(CHANNEL, encodeText("other"), "key").stored(), Reason.KEY_CONFLICT);
+    assertThat(readMessages(node.subscribe(CHANNEL, 0), 2))
+        .extracting(Message::id)
+        .containsExactly(first.id(), second.id());
+  }
+
+  @Test
+  void resumesAfterAnOffsetOnlyIfItHoldsTheGivenId() throws IOException {
+    BalticNode node = deployment.startFollower("author", deployment.startHolders());
+    MessageId firstId = node.post(CHANNEL, encodeText("one")).id();
+    MessageId secondId = node.post(CHANNEL, encodeText("two")).id();
+    readMessages(node.subscribe(CHANNEL, 0), 2);
+
+    assertThat(await(node.subscribe(CHANNEL, 1, firstId).readNext()))
+        .extracting(Message::id)
+        .containsExactly(secondId);
+    assertRefused(node.subscribe(CHANNEL, 1, secondId).readNext(), Reason.OFFSET_MISMATCH);
+    assertRefused(node.subscribe(CHANNEL, 3, secondId).readNext(), Reason.OFFSET_MISMATCH);
+  }
+
+  @Test
+  void cancelledReadConsumesNoMessage() throws IOException {
+    BalticNode node = deployment.startFollower("author", deployment.startHolders());
+    Subscription subscription = node.subscribe(CHANNEL, 0);
+    subscription.readNext().cancel(false);
+
+    PostReceipt receipt = node.post(CHANNEL, encodeText("one"));
+    await(receipt.saved());
+
+    assertThat(await(subscription.readNext()))
+        .extracting(Message::id)
+        .containsExactly(receipt.id());
+  }
+
+  @Test
+  void blockedReaderStallsNeitherTheNodeNorAnotherReader() throws IOException {
+    BalticNode node = deployment.startFollower("author", deployment.startHolders());
+    CompletableFuture<Void> unblockSignal = new CompletableFuture<>();
+    CompletableFuture<Void> blockedRead =
+        node.subscribe(CHANNEL, 0).readNext().thenAccept(batch -> await(unblockSignal));
+
+    for (int index = 0; index < 20; index++) {
+      await(node.post(CHANNEL, new byte[1024]).saved());
+    }
+
+    assertThat(readMessages(node.subscribe(CHANNEL, 0), 20)).hasSize(20);
+    assertThat(blockedRead).isNotDone();
+    unblockSignal.complete(null);
+  }
+
+  @Test
+  void reportsEventsAlthoughAnotherListenerThrows() throws IOException, InterruptedException {
+    BlockingQueue<Membership.State> states = new LinkedBlockingQueue<>();
+    CompletableFuture<String> caughtUpChannel = new CompletableFuture<>();
+    NodeListener failingListener =
+        new NodeListener() {
+          @Override
+          public void onStateChanged(Membership.State state) {
+            throw new IllegalStateException("expected by the test");
+          }
+        };
+    NodeListener listener =
+        new NodeListener() {
+          @Override
+          public void onStateChanged(Membership.State state) {
+            states.add(state);
+          }
+
+          @Override
+          public void onCaughtUpChanged(String channel, boolean isCaughtUp) {
+            if (isCaughtUp) {
+              caughtUpChannel.complete(channel);
+            }
+          }
+        };
+    NodeBuilder builder = deployment.createBuilder("device").addContact(deployment.startHolders());
+    BalticNode node =
+        deployment.startNode(
+            builder.addChannel(CHANNEL).addListener(failingListener).addListener(listener));
+
+    assertThat(states.poll(60, TimeUnit.SECONDS)).isEqualTo(Membership.State.JOINING);
+    assertThat(states.poll(60, TimeUnit.SECONDS)).isEqualTo(Membership.State.CONNECTED);
+    assertThat(await(caughtUpChannel)).isEqualTo(CHANNEL);
+    await(node.disconnect());
+    assertThat(states).last().isEqualTo(Membership.State.OFFLINE);
+  }
+
+  @Test
+  void keepsTheFollowedChannelsWhenTheStoreIsLost() throws IOException {
+    BalticNode node = startOfflineNode();
+    CompletableFuture<List<Message>> pendingRead = node.subscribe(CHANNEL, 0).readNext();
+    await(node.follow("harbor / Rīga"));
+    await(node.unfollow(CHANNEL));
+    assertRefused(pendingRead, Reason.NOT_FOLLOWED);
+    assertRefused(node.post(CHANNEL, encodeText("one")).stored(), Reason.NOT_FOLLOWED);
+    node.close();
+    Path dataDirectory = deployment.getDataDirectory("device");
+    Files.move(dataDirectory.resolve("store"), dataDirectory.resolve("lost-store"));
+
+    BalticNode restartedNode = deployment.startNode(deployment.createBuilder("device"));
+
+    assertThat(await(restartedNode.getStatus()).channels()).containsOnlyKeys("harbor / Rīga");
+  }
+
+  @Test
+  void failsPendingAndLaterCallsOnClose() throws IOException {
+    BalticNode node = startOfflineNode();
+    CompletableFuture<List<Message>> pendingRead = node.subscribe(CHANNEL, 0).readNext();
+
+    node.close();
+
+    assertRefused(pendingRead, Reason.CLOSED);
+    assertRefused(node.getStatus(), Reason.CLOSED);
+    assertRefused(node.follow("other"), Reason.CLOSED);
+    assertRefused(node.post(CHANNEL, encodeText("one")).saved(), Reason.CLOSED);
+    assertRefused(node.subscribe(CHANNEL, 0).readNext(), Reason.CLOSED);
+  }
+
+  @Test
+  void releasesTheDataDirectoryWhenThePortIsTaken() throws IOException {
+    InetSocketAddress takenAddress = await(startOfflineNode().getStatus()).addresses().get(0);
+
+    assertThatThrownBy(deployment.createBuilder("second").setListenAddress(takenAddress)::start)
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("cannot listen on UDP");
+
+    BalticNode node = deployment.startNode(deployment.createBuilder("second").setOffline(true));
+    assertThat(await(node.getStatus()).state()).isEqualTo(Membership.State.OFFLINE);
+  }
+
+  @Test
+  void sharedRuntimeOutlivesANode() throws IOException {
+    try (NodeRuntime runtime = new NodeRuntime(1, 1);
+        BalticNode survivor =
+            deployment.createBuilder("first").setRuntime(runtime).addChannel(CHANNEL).start()) {
+      deployment.createBuilder("second").setRuntime(runtime).start().close();
+
+      PostReceipt receipt = survivor.post(CHANNEL, encodeText("one"));
+
+      await(receipt.stored());
+      assertThat(await(survivor.getPostStatus(CHANNEL, receipt.id())).id()).isEqualTo(receipt.id());
+    }
+  }
+
+  private BalticNode startOfflineNode() throws IOException {
+    return deployment.startNode(
+        deployment.createBuilder("device").addChannel(CHANNEL).setOffline(true));
+  }
+
+  private static void assertRefused(CompletableFuture<?> future, Reason expectedReason) {
+    assertThatThrownBy(() -> await(future))
+        .cause()
+        .isInstanceOfSatisfying(
+            BalticException.class,
+            refusal -> assertThat(refusal.getReason()).isEqualTo(expectedReason));
+  }
+}

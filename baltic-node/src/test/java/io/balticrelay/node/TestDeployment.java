@@ -1,0 +1,84 @@
+package io.balticrelay.node;
+
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Enrolls devices and runs their nodes in this process, on loopback. */
+final class TestDeployment implements AutoCloseable {
+  static final String CHANNEL = "crew";
+
+  private final Path directory;
+  private final Authority authority = Authority.fromSeed(1);
+  private final List<BalticNode> nodes = new ArrayList<>();
+
+  TestDeployment(Path directory) {
+    this.directory = directory;
+  }
+
+  static <T> T await(CompletableFuture<T> future) {
+    return future.copy().orTimeout(60, TimeUnit.SECONDS).join();
+  }
+
+  static byte[] encodeText(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  static List<Message> readMessages(Subscription subscription, int messageCount) {
+    List<Message> messages = new ArrayList<>();
+    while (messages.size() < messageCount) {
+      messages.addAll(await(subscription.readNext()));
+    }
+    return messages;
+  }
+
+  Path getDataDirectory(String name) {
+    return directory.resolve(name);
+  }
+
+  /** Returns a builder for the device {@code name}, which is enrolled at the first call. */
+  NodeBuilder createBuilder(String name) throws IOException {
+    if (Files.notExists(getDataDirectory(name))) {
+      authority.enrollDevice(DeviceClass.LAPTOP).save(getDataDirectory(name));
+    }
+    return BalticNode.builder(getDataDirectory(name))
+        .setReachability(Reachability.FIREWALLED)
+        .setListenAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  }
+
+  BalticNode startNode(NodeBuilder builder) throws IOException {
+    BalticNode node = builder.start();
+    nodes.add(node);
+    return node;
+  }
+
+  /** Starts a contact and two more followers of {@link #CHANNEL}. Returns the contact's address. */
+  InetSocketAddress startHolders() throws IOException {
+    BalticNode contact =
+        startNode(
+            createBuilder("contact").setReachability(Reachability.PUBLIC).addChannel(CHANNEL));
+    InetSocketAddress address = await(contact.getStatus()).addresses().get(0);
+    startFollower("holder1", address);
+    startFollower("holder2", address);
+    return address;
+  }
+
+  BalticNode startFollower(String name, InetSocketAddress contact) throws IOException {
+    return startNode(createBuilder(name).addContact(contact).addChannel(CHANNEL));
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(BalticNode::close);
+  }
+}
