@@ -1,0 +1,98 @@
+package io.balticrelay.testbed.simulator;
+
+import io.balticrelay.protocol.FrameCodec;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.testbed.simulator.engine.VirtualProcess;
+import io.balticrelay.testbed.simulator.network.TrafficTap;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Counts, traces and intercepts one device's traffic. */
+final class DeviceTap implements TrafficTap {
+  private record LaneKey(MemberId peer, Lane lane) {}
+
+  private final DeviceContext context;
+  private final FrameStatistics statistics;
+  private final Map<LaneKey, Long> releaseTimes = new HashMap<>();
+  private @Nullable DeviceTrace trace;
+  private @Nullable FrameInterceptor interceptor;
+  private long livePayloadCount;
+
+  DeviceTap(DeviceContext context, FrameStatistics statistics) {
+    this.context = context;
+    this.statistics = statistics;
+  }
+
+  DeviceTrace startTrace() {
+    trace = new DeviceTrace(context);
+    return trace;
+  }
+
+  void setInterceptor(FrameInterceptor interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  /** Returns the payloads received on the live lane since the previous call. */
+  long takeLivePayloadCount() {
+    long count = livePayloadCount;
+    livePayloadCount = 0;
+    return count;
+  }
+
+  void traceLine(Supplier<String> text) {
+    if (trace != null) {
+      trace.addLine(text.get());
+    }
+  }
+
+  @Override
+  public Frame onSend(@Nullable MemberId peer, Frame frame, int encodedBytes) {
+    if (context.getTimeMicros() >= 0) {
+      statistics.addFrame(frame, encodedBytes);
+    }
+    if (trace != null) {
+      trace.addLine("-> " + peer + " " + encodedBytes + " B " + frame);
+    }
+    if (!context.options().usesCodec()) {
+      return frame;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(encodedBytes);
+    FrameCodec.encode(frame, bytes);
+    return FrameCodec.decode(bytes.flip());
+  }
+
+  @Override
+  public void onReceive(MemberId peer, Frame frame, VirtualProcess process, Runnable delivery) {
+    if (frame.getLane() == Lane.LIVE) {
+      livePayloadCount += frame.getPayloadCount();
+    }
+    if (trace != null) {
+      trace.addLine("<- " + peer + " " + frame);
+    }
+    if (interceptor == null) {
+      delivery.run();
+      return;
+    }
+    long delayMillis =
+        interceptor.getDelayMillis(
+            context.directory().findDevice(peer), context.device().index(), frame);
+    long nowMicros = context.getTimeMicros();
+    LaneKey key = new LaneKey(peer, frame.getLane());
+    if (delayMillis == 0 && releaseTimes.getOrDefault(key, Long.MIN_VALUE) < nowMicros) {
+      delivery.run();
+    } else if (delayMillis != FrameInterceptor.DROP) {
+      long releaseMicros = releaseTimes.merge(key, nowMicros + delayMillis * 1000, Math::max);
+      process.scheduleMicros(releaseMicros - nowMicros, delivery);
+    }
+  }
+
+  @Override
+  public void onConnectionEvent(@Nullable MemberId peer, Supplier<String> description) {
+    traceLine(() -> description.get() + (peer == null ? "" : " with " + peer));
+  }
+}

@@ -1,0 +1,77 @@
+package io.balticrelay.testbed.simulator;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.messaging.Messaging;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Passes a node's events to the checker, with indexes in place of identifiers. */
+final class ObserverAdapter implements Membership.Listener, Messaging.Listener {
+  private final DeviceContext context;
+  private final DeviceTap tap;
+
+  /** The channel of each own post that is stored but not known to be saved. */
+  private final Map<Long, Integer> unsavedPosts = new LinkedHashMap<>();
+
+  ObserverAdapter(DeviceContext context, DeviceTap tap) {
+    this.context = context;
+    this.tap = tap;
+  }
+
+  void onPostStored(int channel, long postId) {
+    unsavedPosts.put(postId, channel);
+    context.observer().onPostStored(context.getTimeMicros(), postId);
+  }
+
+  /** Reports the posts that an earlier process saved without telling the application. */
+  void querySavedPosts(Messaging messaging) {
+    new LinkedHashMap<>(unsavedPosts)
+        .forEach(
+            (postId, channel) -> {
+              ChannelId channelId = context.directory().getChannelId(channel);
+              List<MemberId> holders = messaging.getHolders(channelId, postId);
+              if (holders != null && !holders.isEmpty()) {
+                onSaved(channelId, postId, holders);
+              }
+            });
+  }
+
+  @Override
+  public void onSaved(ChannelId channel, long postId, List<MemberId> holders) {
+    tap.traceLine(() -> "saved post " + postId + " in " + channel + " on " + holders);
+    unsavedPosts.remove(postId);
+    int[] devices = holders.stream().mapToInt(context.directory()::findDevice).toArray();
+    context.observer().onPostSaved(context.getTimeMicros(), postId, devices);
+  }
+
+  @Override
+  public void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {
+    tap.traceLine(() -> "caughtUp " + isCaughtUp + " in " + channel);
+    int index = context.directory().findChannel(channel);
+    context.observer().onCaughtUpChanged(context.getTimeMicros(), index, isCaughtUp);
+  }
+
+  @Override
+  public void onStateChanged(Membership.State state) {
+    tap.traceLine(() -> "state " + state);
+  }
+
+  @Override
+  public void onLinkUp(Membership.LinkStatus link) {
+    tap.traceLine(() -> "link up " + link);
+    Directory directory = context.directory();
+    int[] channels = link.channels().stream().mapToInt(directory::findChannel).toArray();
+    context
+        .observer()
+        .onLinkUp(context.getTimeMicros(), directory.findDevice(link.peer()), channels);
+  }
+
+  @Override
+  public void onLinkDown(MemberId peer) {
+    tap.traceLine(() -> "link down " + peer);
+    context.observer().onLinkDown(context.getTimeMicros(), context.directory().findDevice(peer));
+  }
+}

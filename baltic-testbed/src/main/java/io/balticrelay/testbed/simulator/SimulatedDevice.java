@@ -1,0 +1,301 @@
+package io.balticrelay.testbed.simulator;
+
+import io.balticrelay.protocol.ProtocolNode;
+import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.membership.MembershipConfig;
+import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.testbed.simulator.disk.SimulatedAuthenticator;
+import io.balticrelay.testbed.simulator.disk.SimulatedDisk;
+import io.balticrelay.testbed.simulator.disk.SimulatedStore;
+import io.balticrelay.testbed.simulator.engine.VirtualProcess;
+import io.balticrelay.testbed.simulator.network.Host;
+import io.balticrelay.testbed.simulator.network.SimulatedTransport;
+import io.balticrelay.testbed.workload.Device;
+import io.balticrelay.testbed.workload.Event;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One device: it applies its workload events, and runs the production protocol in each of its
+ * processes. Tests may call the public methods between two calls of {@link Simulation#runUntil}.
+ */
+public final class SimulatedDevice {
+  private static final long SAMPLE_INTERVAL_MILLIS = 1000;
+  private static final int MAX_CLOCK_ORIGIN_MILLIS = 1_000_000_000;
+
+  final DeviceTap tap;
+  private final DeviceContext context;
+  private final DeviceStorage storage;
+  private final ObserverAdapter adapter;
+  private final Random random;
+  private final List<InetSocketAddress> contacts = new ArrayList<>();
+  private final Set<Integer> followedChannels;
+  private @Nullable VirtualProcess process;
+  private @Nullable Instance instance;
+
+  /** The application's calls while its process is still starting. */
+  private final List<Consumer<ProtocolNode>> earlyCalls = new ArrayList<>();
+
+  private long sampledReceivedBytes;
+  private long sampledSentBytes;
+
+  /** The objects of a process that has finished starting. */
+  private record Instance(ProtocolNode node, SimulatedStore store, SimulatedTransport transport) {}
+
+  SimulatedDevice(DeviceContext context, FrameStatistics statistics, long seed) {
+    this.context = context;
+    tap = new DeviceTap(context, statistics);
+    storage = new DeviceStorage(context);
+    adapter = new ObserverAdapter(context, tap);
+    random = new Random(seed);
+    followedChannels = new LinkedHashSet<>(context.device().channels());
+  }
+
+  /** Returns whether a process has finished starting and has not been killed. */
+  public boolean isRunning() {
+    return instance != null;
+  }
+
+  public Membership getMembership() {
+    return getInstance().node().getMembership();
+  }
+
+  public Messaging getMessaging() {
+    return getInstance().node().getMessaging();
+  }
+
+  /** Returns the current process's store, into which a test can inject faults. */
+  public SimulatedStore getStore() {
+    return getInstance().store();
+  }
+
+  public SimulatedDisk getDisk() {
+    return storage.getDisk();
+  }
+
+  public Host getHost() {
+    return context.host();
+  }
+
+  /** Returns the number of the current process's connections and connection attempts. */
+  public int getConnectionCount() {
+    return getInstance().transport().getConnectionCount();
+  }
+
+  /** Replaces the configured contacts of the processes that start later. */
+  public void setContacts(List<SimulatedDevice> devices) {
+    contacts.clear();
+    devices.forEach(device -> contacts.add(device.getHost().getInitialAddress()));
+  }
+
+  /** Returns the counters of the current process's membership and messaging. */
+  public Map<String, Long> getCounters() {
+    Map<String, Long> counters = new LinkedHashMap<>(getMembership().getCounters());
+    counters.putAll(getMessaging().getCounters());
+    return counters;
+  }
+
+  /** Schedules the first process, if the device starts online, and the workload's events. */
+  void scheduleWorkload(long startMicros) {
+    if (context.device().isOnline()) {
+      context.loop().schedule(startMicros, () -> startProcess(0));
+    }
+    scheduleNextEvent(
+        context.directory().getWorkload().getEvents(context.device().index()).iterator());
+  }
+
+  /** Reports the current process's last sample and its counters. */
+  void reportTotals() {
+    if (instance != null) {
+      reportSample();
+      getCounters().forEach(context.observer()::onCounter);
+    }
+  }
+
+  private void scheduleNextEvent(Iterator<Event.DeviceEvent> events) {
+    if (events.hasNext()) {
+      Event.DeviceEvent event = events.next();
+      context
+          .loop()
+          .schedule(
+              event.timeMicros(),
+              () -> {
+                applyEvent(event);
+                scheduleNextEvent(events);
+              });
+    }
+  }
+
+  /** Applies an event, except a link change, which other devices' threads would see. */
+  private void applyEvent(Event.DeviceEvent event) {
+    tap.traceLine(() -> "event " + event);
+    if (event instanceof Event.Post post) {
+      callNode(node -> post(node, post));
+    } else if (event instanceof Event.Offline offline) {
+      goOffline(offline.mode());
+    } else if (event instanceof Event.Online online) {
+      goOnline(online);
+    } else if (event instanceof Event.Snapshot) {
+      storage.takeSnapshot();
+    } else if (event instanceof Event.Pause) {
+      getProcess().pause();
+    } else if (event instanceof Event.Resume) {
+      getProcess().resume();
+    } else if (event instanceof Event.Rebind) {
+      context.host().rebind();
+    } else if (event instanceof Event.Follow follow && followedChannels.add(follow.channel())) {
+      callNode(node -> follow(node, follow.channel()));
+    } else if (event instanceof Event.Unfollow unfollow
+        && followedChannels.remove(unfollow.channel())) {
+      callNode(node -> unfollow(node, unfollow.channel()));
+    }
+  }
+
+  private void goOffline(Event.OfflineMode mode) {
+    switch (mode) {
+      case GRACEFUL -> callNode(node -> node.getMembership().disconnect());
+      case SILENT -> context.host().setReachable(false);
+      case KILL -> killProcess();
+    }
+  }
+
+  private void goOnline(Event.Online online) {
+    context.host().setReachable(true);
+    if (online.startsProcess()) {
+      storage.replaceDisk(online.disk());
+      startProcess(context.options().processStartMicros());
+    } else {
+      callNode(node -> node.getMembership().connect());
+    }
+  }
+
+  private void startProcess(long delayMicros) {
+    process = new VirtualProcess(context.loop(), random.nextInt(MAX_CLOCK_ORIGIN_MILLIS));
+    for (int channel : followedChannels) {
+      earlyCalls.add(node -> follow(node, channel));
+    }
+    earlyCalls.add(node -> adapter.querySavedPosts(node.getMessaging()));
+    earlyCalls.add(node -> node.getMembership().connect());
+    process.scheduleMicros(delayMicros, this::createNode);
+  }
+
+  private void createNode() {
+    context.observer().onProcessStarted(context.getTimeMicros());
+    Device device = context.device();
+    SimulatedStore store =
+        new SimulatedStore(storage.getDisk(), getProcess(), context.options().syncMicros());
+    SimulatedTransport transport =
+        new SimulatedTransport(context.host(), getProcess(), context.getMemberId(), tap);
+    context.host().bind(transport);
+    MembershipConfig config =
+        new MembershipConfig(
+            device.deviceClass(),
+            device.isPublic()
+                ? MembershipConfig.Reachability.PUBLIC
+                : MembershipConfig.Reachability.FIREWALLED,
+            List.copyOf(contacts));
+    Ports ports =
+        new Ports(
+            getProcess(),
+            transport,
+            store,
+            new SimulatedAuthenticator(
+                context.directory().getCredential(device.index()), getProcess()),
+            new Random(random.nextLong()));
+    ProtocolNode node =
+        new ProtocolNode(config, ports, adapter, adapter, context.options().treeMode());
+    instance = new Instance(node, store, transport);
+    earlyCalls.forEach(call -> call.accept(node));
+    earlyCalls.clear();
+    scheduleSample();
+  }
+
+  private void killProcess() {
+    reportTotals();
+    getProcess().kill();
+    context.host().bind(null);
+    storage.closeStreams();
+    storage.getDisk().crash(random);
+    earlyCalls.clear();
+    process = null;
+    instance = null;
+  }
+
+  /** Makes a call of the application, once its process has started and is not paused. */
+  private void callNode(Consumer<ProtocolNode> call) {
+    if (instance == null) {
+      earlyCalls.add(call);
+    } else if (getProcess().isPaused()) {
+      getProcess().schedule(0, () -> call.accept(getInstance().node()));
+    } else {
+      call.accept(instance.node());
+    }
+  }
+
+  private void follow(ProtocolNode node, int channel) {
+    storage.openStream(channel);
+    node.getMessaging().follow(context.directory().getChannelId(channel));
+  }
+
+  private void unfollow(ProtocolNode node, int channel) {
+    storage.closeStream(channel);
+    node.getMessaging().unfollow(context.directory().getChannelId(channel));
+  }
+
+  private void post(ProtocolNode node, Event.Post post) {
+    Directory directory = context.directory();
+    node.getMessaging()
+        .post(
+            directory.getChannelId(post.channel()),
+            directory.getArchive().createPost(post.postId(), post.size()),
+            failure -> {
+              if (failure == null) {
+                adapter.onPostStored(post.channel(), post.postId());
+              }
+            });
+  }
+
+  private void scheduleSample() {
+    getProcess()
+        .schedule(
+            SAMPLE_INTERVAL_MILLIS,
+            () -> {
+              reportSample();
+              scheduleSample();
+            });
+  }
+
+  private void reportSample() {
+    long receivedBytes = context.host().getReceivedBytes();
+    long sentBytes = context.host().getSentBytes();
+    context
+        .observer()
+        .onSample(
+            context.getTimeMicros(),
+            getMembership().getPendingHandshakeCount(),
+            receivedBytes - sampledReceivedBytes,
+            sentBytes - sampledSentBytes,
+            tap.takeLivePayloadCount());
+    sampledReceivedBytes = receivedBytes;
+    sampledSentBytes = sentBytes;
+  }
+
+  private VirtualProcess getProcess() {
+    return Objects.requireNonNull(process, "the device has no process");
+  }
+
+  private Instance getInstance() {
+    return Objects.requireNonNull(instance, "the device's process is not running");
+  }
+}

@@ -1,0 +1,121 @@
+package io.balticrelay.testbed.simulator.disk;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.testbed.simulator.engine.VirtualProcess;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * Hashes and signatures from a 64-bit mixing function. They have the real sizes, and they detect an
+ * altered field or payload size, but not altered payload bytes. Verification takes virtual time.
+ */
+public final class SimulatedAuthenticator implements Authenticator {
+  private static final long MIX_INCREMENT = 0x9E3779B97F4A7C15L;
+
+  /** The times of an Ed25519 verification and of SHA-256 on one core. */
+  private static final long SIGNATURE_MICROS = 60;
+
+  private static final long HASHED_BYTES_PER_MICROSECOND = 400;
+
+  private final Credential credential;
+  private final VirtualProcess process;
+  private long busyUntilMicros = Long.MIN_VALUE;
+
+  public SimulatedAuthenticator(Credential credential, VirtualProcess process) {
+    this.credential = credential;
+    this.process = process;
+  }
+
+  public static Credential createCredential(Random random) {
+    byte[] publicKey = new byte[Credential.PUBLIC_KEY_BYTES];
+    random.nextBytes(publicKey);
+    return new Credential(publicKey, new byte[Credential.SIGNATURE_BYTES]);
+  }
+
+  /** Returns the revocation of {@code member} that the simulated authority signs. */
+  public static Revocation createRevocation(MemberId member) {
+    return new Revocation(member, createSignature(member.value()));
+  }
+
+  @Override
+  public Credential getCredential() {
+    return credential;
+  }
+
+  @Override
+  public VerifiedRange sign(ChannelId channel, long sequence, Hash previousHash, Post post) {
+    MemberId author = credential.getMemberId();
+    Hash hash = hashMessage(channel, author, sequence, previousHash, post);
+    MessageRange range =
+        new MessageRange(
+            author,
+            sequence,
+            previousHash,
+            sequence == 1 ? credential : null,
+            List.of(post),
+            createSignature(hash.word0()));
+    return new VerifiedRange(range, List.of(hash));
+  }
+
+  @Override
+  public void verify(
+      ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
+    List<Hash> hashes = new ArrayList<>(range.posts().size());
+    Hash hash = range.previousHash();
+    for (Post post : range.posts()) {
+      hash =
+          hashMessage(channel, range.author(), range.firstSequence() + hashes.size(), hash, post);
+      hashes.add(hash);
+    }
+    boolean isValid =
+        author.getMemberId().equals(range.author())
+            && isSignatureOf(hash.word0(), range.signature());
+    VerifiedRange result = isValid ? new VerifiedRange(range, hashes) : null;
+    long nowMicros = process.getVirtualTimeMicros();
+    busyUntilMicros =
+        Math.max(nowMicros, busyUntilMicros)
+            + SIGNATURE_MICROS
+            + range.getPayloadBytes() / HASHED_BYTES_PER_MICROSECOND;
+    process.scheduleMicros(busyUntilMicros - nowMicros, () -> callback.onResult(result));
+  }
+
+  @Override
+  public boolean isAuthentic(Revocation revocation) {
+    return isSignatureOf(revocation.member().value(), revocation.authoritySignature());
+  }
+
+  static Hash hashMessage(
+      ChannelId channel, MemberId author, long sequence, Hash previousHash, Post post) {
+    long state = mix(previousHash.word0() + channel.value());
+    state = mix(state + author.value());
+    state = mix(state + post.id());
+    state = mix(state + (sequence << Integer.SIZE) + post.payload().remaining());
+    return new Hash(state, ~state, state + MIX_INCREMENT, state - MIX_INCREMENT);
+  }
+
+  static byte[] createSignature(long signedValue) {
+    return ByteBuffer.allocate(Credential.SIGNATURE_BYTES).putLong(mix(signedValue)).array();
+  }
+
+  private static boolean isSignatureOf(long signedValue, byte[] signature) {
+    return ByteBuffer.wrap(signature).getLong() == mix(signedValue);
+  }
+
+  /** The SplitMix64 finalizer. */
+  private static long mix(long value) {
+    long mixed = value + MIX_INCREMENT;
+    mixed = (mixed ^ (mixed >>> 30)) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

@@ -1,0 +1,83 @@
+package io.balticrelay.testbed.simulator.disk;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.ChannelLog;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/** A device's files. They outlive its processes, except for writes that a crash finds unsynced. */
+public final class SimulatedDisk {
+  final WriteCache writeCache = new WriteCache();
+  final SimulatedOutbox outbox = new SimulatedOutbox(writeCache);
+  private final Archive archive;
+  private final MemberId owner;
+  private final DeliveryListener listener;
+  private final Map<ChannelId, SimulatedLog> logs = new LinkedHashMap<>();
+  private final Map<String, byte[]> states = new HashMap<>();
+
+  /** Creates an empty disk. */
+  public SimulatedDisk(Archive archive, MemberId owner, DeliveryListener listener) {
+    this.archive = archive;
+    this.owner = owner;
+    this.listener = listener;
+  }
+
+  /** Returns a backup: the durable messages, and the outbox and state as last written. */
+  public SimulatedDisk copy() {
+    SimulatedDisk copy = new SimulatedDisk(archive, owner, listener);
+    logs.forEach((channel, log) -> copy.openLog(channel).copyFrom(log));
+    copy.outbox.copyFrom(outbox);
+    copy.states.putAll(states);
+    return copy;
+  }
+
+  /**
+   * Stores the first {@code messageCount} messages of a channel's history, as already delivered.
+   */
+  public void preload(ChannelId channel, int messageCount) {
+    openLog(channel).preload(messageCount);
+  }
+
+  /** Loses a random suffix of each file's unsynced writes, as a power failure would. */
+  public void crash(Random random) {
+    double lossProbability = random.nextDouble();
+    writeCache.discardSuffixes(write -> random.nextDouble() < lossProbability);
+  }
+
+  /** Makes every write fail, or succeed again. */
+  public void setFull(boolean isFull) {
+    writeCache.setFull(isFull);
+  }
+
+  public ChannelLog getLog(ChannelId channel) {
+    return openLog(channel);
+  }
+
+  SimulatedLog openLog(ChannelId channel) {
+    SimulatedLog log = logs.get(channel);
+    if (log == null) {
+      log = new SimulatedLog(archive.getChannel(channel), owner, writeCache, listener);
+      logs.put(channel, log);
+    }
+    return log;
+  }
+
+  List<ChannelId> getChannels() {
+    return List.copyOf(logs.keySet());
+  }
+
+  byte @Nullable [] readState(String key) {
+    return states.get(key);
+  }
+
+  void writeState(String key, byte[] value) {
+    writeCache.requireSpace();
+    byte[] previous = states.put(key, value.clone());
+    writeCache.add(key, () -> states.compute(key, (unusedKey, unusedValue) -> previous));
+  }
+}

@@ -1,0 +1,97 @@
+package io.balticrelay.testbed.simulator.disk;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.Outbox;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The outbox as an append-only list of records, with an index of its current state. */
+final class SimulatedOutbox implements Outbox {
+  private final WriteCache writeCache;
+  private final List<Consumer<SimulatedOutbox>> records = new ArrayList<>();
+  private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
+  private final Map<PostKey, List<MemberId>> holdersByPost = new HashMap<>();
+
+  private record PostKey(ChannelId channel, long postId) {}
+
+  SimulatedOutbox(WriteCache writeCache) {
+    this.writeCache = writeCache;
+  }
+
+  /** Copies the records of {@code source} into this empty outbox. */
+  void copyFrom(SimulatedOutbox source) {
+    records.addAll(source.records);
+    rebuildIndex();
+  }
+
+  @Override
+  public void add(ChannelId channel, Post post) {
+    if (isPending(channel, post.id()) || !getHolders(channel, post.id()).isEmpty()) {
+      throw new IllegalArgumentException("post id " + post.id() + " is already in the outbox");
+    }
+    write(
+        outbox ->
+            outbox
+                .pendingPosts
+                .computeIfAbsent(channel, key -> new LinkedHashMap<>())
+                .put(post.id(), post));
+  }
+
+  @Override
+  public List<ChannelId> getPendingChannels() {
+    return List.copyOf(pendingPosts.keySet());
+  }
+
+  @Override
+  public List<Post> getPendingPosts(ChannelId channel) {
+    return List.copyOf(pendingPosts.getOrDefault(channel, Map.of()).values());
+  }
+
+  @Override
+  public boolean isPending(ChannelId channel, long postId) {
+    return pendingPosts.getOrDefault(channel, Map.of()).containsKey(postId);
+  }
+
+  @Override
+  public void markSaved(ChannelId channel, long postId, List<MemberId> holders) {
+    List<MemberId> recordedHolders = List.copyOf(holders);
+    write(
+        outbox -> {
+          outbox.holdersByPost.put(new PostKey(channel, postId), recordedHolders);
+          Map<Long, Post> posts = outbox.pendingPosts.get(channel);
+          if (posts != null && posts.remove(postId) != null && posts.isEmpty()) {
+            outbox.pendingPosts.remove(channel);
+          }
+        });
+  }
+
+  @Override
+  public List<MemberId> getHolders(ChannelId channel, long postId) {
+    return holdersByPost.getOrDefault(new PostKey(channel, postId), List.of());
+  }
+
+  private void write(Consumer<SimulatedOutbox> record) {
+    writeCache.requireSpace();
+    records.add(record);
+    record.accept(this);
+    writeCache.add(
+        this,
+        () -> {
+          records.remove(records.size() - 1);
+          rebuildIndex();
+        });
+  }
+
+  private void rebuildIndex() {
+    pendingPosts.clear();
+    holdersByPost.clear();
+    records.forEach(record -> record.accept(this));
+  }
+}

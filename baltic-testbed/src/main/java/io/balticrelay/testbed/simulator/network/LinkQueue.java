@@ -1,0 +1,42 @@
+package io.balticrelay.testbed.simulator.network;
+
+/** One direction of an access link: a first-in, first-out queue with tail drop. */
+final class LinkQueue {
+  static final long DROPPED = Long.MIN_VALUE;
+
+  private static final long MAX_DELAY_MICROS = 100_000;
+
+  /** A slow link still queues this much. */
+  private static final int MIN_CAPACITY_BYTES = 16 * 1500;
+
+  private double microsPerByte;
+  private double busyUntilMicros = Double.NEGATIVE_INFINITY;
+  private long byteCount;
+
+  void setBytesPerSecond(double bytesPerSecond) {
+    microsPerByte = 1e6 / bytesPerSecond;
+  }
+
+  double getMicrosPerByte() {
+    return microsPerByte;
+  }
+
+  /** Returns the time at which {@code ipBytes} will have left the queue, or {@link #DROPPED}. */
+  long enqueue(long nowMicros, int ipBytes) {
+    double startMicros = Math.max((double) nowMicros, busyUntilMicros);
+    if (startMicros - nowMicros > Math.max(MAX_DELAY_MICROS, MIN_CAPACITY_BYTES * microsPerByte)) {
+      return DROPPED;
+    }
+    byteCount += ipBytes;
+    busyUntilMicros = startMicros + ipBytes * microsPerByte;
+    return (long) Math.ceil(busyUntilMicros);
+  }
+
+  boolean isIdle(long nowMicros) {
+    return busyUntilMicros + 1 < nowMicros;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+}

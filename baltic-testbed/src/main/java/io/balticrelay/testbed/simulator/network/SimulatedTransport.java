@@ -1,0 +1,158 @@
+package io.balticrelay.testbed.simulator.network;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.testbed.simulator.engine.VirtualProcess;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One process's socket and its connections. */
+public final class SimulatedTransport implements Transport {
+  final Host host;
+  final VirtualProcess process;
+  final MemberId member;
+  final TrafficTap tap;
+  private final Map<Long, SimulatedConnection> connections = new HashMap<>();
+  private final List<SimulatedConnection> connectionsToFlush = new ArrayList<>();
+  private final RelayTable relayTable;
+  private @Nullable Listener listener;
+
+  public SimulatedTransport(Host host, VirtualProcess process, MemberId member, TrafficTap tap) {
+    this.host = host;
+    this.process = process;
+    this.member = member;
+    this.tap = tap;
+    this.relayTable = new RelayTable(host);
+  }
+
+  /** Returns the number of open connections and attempts. */
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public List<InetSocketAddress> getLocalAddresses() {
+    return List.of(host.getLocalAddress());
+  }
+
+  @Override
+  public Connection dialContact(InetSocketAddress address) {
+    tap.onConnectionEvent(null, () -> "dials contact " + address);
+    NetworkPath path = new NetworkPath(host, List.of(address), true, false);
+    return add(new SimulatedConnection(this, host.random.nextLong(), true, null, path));
+  }
+
+  @Override
+  public Connection openLink(Ticket ticket) {
+    tap.onConnectionEvent(ticket.peer(), () -> "opens " + ticket);
+    InetSocketAddress relay = ticket.relay();
+    List<InetSocketAddress> addresses = relay == null ? ticket.addresses() : List.of(relay);
+    NetworkPath path = new NetworkPath(host, addresses, ticket.isDialer(), relay != null);
+    return add(
+        new SimulatedConnection(this, ticket.nonce(), ticket.isDialer(), ticket.peer(), path));
+  }
+
+  @Override
+  public boolean openRelay(long nonce) {
+    tap.onConnectionEvent(null, () -> "relays nonce " + nonce);
+    return relayTable.open(nonce);
+  }
+
+  void receive(Packet packet) {
+    if (packet.isForRelay) {
+      relayTable.forward(packet);
+    } else {
+      packet.deliver(this);
+    }
+  }
+
+  void onHandshakePacket(HandshakePacket packet) {
+    SimulatedConnection connection = connections.get(packet.connectionId);
+    boolean isSignaling = packet.sender.expectedPeer == null;
+    if (connection == null
+        && isSignaling
+        && packet.type == HandshakePacket.Type.INITIAL
+        && host.isPublic()) {
+      NetworkPath path = new NetworkPath(host, List.of(), false, false);
+      connection = add(new SimulatedConnection(this, packet.connectionId, false, null, path));
+    }
+    if (connection != null && connection.isDialer != packet.sender.isDialer) {
+      connection.onHandshakePacket(packet);
+    }
+  }
+
+  void requestFlush(SimulatedConnection connection) {
+    if (connectionsToFlush.isEmpty()) {
+      process.schedule(0, this::flush);
+    }
+    connectionsToFlush.add(connection);
+  }
+
+  void onEstablished(SimulatedConnection connection) {
+    tap.onConnectionEvent(connection.getPeer(), () -> "connected " + describe(connection));
+    getListener().onConnected(connection);
+  }
+
+  void deliverFrame(SimulatedConnection connection, Frame frame) {
+    tap.onReceive(
+        connection.getPeer(),
+        frame,
+        process,
+        () -> {
+          if (connection.isEstablished()) {
+            getListener().onFrame(connection, frame);
+          }
+        });
+  }
+
+  /** Reports the end of {@code connection}, unless the protocol closes it before the report. */
+  void onTerminated(SimulatedConnection connection, BooleanSupplier isReported) {
+    connections.remove(connection.id, connection);
+    boolean isClosedLocally = !isReported.getAsBoolean();
+    tap.onConnectionEvent(
+        connection.findPeer(),
+        () -> (isClosedLocally ? "closes " : "lost ") + describe(connection));
+    process.schedule(
+        0,
+        () -> {
+          if (isReported.getAsBoolean()) {
+            getListener().onClosed(connection);
+          }
+        });
+  }
+
+  private static String describe(SimulatedConnection connection) {
+    return (connection.expectedPeer == null ? "signaling " : "link ") + connection.id;
+  }
+
+  private SimulatedConnection add(SimulatedConnection connection) {
+    if (connections.putIfAbsent(connection.id, connection) != null) {
+      throw new IllegalArgumentException("nonce " + connection.id + " is already in use");
+    }
+    connection.start();
+    return connection;
+  }
+
+  private void flush() {
+    connectionsToFlush.forEach(SimulatedConnection::flush);
+    connectionsToFlush.clear();
+  }
+
+  private Listener getListener() {
+    return Objects.requireNonNull(listener, "setListener was not called");
+  }
+}

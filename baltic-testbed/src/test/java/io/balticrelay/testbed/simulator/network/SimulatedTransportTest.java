@@ -1,0 +1,207 @@
+package io.balticrelay.testbed.simulator.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.testbed.simulator.engine.Engine;
+import io.balticrelay.testbed.simulator.network.TestPeer.TestFrame;
+import io.balticrelay.testbed.workload.AccessLink;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All times here are virtual. */
+class SimulatedTransportTest {
+  private static final AccessLink LAPTOP = new AccessLink(100, 20, 10, 0);
+  private static final int BULK_FRAME_BYTES = 50_000;
+
+  private final Engine engine = new Engine(8, 0, 1);
+  private final Network network = new Network(engine);
+  private final Random seeds = new Random(1);
+  private final TestPeer contact = addPeer(NatType.PUBLIC, LAPTOP);
+  private long nextNonce = 1;
+
+  @AfterEach
+  void closeEngine() {
+    engine.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CONE, CONE, false, true",
+    "SYMMETRIC, PUBLIC, false, true",
+    "PUBLIC, SYMMETRIC, false, true",
+    "CONE, SYMMETRIC, false, false",
+    "SYMMETRIC, CONE, false, false",
+    "SYMMETRIC, SYMMETRIC, false, false",
+    "SYMMETRIC, SYMMETRIC, true, true"
+  })
+  void linksOnlyWhereTheNatsAllowIt(
+      NatType dialerNat, NatType acceptorNat, boolean isRelayed, boolean isLinkExpected) {
+    TestPeer dialer = addPeer(dialerNat, LAPTOP);
+    TestPeer acceptor = addPeer(acceptorNat, LAPTOP);
+
+    Connection link = openLink(dialer, acceptor, isRelayed);
+    link.send(new TestFrame(Lane.LIVE, 0, 10));
+    runFor(1000);
+
+    assertThat(acceptor.frames).hasSize(isLinkExpected ? 1 : 0);
+  }
+
+  @Test
+  void refusesSignalingConnectionsBehindNat() {
+    TestPeer firewalled = addPeer(NatType.CONE, LAPTOP);
+
+    contact.transport.dialContact(firewalled.host.getInitialAddress());
+    runFor(2000);
+
+    assertThat(firewalled.connections).isEmpty();
+    assertThat(contact.connections).isEmpty();
+  }
+
+  @Test
+  void fillsTheSlowerAccessLinkAndShowsItsQueueInTheRoundTrip() {
+    TestPeer receiver = addPeer(NatType.CONE, new AccessLink(10, 10, 25, 0));
+    Connection link = openLink(addPeer(NatType.CONE, LAPTOP), receiver, false);
+    long startMillis = receiver.process.getTimeMillis();
+
+    sendBulk(link, 200);
+    runFor(5000);
+    assertThat(link.getRoundTripMillis()).isBetween(100, 170);
+    assertThat(link.getQueuedBytes(Lane.BULK)).isPositive();
+    runFor(5000);
+
+    assertThat(receiver.frames).hasSize(200);
+    // 10 MB take 8 s at 10 Mbit/s, and 5.7% more with the packet headers.
+    assertThat(receiver.lastEventMillis - startMillis).isBetween(8450L, 9000L);
+  }
+
+  @Test
+  void sharesAnUplinkBetweenConnectionsWithDifferentRoundTrips() {
+    TestPeer sender = addPeer(NatType.CONE, LAPTOP);
+    TestPeer near = addPeer(NatType.CONE, LAPTOP);
+    TestPeer far = addPeer(NatType.CONE, new AccessLink(50, 10, 25, 0));
+    Connection nearLink = openLink(sender, near, false);
+    Connection farLink = openLink(sender, far, false);
+
+    sendBulk(nearLink, 400);
+    runFor(1000);
+    sendBulk(farLink, 400);
+    runFor(4000);
+    int nearCount = near.frames.size();
+    int farCount = far.frames.size();
+    runFor(4000);
+
+    assertThat(far.frames.size() - farCount)
+        .isCloseTo(near.frames.size() - nearCount, withinPercentage(40));
+  }
+
+  @Test
+  void sendsLiveFramesBeforeQueuedBulkFrames() {
+    TestPeer receiver = addPeer(NatType.CONE, LAPTOP);
+    Connection link = openLink(addPeer(NatType.CONE, LAPTOP), receiver, false);
+
+    sendBulk(link, 10);
+    link.send(new TestFrame(Lane.LIVE, 0, 10));
+    runFor(2000);
+
+    assertThat(receiver.frames.get(0).lane()).isEqualTo(Lane.LIVE);
+  }
+
+  @Test
+  void deliversInOrderThroughLossOutageAndPause() {
+    TestPeer receiver = addPeer(NatType.CONE, new AccessLink(50, 10, 25, 5));
+    Connection link = openLink(addPeer(NatType.CONE, LAPTOP), receiver, false);
+
+    sendBulk(link, 100);
+    runFor(500);
+    receiver.host.setReachable(false);
+    runFor(2000);
+    receiver.host.setReachable(true);
+    receiver.process.pause();
+    int countBeforePause = receiver.frames.size();
+    runFor(3000);
+    assertThat(receiver.frames).hasSize(countBeforePause).hasSizeLessThan(100);
+    receiver.process.resume();
+    runFor(20_000);
+
+    assertThat(receiver.frames)
+        .extracting(TestFrame::index)
+        .isEqualTo(IntStream.range(0, 100).boxed().toList());
+  }
+
+  @Test
+  void rebindBreaksPunchedLinksButNotConnectionsToPublicHosts() {
+    TestPeer mobile = addPeer(NatType.CONE, LAPTOP);
+    TestPeer peer = addPeer(NatType.CONE, LAPTOP);
+    Connection link = openLink(mobile, peer, false);
+
+    mobile.host.rebind();
+    link.send(new TestFrame(Lane.CONTROL, 0, 10));
+    mobile.connections.get(0).send(new TestFrame(Lane.CONTROL, 0, 10));
+    runFor(2000);
+
+    assertThat(peer.frames).isEmpty();
+    assertThat(contact.frames).hasSize(1);
+  }
+
+  @Test
+  void sendsQueuedControlFramesBeforeClosing() {
+    TestPeer sender = addPeer(NatType.CONE, LAPTOP);
+    TestPeer receiver = addPeer(NatType.CONE, LAPTOP);
+    Connection link = openLink(sender, receiver, false);
+
+    link.send(new TestFrame(Lane.CONTROL, 0, 10));
+    link.close();
+    runFor(1000);
+
+    assertThat(receiver.frames).hasSize(1);
+    assertThat(receiver.closedConnections).hasSize(1);
+    assertThat(sender.closedConnections).isEmpty();
+  }
+
+  private TestPeer addPeer(NatType natType, AccessLink link) {
+    return new TestPeer(
+        network.addHost(engine.createLoop("peer"), natType, link, seeds.nextLong()));
+  }
+
+  /** Links two peers at the addresses that the contact observes, and returns the dialer's end. */
+  private Connection openLink(TestPeer dialer, TestPeer acceptor, boolean isRelayed) {
+    InetSocketAddress dialerAddress = observeAddress(dialer);
+    InetSocketAddress acceptorAddress = observeAddress(acceptor);
+    long nonce = nextNonce++;
+    InetSocketAddress relay = isRelayed ? contact.host.getInitialAddress() : null;
+    contact.transport.openRelay(nonce);
+    acceptor.transport.openLink(
+        new Ticket(nonce, dialer.transport.member, List.of(dialerAddress), relay, false));
+    Connection link =
+        dialer.transport.openLink(
+            new Ticket(nonce, acceptor.transport.member, List.of(acceptorAddress), relay, true));
+    runFor(2000);
+    return link;
+  }
+
+  private InetSocketAddress observeAddress(TestPeer peer) {
+    peer.transport.dialContact(contact.host.getInitialAddress());
+    runFor(2000);
+    return contact.connections.get(contact.connections.size() - 1).getRemoteAddress();
+  }
+
+  private static void sendBulk(Connection link, int frameCount) {
+    IntStream.range(0, frameCount)
+        .forEach(index -> link.send(new TestFrame(Lane.BULK, index, BULK_FRAME_BYTES)));
+  }
+
+  private void runFor(long millis) {
+    engine.runUntil(engine.getTimeMicros() + millis * 1000, () -> {});
+  }
+}
