@@ -17,8 +17,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The QUIC and TLS parameters of both roles. */
 final class QuicCodecs {
-  static final int IDLE_TIMEOUT_MILLIS = 60_000;
-
+  private static final int IDLE_TIMEOUT_MILLIS = 60_000;
   private static final String APPLICATION_PROTOCOL = "baltic/1";
   private static final int MAX_PACKET_BYTES = 1350;
   private static final int INITIAL_WINDOW_PACKETS = 64;

@@ -117,11 +117,11 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   }
 
   /** Probes at growing intervals until the connection is established or the timeout ends it. */
-  void startAttempt(int timeoutMillis) {
+  void startAttempt(long timeoutMillis) {
     scheduleProbe(FIRST_PROBE_DELAY_MILLIS, timeoutMillis);
   }
 
-  private void scheduleProbe(int delayMillis, int remainingMillis) {
+  private void scheduleProbe(int delayMillis, long remainingMillis) {
     Runnable probe =
         () -> {
           if (remainingMillis <= delayMillis) {

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class QuicTransport implements Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuicTransport.class);
   private static final int INBOUND_HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  private static final long LOCAL_ADDRESS_CACHE_NANOS = 2_000_000_000L;
 
   private final EventLoop eventLoop;
   private final Function<ByteBuffer, Frame> frameDecoder;
@@ -45,6 +46,8 @@ public final class QuicTransport implements Transport {
   private final ConnectionEvents events = new ConnectionEvents();
   private final SecureRandom random = new SecureRandom();
   private @Nullable Listener listener;
+  private List<InetSocketAddress> localAddresses = List.of();
+  private long localAddressesNanos;
 
   @SuppressWarnings("NullAway.Init") // Set before bind completes.
   private Channel socket;
@@ -133,7 +136,12 @@ public final class QuicTransport implements Transport {
 
   @Override
   public List<InetSocketAddress> getLocalAddresses() {
-    return LocalAddresses.expandWildcard((InetSocketAddress) socket.localAddress());
+    long now = System.nanoTime();
+    if (localAddresses.isEmpty() || now - localAddressesNanos > LOCAL_ADDRESS_CACHE_NANOS) {
+      localAddresses = LocalAddresses.expandWildcard((InetSocketAddress) socket.localAddress());
+      localAddressesNanos = now;
+    }
+    return localAddresses;
   }
 
   @Override
@@ -169,7 +177,7 @@ public final class QuicTransport implements Transport {
       return connection;
     }
     connections.add(connection);
-    connection.startAttempt(QuicCodecs.IDLE_TIMEOUT_MILLIS);
+    connection.startAttempt(Long.MAX_VALUE); // The protocol sets the timeout.
     if (ConnectionIds.isAcceptor(localId)) {
       path.probeCandidates();
     } else {
