@@ -5,6 +5,7 @@ import io.balticrelay.cli.device.DeploymentCommand;
 import io.balticrelay.cli.device.DeviceCommand;
 import io.balticrelay.cli.device.DoctorCommand;
 import io.balticrelay.cli.device.InviteCommand;
+import io.balticrelay.cli.device.NodeCommand;
 import io.balticrelay.cli.device.PostCommand;
 import io.balticrelay.cli.device.StatusCommand;
 import io.balticrelay.cli.device.TailCommand;
@@ -29,6 +30,7 @@ final class BalticCommand {
     commandLine.addSubcommand(new DeploymentCommand());
     commandLine.addSubcommand(new DeviceCommand());
 
+    commandLine.addSubcommand(new NodeCommand());
     commandLine.addSubcommand(new PostCommand());
     commandLine.addSubcommand(new TailCommand());
     commandLine.addSubcommand(new StatusCommand());
