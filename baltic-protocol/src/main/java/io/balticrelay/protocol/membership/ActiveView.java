@@ -31,7 +31,7 @@ final class ActiveView {
   /** A public member's separate capacity for the members that can reach nobody else. */
   private static final int SYMMETRIC_CAPACITY = 192;
 
-  private static final int FULL_RETRY_MILLIS = 10_000;
+  private static final int FULL_RETRY_MILLIS = 30_000;
 
   private final LocalMember self;
   private final SessionTable sessions;

@@ -105,8 +105,9 @@ final class LinkPlanner {
         int totalCount = coverage.totalCount() + dialCount;
         boolean isUseful =
             switch (tier) {
-              case PREFERRED, PUBLIC ->
-                  totalCount < totalTarget || coverage.backboneCount() < target;
+              case PREFERRED -> totalCount < totalTarget || coverage.backboneCount() < target;
+              case PUBLIC ->
+                  totalCount < totalTarget || (own.isLaptop() && coverage.backboneCount() < target);
               case PHONE -> totalCount < totalTarget;
               case RELAYED_LAPTOP, RELAYED_PHONE ->
                   totalCount < Math.max(LinkTargets.MINIMUM_TARGET, getRequestedCount(scope));

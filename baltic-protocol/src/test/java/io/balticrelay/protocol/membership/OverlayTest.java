@@ -1,0 +1,154 @@
+package io.balticrelay.protocol.membership;
+
+import static io.balticrelay.protocol.identity.DeviceClass.LAPTOP;
+import static io.balticrelay.protocol.identity.DeviceClass.PHONE;
+import static io.balticrelay.protocol.membership.TestNetwork.countComponents;
+import static io.balticrelay.protocol.overlay.NatType.CONE;
+import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
+import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.overlay.Neighbor;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OverlayTest {
+  private static final int ISOLATION_LIMIT_MILLIS = 30_000;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void connectsSimultaneousJoinersOfOneContact(long seed) {
+    TestNetwork network = new TestNetwork(seed);
+    network.addMember(PUBLIC, LAPTOP);
+    List<TestMember> followers = network.addMembers(200, CONE, PHONE, "alpha");
+    network.runFor(ISOLATION_LIMIT_MILLIS);
+    assertThat(countComponents(network.members)).isOne();
+    assertThat(countComponents(followers)).isOne();
+    assertThat(followers).allMatch(member -> member.getPeers().size() >= 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void mergesHalvesAfterPartitionAndThenStopsChangingLinks(long seed) {
+    TestNetwork network = new TestNetwork(seed);
+    network.addMembers(2, PUBLIC, LAPTOP);
+    List<TestMember> alpha = network.addMembers(20, CONE, PHONE, "alpha");
+    List<TestMember> bravo = network.addMembers(20, CONE, PHONE, "bravo");
+    network.runFor(60_000);
+    network.members.forEach(member -> member.partition = member.address.getPort() % 2);
+    network.runFor(300_000);
+    network.members.forEach(member -> member.partition = 0);
+    network.runFor(ISOLATION_LIMIT_MILLIS);
+    assertThat(List.of(network.members, alpha, bravo))
+        .allMatch(group -> countComponents(group) == 1);
+
+    network.runFor(600_000);
+    long offerCount = sumCounter(network, "offers_sent");
+    network.runFor(60_000);
+    assertThat(sumCounter(network, "offers_sent") - offerCount).isLessThan(network.members.size());
+    assertThat(List.of(network.members, alpha, bravo))
+        .allMatch(group -> countComponents(group) == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void findsRareChannelWithEveryContactDead(long seed) {
+    TestNetwork network = new TestNetwork(seed);
+    TestMember contact = network.addMember(PUBLIC, LAPTOP);
+    List<TestMember> members = network.addMembers(300, CONE, LAPTOP);
+    network.runFor(60_000);
+    contact.isRunning = false;
+    List<TestMember> crew = List.of(members.get(3), members.get(150), members.get(290));
+    crew.forEach(
+        member -> member.membership.setCarriedChannels(List.of(ChannelId.fromName("rare"))));
+    network.runFor(ISOLATION_LIMIT_MILLIS);
+    assertThat(countComponents(crew)).isOne();
+  }
+
+  @Test
+  void discoversSymmetricNatAndRelaysToFirewalledFollowers() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember cone = network.addMember(CONE, LAPTOP, "alpha");
+    List<TestMember> symmetric = network.addMembers(2, SYMMETRIC, PHONE, "alpha");
+    network.runFor(ISOLATION_LIMIT_MILLIS);
+    assertThat(cone.membership.getNatType()).isEqualTo(CONE);
+    for (TestMember member : symmetric) {
+      assertThat(member.membership.getNatType()).isEqualTo(SYMMETRIC);
+      assertThat(member.membership.getLinks())
+          .filteredOn(link -> !link.channels().isEmpty())
+          .hasSize(2)
+          .allMatch(Membership.LinkStatus::isRelayed);
+    }
+  }
+
+  @Test
+  void relaysAfterFailedPunchWhenOneContactCannotRevealTheNatType() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMember(PUBLIC, LAPTOP);
+    List<TestMember> crew =
+        List.of(
+            network.addMember(CONE, LAPTOP, "alpha"), network.addMember(SYMMETRIC, PHONE, "alpha"));
+    network.runFor(ISOLATION_LIMIT_MILLIS);
+    assertThat(countComponents(crew)).isOne();
+  }
+
+  @Test
+  void readmitsRestartedMemberBeforeItsOldLeasesExpire() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMember(PUBLIC, LAPTOP, "alpha");
+    TestMember member = network.addMembers(4, CONE, LAPTOP, "alpha").get(0);
+    network.runFor(20_000);
+    member.start();
+    network.runFor(2000);
+    assertThat(member.getPeers()).hasSize(4);
+    List<Neighbor> newLinks = List.copyOf(member.neighbors);
+    network.runFor(7000);
+    assertThat(member.neighbors).containsExactlyElementsOf(newLinks);
+  }
+
+  @Test
+  void rejoinsThroughPersistedContactWhenConfiguredOneIsDead() {
+    TestNetwork network = new TestNetwork(1);
+    List<TestMember> contacts = network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember phone = network.addMember(CONE, PHONE);
+    phone.setContacts(contacts.get(0));
+    phone.start();
+    network.runFor(90_000);
+    contacts.get(0).isRunning = false;
+    phone.start();
+    network.runFor(5000);
+    assertThat(phone.getPeers()).containsExactly(contacts.get(1).id);
+  }
+
+  @Test
+  void spreadsRevocationToPresentAndLaterMembers() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMember(PUBLIC, LAPTOP, "alpha");
+    List<TestMember> members = network.addMembers(8, CONE, PHONE, "alpha");
+    network.runFor(10_000);
+    TestMember revoked = members.get(0);
+    byte[] forged = new byte[Credential.SIGNATURE_BYTES];
+    forged[0] = 1;
+    assertThatThrownBy(() -> members.get(1).membership.revoke(new Revocation(revoked.id, forged)))
+        .hasMessageContaining("not signed");
+    members.get(1).membership.revoke(new Revocation(revoked.id, TestMember.AUTHORITY_SIGNATURE));
+    network.runFor(1000);
+    TestMember laterContact = network.addMember(PUBLIC, LAPTOP, "alpha");
+    network.runFor(5000);
+    revoked.setContacts(laterContact);
+    revoked.start();
+    network.runFor(ISOLATION_LIMIT_MILLIS);
+    assertThat(network.members).noneMatch(member -> member.getPeers().contains(revoked.id));
+  }
+
+  private static long sumCounter(TestNetwork network, String name) {
+    return network.members.stream().mapToLong(member -> member.getCounter(name)).sum();
+  }
+}

@@ -1,0 +1,194 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.port.Outbox;
+import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.wire.Frame;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** A device that runs only the membership, with a disk that holds only its state. */
+final class TestMember implements Authenticator, MessageStore, Neighbor.Listener {
+  static final byte[] AUTHORITY_SIGNATURE = new byte[Credential.SIGNATURE_BYTES];
+
+  final MemberId id;
+  final NatType natType;
+  final InetSocketAddress address;
+  final List<Neighbor> neighbors = new ArrayList<>();
+  MembershipService membership;
+  TestTransport transport;
+  boolean isRunning;
+  int partition;
+
+  private final TestNetwork network;
+  private final Credential credential;
+  private final Map<String, byte[]> state = new HashMap<>();
+  private final List<ChannelId> channels;
+  private MembershipConfig config;
+
+  TestMember(
+      TestNetwork network,
+      int index,
+      NatType natType,
+      DeviceClass deviceClass,
+      List<InetSocketAddress> contacts,
+      String... channelNames) {
+    this.network = network;
+    this.natType = natType;
+    byte[] publicKey = new byte[Credential.PUBLIC_KEY_BYTES];
+    network.random.nextBytes(publicKey);
+    credential = new Credential(publicKey, AUTHORITY_SIGNATURE);
+    id = credential.getMemberId();
+    address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1000 + index);
+    channels = Arrays.stream(channelNames).map(ChannelId::fromName).toList();
+    config =
+        new MembershipConfig(
+            deviceClass,
+            natType == NatType.PUBLIC
+                ? MembershipConfig.Reachability.PUBLIC
+                : MembershipConfig.Reachability.FIREWALLED,
+            contacts);
+  }
+
+  void setContacts(TestMember... contacts) {
+    config =
+        new MembershipConfig(
+            config.deviceClass(),
+            config.reachability(),
+            Arrays.stream(contacts).map(contact -> contact.address).toList());
+  }
+
+  /** Starts a new process. An earlier one vanishes without closing its connections. */
+  void start() {
+    TestTransport process = new TestTransport(network, this);
+    transport = process;
+    isRunning = true;
+    neighbors.clear();
+    Scheduler scheduler =
+        new Scheduler() {
+          @Override
+          public long getTimeMillis() {
+            return network.getTimeMillis();
+          }
+
+          @Override
+          public Timer schedule(long delayMillis, Runnable task) {
+            return network.schedule(
+                delayMillis,
+                () -> {
+                  if (isRunning && transport.equals(process)) {
+                    task.run();
+                  }
+                });
+          }
+        };
+    membership =
+        new MembershipService(
+            config,
+            new Ports(scheduler, transport, this, this, new Random(network.random.nextLong())),
+            new Membership.Listener() {});
+    membership.start(this);
+    membership.setCarriedChannels(channels);
+    membership.connect();
+  }
+
+  Set<MemberId> getPeers() {
+    return membership.getLinks().stream()
+        .map(Membership.LinkStatus::peer)
+        .collect(Collectors.toSet());
+  }
+
+  long getCounter(String name) {
+    return membership.getCounters().get(name);
+  }
+
+  @Override
+  public Credential getCredential() {
+    return credential;
+  }
+
+  @Override
+  public boolean isAuthentic(Revocation revocation) {
+    return Arrays.equals(revocation.authoritySignature(), AUTHORITY_SIGNATURE);
+  }
+
+  @Override
+  public byte[] readState(String key) {
+    return state.get(key);
+  }
+
+  @Override
+  public void writeState(String key, byte[] value) {
+    state.put(key, value);
+  }
+
+  @Override
+  public void sync(SyncCallback callback) {
+    network.schedule(0, () -> callback.onResult(null));
+  }
+
+  @Override
+  public void onNeighborUp(Neighbor neighbor) {
+    neighbors.add(neighbor);
+  }
+
+  @Override
+  public void onNeighborDown(Neighbor neighbor) {
+    if (!neighbors.remove(neighbor)) {
+      throw new AssertionError("a link went down that was not up");
+    }
+  }
+
+  @Override
+  public void onNeighborChanged(Neighbor neighbor) {}
+
+  @Override
+  public void onFrame(Neighbor neighbor, Frame frame) {}
+
+  @Override
+  public VerifiedRange sign(ChannelId channel, long sequence, Hash previousHash, Post post) {
+    throw new AssertionError("the membership signs no message");
+  }
+
+  @Override
+  public void verify(
+      ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
+    throw new AssertionError("the membership verifies no message");
+  }
+
+  @Override
+  public ChannelLog openLog(ChannelId channel) {
+    throw new AssertionError("the membership opens no log");
+  }
+
+  @Override
+  public Outbox getOutbox() {
+    throw new AssertionError("the membership has no outbox");
+  }
+
+  @Override
+  public void setDamageListener(Consumer<ChannelId> listener) {}
+}

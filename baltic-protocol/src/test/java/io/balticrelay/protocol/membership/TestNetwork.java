@@ -1,0 +1,121 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.wire.Frame;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/** Members on an in-memory network in virtual time. Every frame passes through the codec. */
+final class TestNetwork {
+  static final int DELAY_MILLIS = 20;
+
+  private static final class Event implements Scheduler.Timer {
+    final long timeMillis;
+    final long order;
+    Runnable task;
+
+    Event(long timeMillis, long order, Runnable task) {
+      this.timeMillis = timeMillis;
+      this.order = order;
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      task = () -> {};
+    }
+  }
+
+  final Random random;
+  final List<TestMember> members = new ArrayList<>();
+
+  /** Sees each frame with its sender, and drops it by returning false. */
+  BiPredicate<TestMember, Frame> frameFilter = (sender, frame) -> true;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.<Event>comparingLong(event -> event.timeMillis)
+              .thenComparingLong(event -> event.order));
+  private long timeMillis;
+  private long eventCount;
+
+  TestNetwork(long seed) {
+    random = new Random(seed);
+  }
+
+  /** Adds an online member that is configured with all earlier public ones. */
+  TestMember addMember(NatType natType, DeviceClass deviceClass, String... channels) {
+    List<InetSocketAddress> contacts =
+        members.stream()
+            .filter(member -> member.natType == NatType.PUBLIC)
+            .map(member -> member.address)
+            .toList();
+    TestMember member =
+        new TestMember(this, members.size(), natType, deviceClass, contacts, channels);
+    members.add(member);
+    member.start();
+    return member;
+  }
+
+  List<TestMember> addMembers(
+      int count, NatType natType, DeviceClass deviceClass, String... channels) {
+    List<TestMember> added = new ArrayList<>();
+    while (added.size() < count) {
+      added.add(addMember(natType, deviceClass, channels));
+    }
+    return added;
+  }
+
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
+  Scheduler.Timer schedule(long delayMillis, Runnable task) {
+    Event event = new Event(timeMillis + delayMillis, eventCount++, task);
+    events.add(event);
+    return event;
+  }
+
+  void runFor(long durationMillis) {
+    long endMillis = timeMillis + durationMillis;
+    while (!events.isEmpty() && events.peek().timeMillis <= endMillis) {
+      Event event = events.poll();
+      timeMillis = event.timeMillis;
+      event.task.run();
+    }
+    timeMillis = endMillis;
+  }
+
+  /** Returns the number of components of {@code group}, over the links that both ends report. */
+  static int countComponents(List<TestMember> group) {
+    Set<TestMember> unvisited = new LinkedHashSet<>(group);
+    int componentCount = 0;
+    while (!unvisited.isEmpty()) {
+      componentCount++;
+      Deque<TestMember> frontier = new ArrayDeque<>(List.of(unvisited.iterator().next()));
+      unvisited.remove(frontier.peek());
+      while (!frontier.isEmpty()) {
+        TestMember member = frontier.poll();
+        Set<MemberId> peers = member.getPeers();
+        unvisited.removeIf(
+            other ->
+                peers.contains(other.id)
+                    && other.getPeers().contains(member.id)
+                    && frontier.add(other));
+      }
+    }
+    return componentCount;
+  }
+}

@@ -1,0 +1,191 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.FrameCodec;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One process's transport on a {@link TestNetwork}, with the reachability rules of NATs. */
+final class TestTransport implements Transport {
+  final List<Ticket> openedTickets = new ArrayList<>();
+  private final Map<Long, TestConnection> awaitedConnections = new HashMap<>();
+  private final Set<Long> relayedNonces = new HashSet<>();
+  private final TestMember owner;
+  private final TestNetwork network;
+  private Listener listener;
+
+  TestTransport(TestNetwork network, TestMember owner) {
+    this.network = network;
+    this.owner = owner;
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public List<InetSocketAddress> getLocalAddresses() {
+    return List.of(owner.address);
+  }
+
+  @Override
+  public Connection dialContact(InetSocketAddress address) {
+    TestConnection dialer = new TestConnection();
+    TestMember contact = findMember(address);
+    network.schedule(
+        2 * TestNetwork.DELAY_MILLIS,
+        () -> {
+          if (contact.natType == NatType.PUBLIC) {
+            dialer.establish(contact.transport.new TestConnection());
+          }
+        });
+    return dialer;
+  }
+
+  @Override
+  public Connection openLink(Ticket ticket) {
+    openedTickets.add(ticket);
+    TestConnection connection = new TestConnection();
+    if (!ticket.isDialer()) {
+      awaitedConnections.put(ticket.nonce(), connection);
+      return connection;
+    }
+    TestMember peer =
+        network.members.stream()
+            .filter(member -> member.id.equals(ticket.peer()))
+            .findAny()
+            .orElseThrow();
+    network.schedule(
+        2 * TestNetwork.DELAY_MILLIS,
+        () -> {
+          TestConnection acceptor = peer.transport.awaitedConnections.remove(ticket.nonce());
+          if (acceptor != null && hasPath(peer, ticket)) {
+            connection.establish(acceptor);
+          }
+        });
+    return connection;
+  }
+
+  @Override
+  public boolean openRelay(long nonce) {
+    return relayedNonces.add(nonce);
+  }
+
+  private boolean hasPath(TestMember peer, Ticket ticket) {
+    if (ticket.relay() != null) {
+      return findMember(ticket.relay()).transport.relayedNonces.contains(ticket.nonce());
+    }
+    return owner.natType == NatType.PUBLIC
+        || peer.natType == NatType.PUBLIC
+        || (owner.natType == NatType.CONE && peer.natType == NatType.CONE);
+  }
+
+  private TestMember findMember(InetSocketAddress address) {
+    return network.members.stream()
+        .filter(member -> member.address.equals(address))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private boolean isRunning() {
+    return owner.isRunning && owner.transport.equals(this);
+  }
+
+  private final class TestConnection implements Connection {
+    private TestConnection remote;
+    private boolean isClosed;
+
+    TestTransport getTransport() {
+      return TestTransport.this;
+    }
+
+    void establish(TestConnection acceptor) {
+      remote = acceptor;
+      acceptor.remote = this;
+      if (!isClosed && !acceptor.isClosed && canReachRemote()) {
+        listener.onConnected(this);
+        acceptor.getTransport().listener.onConnected(acceptor);
+      } else {
+        remote = null;
+        acceptor.remote = null;
+      }
+    }
+
+    private boolean canReachRemote() {
+      return isRunning()
+          && remote.getTransport().isRunning()
+          && owner.partition == remote.getTransport().owner.partition;
+    }
+
+    private void deliver(Consumer<Listener> event) {
+      if (!isClosed && remote != null && canReachRemote()) {
+        network.schedule(
+            TestNetwork.DELAY_MILLIS,
+            () -> {
+              if (!remote.isClosed && remote.getTransport().isRunning()) {
+                event.accept(remote.getTransport().listener);
+              }
+            });
+      }
+    }
+
+    @Override
+    public MemberId getPeer() {
+      return remote.getTransport().owner.id;
+    }
+
+    @Override
+    public InetSocketAddress getRemoteAddress() {
+      TestMember peer = remote.getTransport().owner;
+      return peer.natType == NatType.SYMMETRIC
+          ? new InetSocketAddress(peer.address.getAddress(), 30_000 + owner.address.getPort())
+          : peer.address;
+    }
+
+    @Override
+    public void send(Frame frame) {
+      if (network.frameFilter.test(owner, frame)) {
+        ByteBuffer bytes = ByteBuffer.allocate(FrameCodec.getEncodedSize(frame));
+        FrameCodec.encode(frame, bytes);
+        deliver(receiver -> receiver.onFrame(remote, FrameCodec.decode(bytes.flip())));
+      }
+    }
+
+    @Override
+    public long getQueuedBytes(Lane lane) {
+      return 0;
+    }
+
+    @Override
+    public int getRoundTripMillis() {
+      return 2 * TestNetwork.DELAY_MILLIS;
+    }
+
+    @Override
+    public void close() {
+      deliver(receiver -> receiver.onClosed(remote));
+      isClosed = true;
+    }
+  }
+
+  /** Sends {@code frame} on each connection that {@code peer} has from this transport's owner. */
+  void injectFrame(TestMember peer, Frame frame) {
+    owner.neighbors.stream()
+        .filter(neighbor -> neighbor.getDescriptor().id().equals(peer.id))
+        .forEach(neighbor -> neighbor.send(frame));
+  }
+}
