@@ -10,6 +10,7 @@ import io.balticrelay.cli.device.PostCommand;
 import io.balticrelay.cli.device.StatusCommand;
 import io.balticrelay.cli.device.TailCommand;
 import io.balticrelay.cli.testbed.BenchCommand;
+import io.balticrelay.cli.testbed.WorkloadCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -43,6 +44,7 @@ final class BalticCommand {
     commandLine.addSubcommand(new InviteCommand());
 
     // Workloads.
+    commandLine.addSubcommand(new WorkloadCommand());
 
     // Simulation.
 

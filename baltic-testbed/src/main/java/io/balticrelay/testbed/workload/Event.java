@@ -1,10 +1,18 @@
 package io.balticrelay.testbed.workload;
 
 import java.util.List;
+import java.util.Locale;
 
 /** Something that happens during a run. Devices and channels are given by index. */
 public sealed interface Event {
   long timeMicros();
+
+  /** Returns the {@code type} field of the event's record. */
+  default String getType() {
+    return this instanceof LinkChange
+        ? "link"
+        : getClass().getSimpleName().toLowerCase(Locale.ROOT);
+  }
 
   /** An event of one device. */
   sealed interface DeviceEvent extends Event {

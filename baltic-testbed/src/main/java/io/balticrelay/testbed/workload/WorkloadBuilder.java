@@ -38,7 +38,7 @@ public final class WorkloadBuilder {
 
   /** Starts a workload with a single phase. */
   public WorkloadBuilder(String name, long seed, long durationMicros) {
-    this(new Workload.Header(name, seed, durationMicros, List.of(new Phase("all", 0))));
+    this(new Workload.Header(name, seed, durationMicros, Phase.SINGLE));
   }
 
   public WorkloadBuilder(Workload.Header header) {
