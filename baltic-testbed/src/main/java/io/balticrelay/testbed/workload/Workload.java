@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.workload;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ public final class Workload {
   private final List<History> histories;
   private final List<Event> events;
   private final PostIds postIds;
+  private final PartitionTimeline partitions;
+  private final DeviceTimeline[] timelines;
   private final List<Device> publicDevices;
   private final Map<Integer, List<History>> historiesByChannel = new HashMap<>();
   private final Map<Integer, List<Event.Post>> postsByChannel = new HashMap<>();
@@ -51,6 +54,9 @@ public final class Workload {
         addToGroup(postsByChannel, post.channel(), post);
       }
     }
+    partitions = new PartitionTimeline(events, devices.size());
+    timelines = new DeviceTimeline[devices.size()];
+    Arrays.setAll(timelines, device -> new DeviceTimeline(computeStates(device)));
   }
 
   private static <T> void addToGroup(Map<Integer, List<T>> groups, int key, T item) {
@@ -112,6 +118,26 @@ public final class Workload {
       }
     }
     return states;
+  }
+
+  public DeviceTimeline getTimeline(int device) {
+    return timelines[device];
+  }
+
+  public PartitionTimeline getPartitions() {
+    return partitions;
+  }
+
+  /** Names a message in a way that a reader can find in the workload file. */
+  public String describeMessage(int channel, int index) {
+    ChannelMessages messages = getMessages(channel);
+    return "message "
+        + messages.getSequence(index)
+        + " of "
+        + devices.get(messages.getAuthor(index)).id()
+        + " (t="
+        + Micros.toSeconds(messages.getTimeMicros(index))
+        + ")";
   }
 
   public PostIds getPostIds() {

@@ -1,0 +1,67 @@
+package io.balticrelay.testbed.check;
+
+import io.balticrelay.testbed.check.DeviceRecord.Missing;
+import io.balticrelay.testbed.check.DeviceRecord.Session;
+import io.balticrelay.testbed.workload.ChannelMessages;
+import io.balticrelay.testbed.workload.Micros;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What each session had to fetch and when it was done, given the authors' save times. */
+final class Backlogs {
+  private final MergedRecord run;
+
+  Backlogs(MergedRecord run) {
+    this.run = run;
+  }
+
+  /** Returns the indexes of the missing posts that were saved by {@code savedByMicros}. */
+  IntStream streamSavedPosts(int channel, Missing missing, long savedByMicros) {
+    int historyCount = run.workload.getMessages(channel).getHistoryCount();
+    return missing.posts().stream()
+        .map(bit -> bit + historyCount)
+        .filter(index -> run.getSavedMicros(channel, index) <= savedByMicros);
+  }
+
+  /** Returns the payload bytes that were saved and missing at the start of a session. */
+  long countMissingBytes(Session session) {
+    ChannelMessages messages = run.workload.getMessages(session.channel());
+    long unsavedBytes =
+        session.lastBacklogPosts().stream()
+            .filter(delivery -> !isRequired(session, delivery))
+            .mapToLong(delivery -> messages.getSize(delivery.index()))
+            .sum();
+    return Math.max(0, session.fetchedBytes() - unsavedBytes)
+        + session.missingAtEnd().historyBytes()
+        + streamUnfetchedPosts(session).mapToLong(messages::getSize).sum();
+  }
+
+  /** Returns when every message saved before the session had been delivered, or NEVER. */
+  long findCompletionTime(Session session) {
+    if (session.missingAtEnd().historyCount() > 0
+        || streamUnfetchedPosts(session).findAny().isPresent()) {
+      return Micros.NEVER;
+    }
+    return session.lastBacklogPosts().stream()
+        .filter(delivery -> isRequired(session, delivery))
+        .mapToLong(DeviceRecord.Delivery::timeMicros)
+        .reduce(session.earlierBacklogMicros(), Math::max);
+  }
+
+  /** Returns a device's sessions, in all channels, that start at {@code startMicros}. */
+  List<Session> findSessions(int device, long startMicros) {
+    return run.getDevices().get(device).sessions().stream()
+        .filter(session -> session.interval().startMicros() == startMicros)
+        .toList();
+  }
+
+  private IntStream streamUnfetchedPosts(Session session) {
+    return streamSavedPosts(
+        session.channel(), session.missingAtEnd(), session.interval().startMicros());
+  }
+
+  private boolean isRequired(Session session, DeviceRecord.Delivery delivery) {
+    return run.getSavedMicros(session.channel(), delivery.index())
+        <= session.interval().startMicros();
+  }
+}

@@ -1,0 +1,78 @@
+package io.balticrelay.testbed.check;
+
+import io.balticrelay.testbed.workload.ChannelMessages;
+import io.balticrelay.testbed.workload.Interval;
+import io.balticrelay.testbed.workload.Micros;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a shard knows about one device and cannot judge alone. Messages are given by channel and
+ * index, and a time that did not occur is {@link Micros#NEVER}.
+ *
+ * @param skips the messages that a stream passed over, which is right only if they were never
+ *     stored
+ * @param links in order of their start
+ */
+record DeviceRecord(
+    int device,
+    List<Long> processStartTimes,
+    List<OwnPost> posts,
+    List<Session> sessions,
+    List<Skip> skips,
+    List<Link> links,
+    Traffic traffic,
+    Map<String, Long> counters) {
+
+  /** A post that the node acknowledged as stored, and possibly as saved. */
+  record OwnPost(int channel, int index, long savedMicros, List<Integer> holders) {}
+
+  /** A message and the time of its delivery. */
+  record Delivery(int index, long timeMicros) {}
+
+  record Skip(int channel, int index, long timeMicros) {}
+
+  /** A link as one end reported it, with unchanged channels in ascending order. */
+  record Link(int peer, long upMicros, long downMicros, List<Integer> channels) {}
+
+  /**
+   * Undelivered messages. The history, which is all saved, needs no detail.
+   *
+   * @param firstHistoryIndex the oldest one, which the most members hold, or -1
+   * @param posts bit 0 is the channel's first post
+   */
+  record Missing(int firstHistoryIndex, int historyCount, long historyBytes, BitSet posts) {
+    static final Missing NONE = new Missing(-1, 0, 0, new BitSet());
+
+    /** Returns whether the message {@code index} may be among the missing ones. */
+    boolean mayContain(int index, ChannelMessages messages) {
+      int postIndex = index - messages.getHistoryCount();
+      return postIndex >= 0 ? posts.get(postIndex) : historyCount > 0 && index >= firstHistoryIndex;
+    }
+  }
+
+  /**
+   * A maximal interval in which the device was active and followed a channel. Its backlog is the
+   * messages that could have been saved before it began.
+   *
+   * @param fetchedBytes the backlog's payload bytes that arrived in the session
+   * @param claimMicros when the node first reported {@code caughtUp}
+   * @param lastBacklogPosts the last backlog deliveries, which count only if the post was saved in
+   *     time
+   * @param earlierBacklogMicros the time of the last backlog delivery before those
+   * @param overdue the messages from before the session that were undelivered 60 s into it
+   * @param latePosts the posts of the session that were delivered more than 10 s late
+   */
+  record Session(
+      int channel,
+      Interval interval,
+      long fetchedBytes,
+      long firstMessageMicros,
+      long claimMicros,
+      List<Delivery> lastBacklogPosts,
+      long earlierBacklogMicros,
+      Missing overdue,
+      BitSet latePosts,
+      Missing missingAtEnd) {}
+}

@@ -1,0 +1,250 @@
+package io.balticrelay.testbed.check;
+
+import io.balticrelay.testbed.check.DeviceRecord.Link;
+import io.balticrelay.testbed.check.DeviceRecord.OwnPost;
+import io.balticrelay.testbed.workload.DeviceState;
+import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.PostIds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one device's observations into its {@link DeviceRecord}. */
+final class DeviceRecorder implements DeviceObserver {
+  private static final int HOLDER_COUNT = 3;
+
+  /** No handshake takes this long, so one that is pending without any link change has leaked. */
+  private static final long MAX_PENDING_MICROS = 60 * Micros.SECOND;
+
+  private final RecorderContext context;
+  private final long endMicros;
+  private final int[] channels;
+  private final StreamRecorder[] streams;
+  private final List<Long> processStartTimes = new ArrayList<>();
+  private final Map<Long, OwnPost> posts = new HashMap<>();
+  private final List<Link> links = new ArrayList<>();
+  private final Map<Integer, Link> openLinks = new TreeMap<>();
+  private final Map<String, Long> processCounters = new HashMap<>();
+  private final Map<String, Long> counters = new TreeMap<>();
+  private long lastSampleMicros = Long.MIN_VALUE;
+  private long sampledPayloadBytes;
+  private long pendingSinceMicros = Micros.NEVER;
+
+  DeviceRecorder(RecorderContext context) {
+    this.context = context;
+    endMicros = context.workload().getDurationMicros();
+    channels = context.timeline().getChannels();
+    streams =
+        IntStream.of(channels)
+            .mapToObj(channel -> new StreamRecorder(context, channel))
+            .toArray(StreamRecorder[]::new);
+  }
+
+  @Override
+  public void onProcessStarted(long nowMicros) {
+    processStartTimes.add(nowMicros);
+    endProcess(nowMicros);
+  }
+
+  @Override
+  public void onStreamOpened(
+      long nowMicros, int channel, long afterOffset, long afterPostId, long storedCount) {
+    StreamRecorder stream = findStream(nowMicros, channel);
+    if (stream != null) {
+      stream.recordOpen(nowMicros, afterOffset, afterPostId, storedCount);
+    }
+  }
+
+  @Override
+  public void onDelivered(
+      long nowMicros, int channel, long offset, int author, long sequence, long postId, int size) {
+    StreamRecorder stream = findStream(nowMicros, channel);
+    if (stream != null) {
+      stream.recordDelivery(nowMicros, offset, author, sequence, postId, size);
+    } else if (nowMicros <= endMicros) {
+      report(
+          Finding.CORRUPT,
+          nowMicros,
+          channel,
+          "a delivery in a channel that the device never follows");
+    }
+  }
+
+  @Override
+  public void onPostStored(long nowMicros, long postId) {
+    posts.putIfAbsent(postId, createPost(postId, Micros.NEVER, List.of()));
+  }
+
+  @Override
+  public void onPostSaved(long nowMicros, long postId, int[] holders) {
+    OwnPost known = posts.get(postId);
+    if (nowMicros > endMicros || (known != null && known.savedMicros() != Micros.NEVER)) {
+      return;
+    }
+    List<Integer> others =
+        IntStream.of(holders)
+            .filter(holder -> holder >= 0 && holder != context.device())
+            .distinct()
+            .sorted()
+            .boxed()
+            .toList();
+    OwnPost post = createPost(postId, nowMicros, others);
+    posts.put(postId, post);
+    if (others.size() < HOLDER_COUNT) {
+      report(
+          Finding.LOST,
+          nowMicros,
+          post.channel(),
+          context.workload().describeMessage(post.channel(), post.index())
+              + " is saved with "
+              + others.size()
+              + " other holders");
+    }
+  }
+
+  @Override
+  public void onCaughtUpChanged(long nowMicros, int channel, boolean isCaughtUp) {
+    StreamRecorder stream = findStream(nowMicros, channel);
+    if (stream != null && isCaughtUp) {
+      stream.recordClaim(nowMicros);
+    }
+  }
+
+  @Override
+  public void onLinkUp(long nowMicros, int peer, int[] linkChannels) {
+    List<Integer> sorted = IntStream.of(linkChannels).sorted().boxed().toList();
+    Link open = openLinks.get(peer);
+    if (open == null || !open.channels().equals(sorted)) {
+      onLinkDown(nowMicros, peer);
+      openLinks.put(peer, new Link(peer, nowMicros, Micros.NEVER, sorted));
+    }
+  }
+
+  @Override
+  public void onLinkDown(long nowMicros, int peer) {
+    pendingSinceMicros = Micros.NEVER;
+    Link link = openLinks.remove(peer);
+    if (link != null && nowMicros > Math.max(0, link.upMicros()) && link.upMicros() <= endMicros) {
+      links.add(new Link(peer, link.upMicros(), nowMicros, link.channels()));
+    }
+  }
+
+  @Override
+  public void onSample(
+      long nowMicros,
+      int pendingHandshakeCount,
+      long receivedBytes,
+      long sentBytes,
+      long livePayloadCount) {
+    if (nowMicros > 0 && nowMicros <= endMicros) {
+      checkPendingHandshakes(nowMicros, pendingHandshakeCount);
+      Traffic traffic = context.traffic();
+      traffic.receivedBytes += receivedBytes;
+      traffic.sentBytes += sentBytes;
+      traffic.livePayloadCount += livePayloadCount;
+      if (isLiveSinceLastSample(nowMicros)) {
+        traffic.liveReceivedBytes += receivedBytes;
+        traffic.liveDeliveredPayloadBytes += traffic.deliveredPayloadBytes - sampledPayloadBytes;
+      }
+      sampledPayloadBytes = traffic.deliveredPayloadBytes;
+    }
+    lastSampleMicros = nowMicros;
+  }
+
+  @Override
+  public void onUnticketedLink(long nowMicros, int peer) {
+    report(
+        Finding.UNTICKETED_LINK,
+        nowMicros,
+        Findings.NO_CHANNEL,
+        "to the device with index " + peer);
+  }
+
+  @Override
+  public void onCounter(String name, long value) {
+    processCounters.put(name, value);
+  }
+
+  DeviceRecord finish() {
+    endProcess(Micros.NEVER);
+    List<DeviceRecord.Session> sessions = new ArrayList<>();
+    List<DeviceRecord.Skip> skips = new ArrayList<>();
+    Stream.of(streams).forEach(stream -> stream.finish(sessions, skips));
+    links.sort(Comparator.comparingLong(Link::upMicros));
+    List<OwnPost> ownPosts =
+        posts.values().stream()
+            .sorted(Comparator.comparingInt(OwnPost::channel).thenComparingInt(OwnPost::index))
+            .toList();
+    return new DeviceRecord(
+        context.device(),
+        processStartTimes,
+        ownPosts,
+        sessions,
+        skips,
+        links,
+        context.traffic(),
+        counters);
+  }
+
+  private void endProcess(long nowMicros) {
+    List.copyOf(openLinks.keySet()).forEach(peer -> onLinkDown(nowMicros, peer));
+    pendingSinceMicros = Micros.NEVER;
+    processCounters.forEach(
+        (name, value) ->
+            counters.merge(name, value, RunResult.isMaximum(name) ? Math::max : Long::sum));
+    processCounters.clear();
+  }
+
+  private boolean isLiveSinceLastSample(long nowMicros) {
+    for (StreamRecorder stream : streams) {
+      if (stream.isCatchingUp(lastSampleMicros, nowMicros)) {
+        return false;
+      }
+    }
+    return context.timeline().getState(nowMicros).isActive();
+  }
+
+  private void checkPendingHandshakes(long nowMicros, int pendingCount) {
+    if (pendingCount == 0
+        || context.timeline().findTime(lastSampleMicros, DeviceState::isPaused) <= nowMicros) {
+      pendingSinceMicros = Micros.NEVER;
+    } else if (pendingSinceMicros == Micros.NEVER) {
+      pendingSinceMicros = nowMicros;
+    } else if (nowMicros - pendingSinceMicros > MAX_PENDING_MICROS) {
+      report(
+          Finding.HALF_DONE,
+          nowMicros,
+          Findings.NO_CHANNEL,
+          "handshakes (now " + pendingCount + ") were pending for 60 s without a link change");
+      pendingSinceMicros = nowMicros;
+    }
+  }
+
+  private OwnPost createPost(long postId, long savedMicros, List<Integer> holders) {
+    PostIds ids = context.workload().getPostIds();
+    int channel = ids.getChannel(postId);
+    int index = ids.getMessageIndex(postId);
+    if (Arrays.binarySearch(channels, channel) < 0
+        || index < context.workload().getMessages(channel).getHistoryCount()) {
+      throw new IllegalArgumentException(
+          "postId " + postId + " is not a post of device " + context.device());
+    }
+    return new OwnPost(channel, index, savedMicros, holders);
+  }
+
+  private @Nullable StreamRecorder findStream(long nowMicros, int channel) {
+    int position = Arrays.binarySearch(channels, channel);
+    return position < 0 || nowMicros > endMicros ? null : streams[position];
+  }
+
+  private void report(Finding finding, long nowMicros, int channel, String detail) {
+    context.findings().add(finding, nowMicros, context.device(), channel, detail);
+  }
+}

@@ -1,0 +1,61 @@
+package io.balticrelay.testbed.check;
+
+import java.util.Locale;
+
+/** What the checker counts. The lower-case name is the key in the report. */
+public enum Finding {
+  LOST(Category.VIOLATION),
+  INCOMPLETE_AFTER_60_S(Category.VIOLATION),
+  ORDER(Category.VIOLATION),
+  GAP(Category.VIOLATION),
+  DUPLICATE(Category.VIOLATION),
+  CORRUPT(Category.VIOLATION),
+  ISOLATED_OVER_30_S(Category.VIOLATION),
+  HALF_DONE(Category.VIOLATION),
+  UNTICKETED_LINK(Category.VIOLATION),
+
+  /** No member with a missing message was online and reachable for long enough. */
+  NO_REACHABLE_HOLDER(Category.EXEMPTION),
+  /** The missing bytes exceed 80% of what the member's downlink carries. */
+  DOWNLINK_CAPACITY(Category.EXEMPTION),
+  /** The missing bytes exceed 80% of the member's share of the holders' uplinks. */
+  UPLINK_CAPACITY(Category.EXEMPTION),
+  /** No chain of brokers and no contact joined a member to the largest part of the fleet. */
+  NO_ROUTE(Category.EXEMPTION),
+
+  /** A return ended, or reached the end of the run, before it had caught up. */
+  CATCH_UP_UNFINISHED(Category.WARNING),
+  /** A node reported {@code caughtUp} over a second before it was. */
+  PREMATURE_CAUGHT_UP(Category.WARNING),
+  /** A post was never saved, although its author stayed online for 10 s. */
+  UNSAVED_POST(Category.WARNING),
+  /** A post was saved in a later session or never, because its author left within 10 s. */
+  INTERRUPTED_SAVE(Category.WARNING),
+  /** A follower left without a message that was posted in its session and saved 5 s earlier. */
+  UNDELIVERED_LIVE_MESSAGE(Category.WARNING),
+  /** A follower fell behind because its channels' live traffic exceeds 80% of its downlink. */
+  SATURATED_FOLLOWER(Category.WARNING),
+  /** A member was paused. It does not count as online meanwhile. */
+  PAUSED_MEMBER(Category.WARNING);
+
+  /** Whether a finding breaks a promise, is excluded by one, or is outside their scope. */
+  public enum Category {
+    VIOLATION,
+    EXEMPTION,
+    WARNING
+  }
+
+  private final Category category;
+
+  Finding(Category category) {
+    this.category = category;
+  }
+
+  public Category getCategory() {
+    return category;
+  }
+
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,103 @@
+package io.balticrelay.testbed.check;
+
+import io.balticrelay.testbed.workload.DeviceState;
+import io.balticrelay.testbed.workload.Interval;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Divides the active members into regions, within which any two have a route. A region is a
+ * membership component, or all components of a partition group that can reach a contact in it.
+ */
+final class Routes {
+  private final MergedRecord run;
+  private final Components components;
+  private final int[] regionByDevice;
+
+  /** By device: the intervals in which its store holds the contacts that it learned over a link. */
+  private final List<List<Interval>> informedIntervals = new ArrayList<>();
+
+  private final Map<Integer, Integer> largestRegionByGroup = new HashMap<>();
+  private int largestRegion;
+
+  Routes(MergedRecord run, Components components) {
+    this.run = run;
+    this.components = components;
+    regionByDevice = new int[run.getDevices().size()];
+    for (DeviceRecord device : run.getDevices()) {
+      List<Interval> intervals = new ArrayList<>();
+      for (DeviceRecord.Link link : device.links()) {
+        if (intervals.stream().noneMatch(interval -> interval.contains(link.upMicros()))) {
+          intervals.add(
+              new Interval(
+                  link.upMicros(),
+                  run.getTimeline(device.device()).findDiskLossTime(link.upMicros())));
+        }
+      }
+      informedIntervals.add(intervals);
+    }
+  }
+
+  /** Recomputes the regions from the current components. */
+  void updateRegions(long timeMicros, int[] activeDevices, DeviceState[] states, int[] groups) {
+    BitSet groupsWithContact = new BitSet();
+    run.workload.getPublicDevices().stream()
+        .filter(contact -> states[contact.index()].isActive())
+        .forEach(contact -> groupsWithContact.set(groups[contact.index()]));
+    BitSet componentsWithContact = new BitSet();
+    for (int device : activeDevices) {
+      int component = components.findComponent(device, Findings.NO_CHANNEL);
+      if (groupsWithContact.get(groups[device])
+          && !componentsWithContact.get(component)
+          && knowsContact(device, timeMicros, states, groups)) {
+        componentsWithContact.set(component);
+      }
+    }
+    Map<Integer, int[]> sizes = new HashMap<>();
+    largestRegionByGroup.clear();
+    int largestSize = 0;
+    for (int device : activeDevices) {
+      int component = components.findComponent(device, Findings.NO_CHANNEL);
+      int region = componentsWithContact.get(component) ? -1 - groups[device] : component;
+      regionByDevice[device] = region;
+      int size = ++sizes.computeIfAbsent(region, unused -> new int[1])[0];
+      int leading = largestRegionByGroup.computeIfAbsent(groups[device], unused -> region);
+      if (leading != region && size > Objects.requireNonNull(sizes.get(leading))[0]) {
+        largestRegionByGroup.put(groups[device], region);
+      }
+      if (size > largestSize) {
+        largestSize = size;
+        largestRegion = region;
+      }
+    }
+  }
+
+  int getRegion(int device) {
+    return regionByDevice[device];
+  }
+
+  boolean isInLargestRegion(int device) {
+    return regionByDevice[device] == largestRegion;
+  }
+
+  boolean isInLargestRegionOfGroup(int device, int group) {
+    return isInLargestRegion(device)
+        || Objects.equals(largestRegionByGroup.get(group), regionByDevice[device]);
+  }
+
+  /** A member that has had a link is expected to know every contact; others know the configured. */
+  private boolean knowsContact(int device, long timeMicros, DeviceState[] states, int[] groups) {
+    return run.workload.getDevices().get(device).isPublic()
+        || informedIntervals.get(device).stream()
+            .anyMatch(interval -> interval.contains(timeMicros))
+        || run.workload.getContacts(device).stream()
+            .anyMatch(
+                contact ->
+                    states[contact.index()].isActive()
+                        && groups[contact.index()] == groups[device]);
+  }
+}

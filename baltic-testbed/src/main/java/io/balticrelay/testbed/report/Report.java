@@ -1,0 +1,117 @@
+package io.balticrelay.testbed.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.balticrelay.testbed.check.RunResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** A run's report, as JSON, as a page and as a few lines of text. */
+public final class Report {
+  /** The distributions that summaries show. */
+  static final List<String> MAIN_MEASURES =
+      List.of(
+          "catch_up_excess_s",
+          "catch_up_s",
+          "live_delivery_ms",
+          "healthy_live_delivery_ms",
+          "save_ms",
+          "isolation_s");
+
+  static final List<String> RATIOS =
+      List.of("payload_copies", "wire_bytes_per_payload_byte", "live_wire_bytes_per_payload_byte");
+  static final List<String> FINDING_GROUPS = List.of("violations", "exemptions", "warnings");
+
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private final ObjectNode json;
+
+  private Report(ObjectNode json) {
+    this.json = json;
+  }
+
+  /** Creates the report of a run. {@code runner} says whether it was simulated or real. */
+  public static Report create(RunResult result, String runner) {
+    return new Report(new ReportJson(result).formatReport(runner));
+  }
+
+  /** Returns the content of report.json, to which a runner may add keys of its own. */
+  public ObjectNode getJson() {
+    return json;
+  }
+
+  public long getViolationCount() {
+    return json.path("violations").valueStream().mapToLong(JsonNode::asLong).sum();
+  }
+
+  /** Writes report.json and report.html into {@code outputDirectory}, which is created. */
+  public void write(Path outputDirectory) throws IOException {
+    Files.createDirectories(outputDirectory);
+    Files.writeString(
+        outputDirectory.resolve("report.json"),
+        MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(json) + "\n");
+  }
+
+  /** Returns the main figures, and the first example of each kind of violation. */
+  public String formatSummary() {
+    StringBuilder text = new StringBuilder(formatTitle(json)).append('\n');
+    text.append(
+        String.format(
+            Locale.ROOT, "%-34s %10s %10s %10s %10s%n", "", "count", "p50", "p99", "max"));
+    for (String key : MAIN_MEASURES) {
+      JsonNode measure = json.path(key);
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%-34s %10s %10s %10s %10s%n",
+              key,
+              measure.get("count"),
+              measure.get("p50"),
+              measure.get("p99"),
+              measure.get("max")));
+    }
+    RATIOS.forEach(
+        key -> text.append(String.format(Locale.ROOT, "%-34s %10s%n", key, json.get(key))));
+    FINDING_GROUPS.forEach(
+        group ->
+            text.append(group).append(": ").append(formatCounts(json.path(group))).append('\n'));
+    json.path("violations")
+        .propertyStream()
+        .filter(violation -> violation.getValue().asLong() > 0)
+        .forEach(
+            violation ->
+                text.append("first ")
+                    .append(violation.getKey())
+                    .append(": ")
+                    .append(json.path("examples").path(violation.getKey()).path(0))
+                    .append('\n'));
+    return text.toString();
+  }
+
+  static String formatTitle(JsonNode json) {
+    return String.format(
+        Locale.ROOT,
+        "%s: %s devices, %s s, seed %s (%s)",
+        json.path("workload").asText(),
+        json.path("device_count"),
+        json.path("duration_s"),
+        json.path("seed"),
+        json.path("runner").asText());
+  }
+
+  /** Lists the counts above 0. */
+  static String formatCounts(JsonNode counts) {
+    String text =
+        counts
+            .propertyStream()
+            .filter(count -> count.getValue().asLong() > 0)
+            .map(count -> count.getKey() + " " + count.getValue())
+            .collect(Collectors.joining(", "));
+    return text.isEmpty() ? "none" : text;
+  }
+}
