@@ -1,0 +1,108 @@
+package io.balticrelay.testbed.firewall;
+
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.transport.DeviceKeys;
+import io.balticrelay.transport.QuicTransport;
+import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+
+/** A real transport on loopback behind a simulated firewall. Its frames are opaque bytes. */
+final class FirewalledEndpoint implements Transport.Listener {
+  private static final Authority AUTHORITY = Authority.fromSeed(1);
+
+  /** A frame whose payload nobody interprets. */
+  record OpaqueFrame(Lane lane, ByteBuffer payload) implements Frame {
+    static Frame readFrom(ByteBuffer bytes) {
+      return new OpaqueFrame(new WireReader(bytes).readEnum(Lane.values()), bytes);
+    }
+
+    @Override
+    @SuppressWarnings("EnumOrdinal")
+    public int getType() {
+      return lane.ordinal();
+    }
+
+    @Override
+    public Lane getLane() {
+      return lane;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeBuffer(payload);
+    }
+  }
+
+  final BlockingQueue<Connection> connected = new LinkedBlockingQueue<>();
+  final EventLoop eventLoop;
+  final Firewall firewall;
+  final QuicTransport transport;
+  final MemberId id;
+  final InetSocketAddress address;
+  volatile BiConsumer<Connection, OpaqueFrame> frameListener = (connection, frame) -> {};
+
+  FirewalledEndpoint(EventLoop eventLoop, int deviceIndex, NatBehavior behavior) {
+    this.eventLoop = eventLoop;
+    firewall = new Firewall(behavior);
+    DeviceIdentity identity = AUTHORITY.deriveDevice(deviceIndex, DeviceClass.LAPTOP);
+    id = identity.getMemberId();
+    transport =
+        QuicTransport.bind(
+                eventLoop,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                new DeviceKeys(
+                    identity.getPrivateKey(), identity.getCredential(), identity::isTrusted),
+                firewall.createHandler(),
+                OpaqueFrame::readFrom)
+            .syncUninterruptibly()
+            .getNow();
+    run(() -> transport.setListener(this));
+    address = call(transport::getLocalAddresses).get(0);
+  }
+
+  <T> T call(Callable<T> task) {
+    return eventLoop.submit(task).syncUninterruptibly().getNow();
+  }
+
+  void run(Runnable task) {
+    eventLoop.submit(task).syncUninterruptibly();
+  }
+
+  /** Opens one end of a direct link, or of a relayed one if {@code relay} is not null. */
+  Connection openLink(
+      long nonce, FirewalledEndpoint peer, InetSocketAddress relay, boolean isDialer) {
+    return call(
+        () ->
+            transport.openLink(new Ticket(nonce, peer.id, List.of(peer.address), relay, isDialer)));
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    connected.add(connection);
+  }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) {
+    frameListener.accept(connection, (OpaqueFrame) frame);
+  }
+
+  @Override
+  public void onClosed(Connection connection) {}
+}

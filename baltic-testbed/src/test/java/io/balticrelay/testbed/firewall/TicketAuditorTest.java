@@ -1,0 +1,262 @@
+package io.balticrelay.testbed.firewall;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.handshake.Answer;
+import io.balticrelay.protocol.handshake.Endpoint;
+import io.balticrelay.protocol.handshake.LinkOpen;
+import io.balticrelay.protocol.handshake.Offer;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TicketAuditorTest {
+  private static final MemberId SELF = new MemberId(1);
+  private static final MemberId PEER = new MemberId(2);
+  private static final MemberId BROKER = new MemberId(3);
+  private static final long NONCE = 9;
+  private static final InetSocketAddress ADDRESS = new InetSocketAddress(1);
+  private static final Endpoint ENDPOINT = new Endpoint(List.of(), null, false);
+  private static final Frame LIVE_FRAME =
+      new FirewalledEndpoint.OpaqueFrame(Lane.LIVE, ByteBuffer.allocate(1));
+
+  private final List<MemberId> violations = new ArrayList<>();
+  private final List<Long> allowedNonces = new ArrayList<>();
+  private final FakeTransport network = new FakeTransport();
+  private final TicketAuditor auditor =
+      new TicketAuditor(network, SELF, violations::add, allowedNonces::add);
+  private Connection lastConnected;
+
+  /** One connection, as the transport and as the protocol see it. */
+  private record Ends(Connection inner, Connection outer) {}
+
+  @BeforeEach
+  void setListener() {
+    auditor.setListener(
+        new Transport.Listener() {
+          @Override
+          public void onConnected(Connection connection) {
+            lastConnected = connection;
+          }
+
+          @Override
+          public void onFrame(Connection connection, Frame frame) {}
+
+          @Override
+          public void onClosed(Connection connection) {}
+        });
+  }
+
+  private Ends acceptSignaling(MemberId peer) {
+    Connection inner = new FakeConnection(peer);
+    network.listener.onConnected(inner);
+    return new Ends(inner, lastConnected);
+  }
+
+  private void receiveFrame(Ends connection, Frame frame) {
+    network.listener.onFrame(connection.inner(), frame);
+  }
+
+  private static PeerDescriptor describe(MemberId id) {
+    return new PeerDescriptor(id, DeviceClass.PHONE, NatType.CONE, List.of());
+  }
+
+  private static Offer createOffer(MemberId offerer, MemberId target) {
+    return new Offer(
+        NONCE, describe(offerer), target, Offer.Purpose.LOW_PRIORITY, 0, 1000, ENDPOINT);
+  }
+
+  private static Answer createAnswer(MemberId answerer, MemberId target) {
+    return new Answer(NONCE, describe(answerer), target, ENDPOINT);
+  }
+
+  private void exchangeAsOfferer(Ends broker) {
+    broker.outer().send(createOffer(SELF, PEER));
+    receiveFrame(broker, createAnswer(PEER, SELF));
+  }
+
+  private void openLink(boolean isDialer) {
+    auditor.openLink(new Ticket(NONCE, PEER, List.of(), null, isDialer));
+  }
+
+  @Test
+  void acceptsBrokeredTicketOnce() {
+    Ends broker = acceptSignaling(BROKER);
+    exchangeAsOfferer(broker);
+    openLink(true);
+    network.listener.onConnected(network.lastOpened);
+    lastConnected.send(LIVE_FRAME);
+    assertThat(violations).isEmpty();
+
+    exchangeAsOfferer(broker);
+    openLink(true);
+
+    assertThat(violations).containsExactly(PEER);
+    assertThat(allowedNonces).containsExactly(NONCE);
+  }
+
+  @Test
+  void acceptsAnswererThatOpensBeforeItAnswers() {
+    Ends broker = acceptSignaling(BROKER);
+    receiveFrame(broker, createOffer(PEER, SELF));
+    openLink(false);
+    broker.outer().send(createAnswer(SELF, PEER));
+    network.listener.onConnected(network.lastOpened);
+
+    assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void countsLinkWhoseAnswerWentToClosedConnection() {
+    Ends broker = acceptSignaling(BROKER);
+    receiveFrame(broker, createOffer(PEER, SELF));
+    openLink(false);
+    broker.outer().close();
+    broker.outer().send(createAnswer(SELF, PEER));
+    network.listener.onConnected(network.lastOpened);
+
+    assertThat(violations).containsExactly(PEER);
+  }
+
+  @Test
+  void countsLinkWithoutExchangeUnlessInvited() {
+    auditor.allowInvite(PEER);
+    openLink(true);
+    assertThat(violations).isEmpty();
+
+    openLink(true);
+
+    assertThat(violations).containsExactly(PEER);
+  }
+
+  @Test
+  void countsAnswerThroughAnotherConnection() {
+    acceptSignaling(BROKER).outer().send(createOffer(SELF, PEER));
+    receiveFrame(acceptSignaling(BROKER), createAnswer(PEER, SELF));
+
+    openLink(true);
+
+    assertThat(violations).containsExactly(PEER);
+  }
+
+  @Test
+  void countsNewLinkWithoutThirdMember() {
+    exchangeAsOfferer(acceptSignaling(PEER));
+
+    openLink(true);
+
+    assertThat(violations).containsExactly(PEER);
+  }
+
+  @Test
+  void acceptsContactThatTicketsItsOwnSignalingConnection() {
+    Ends contact = acceptSignaling(PEER);
+    exchangeAsOfferer(contact);
+
+    contact.outer().send(new LinkOpen(NONCE));
+    contact.outer().send(LIVE_FRAME);
+
+    assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void promotesOneSignalingConnectionPerTicket() {
+    exchangeAsOfferer(acceptSignaling(BROKER));
+    receiveFrame(acceptSignaling(PEER), LIVE_FRAME);
+    assertThat(violations).isEmpty();
+
+    Ends second = acceptSignaling(PEER);
+    receiveFrame(second, LIVE_FRAME);
+    receiveFrame(second, LIVE_FRAME);
+
+    assertThat(violations).containsExactly(PEER);
+  }
+
+  @Test
+  void givesBrokerNoTicketForWhatItForwards() {
+    Ends target = acceptSignaling(PEER);
+    target.outer().send(createOffer(BROKER, PEER));
+    receiveFrame(target, createAnswer(PEER, BROKER));
+
+    target.outer().send(LIVE_FRAME);
+
+    assertThat(violations).containsExactly(PEER);
+  }
+
+  private static final class FakeTransport implements Transport {
+    Listener listener;
+    Connection lastOpened;
+
+    @Override
+    public void setListener(Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public List<InetSocketAddress> getLocalAddresses() {
+      return List.of(ADDRESS);
+    }
+
+    @Override
+    public Connection dialContact(InetSocketAddress address) {
+      return new FakeConnection(BROKER);
+    }
+
+    @Override
+    public Connection openLink(Ticket ticket) {
+      lastOpened = new FakeConnection(ticket.peer());
+      return lastOpened;
+    }
+
+    @Override
+    public boolean openRelay(long nonce) {
+      return true;
+    }
+  }
+
+  private static final class FakeConnection implements Connection {
+    private final MemberId peer;
+
+    FakeConnection(MemberId peer) {
+      this.peer = peer;
+    }
+
+    @Override
+    public MemberId getPeer() {
+      return peer;
+    }
+
+    @Override
+    public InetSocketAddress getRemoteAddress() {
+      return ADDRESS;
+    }
+
+    @Override
+    public void send(Frame frame) {}
+
+    @Override
+    public long getQueuedBytes(Lane lane) {
+      return 0;
+    }
+
+    @Override
+    public int getRoundTripMillis() {
+      return 1;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
