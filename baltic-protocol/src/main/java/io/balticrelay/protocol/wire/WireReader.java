@@ -3,6 +3,7 @@ package io.balticrelay.protocol.wire;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,8 +95,9 @@ public final class WireReader {
     int length = readCount(maxLength);
     requireBytes(length);
     ByteBuffer view = source.slice();
-    view.limit(length);
-    source.position(source.position() + length);
+    // Android lacks the covariant overrides of ByteBuffer.
+    ((Buffer) view).limit(length);
+    ((Buffer) source).position(source.position() + length);
     return view;
   }
 
