@@ -3,6 +3,7 @@ package io.balticrelay.store;
 import io.balticrelay.protocol.wire.WireReader;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -60,7 +61,7 @@ final class BlockScanner implements Closeable {
       if (buffer.capacity() < byteCount) {
         buffer = ByteBuffer.allocate((int) Math.min(fileBytes, byteCount + BUFFER_BYTES));
       }
-      buffer.clear();
+      ((Buffer) buffer).clear();
       Disk.readFully(channel, buffer, position);
       bufferPosition = position;
     }

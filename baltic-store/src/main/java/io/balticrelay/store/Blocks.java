@@ -3,6 +3,7 @@ package io.balticrelay.store;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,10 +24,10 @@ final class Blocks {
   /** Appends one block with the bytes of {@code encoder} to {@code target}. */
   static void writeBlock(ByteBuffer target, Consumer<WireWriter> encoder) {
     int start = target.position();
-    target.position(start + FRAME_BYTES);
+    ((Buffer) target).position(start + FRAME_BYTES);
     encoder.accept(WireWriter.wrap(target));
     ByteBuffer content = target.duplicate();
-    content.flip().position(start + FRAME_BYTES);
+    ((Buffer) content).flip().position(start + FRAME_BYTES);
     target.putInt(start, encodeLength(content.remaining()));
     target.putInt(start + Integer.BYTES, computeChecksum(content));
   }

@@ -5,6 +5,7 @@ import java.io.BufferedOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -76,7 +77,7 @@ class Disk {
     while (target.hasRemaining() && byteCount >= 0) {
       byteCount = channel.read(target, position + target.position());
     }
-    target.flip();
+    ((Buffer) target).flip();
   }
 
   /** Describes a failed {@code operation} on a file in {@code directory}. */

@@ -120,7 +120,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
       return null;
     }
     try {
-      return createRangeReader(branch)
+      return createRangeReader(head.author(), branch)
           .readRange(head.sequence(), firstSequence, lastSequence, maxPayloadBytes);
     } catch (IOException e) {
       return null; // Transient, such as a descriptor limit: the peer asks again.
@@ -264,7 +264,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private @Nullable Hash readHash(FeedPosition position) {
     Branch branch = findBranch(position);
     try {
-      return branch == null ? null : createRangeReader(branch).readHash(position.sequence());
+      return branch == null ? null : createRangeReader(position.author(), branch).readHash(position.sequence());
     } catch (IOException e) {
       throw Disk.createFailure("read messages", getDirectory(), e);
     }
@@ -277,8 +277,8 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
         : feed.findAvailableBranch(position.sequence(), position.shortHash());
   }
 
-  private RangeReader createRangeReader(Branch branch) {
-    return new RangeReader(index.getSlots(), branch, recordReader, this::reportDamage);
+  private RangeReader createRangeReader(MemberId author, Branch branch) {
+    return new RangeReader(index.getSlots(), author, branch, recordReader, this::reportDamage);
   }
 
   private static VerifiedRange removePrefix(VerifiedRange verified, int prefixCount) {

@@ -3,6 +3,7 @@ package io.balticrelay.store;
 import io.balticrelay.protocol.message.VerifiedRange;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -40,13 +41,13 @@ final class LogWriter implements Closeable {
     }
     // The body comes first in time, because the header holds its size.
     ByteBuffer record = RECORD_BUFFERS.get();
-    record.clear().position(MAX_HEADER_BYTES);
+    ((Buffer) record).clear().position(MAX_HEADER_BYTES);
     Blocks.writeBlock(record, writer -> RecordBody.writeRange(range, writer));
     RecordHeader header = RecordHeader.fromRange(range, record.position() - MAX_HEADER_BYTES);
     byte[] headerBlock = Blocks.encodeBlock(header::writeTo);
     int start = MAX_HEADER_BYTES - headerBlock.length;
-    record.flip().position(start);
-    record.put(headerBlock).position(start);
+    ((Buffer) record).flip().position(start);
+    ((Buffer) record.put(headerBlock)).position(start);
     segment.appendRecord(record, headerBlock);
     return header;
   }

@@ -1,5 +1,7 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.identity.MemberId;
+
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -13,14 +15,15 @@ import org.jspecify.annotations.Nullable;
 /** Assembles signed ranges of one branch from the log's records. */
 final class RangeReader {
   private final MessageSlots slots;
-  private final Branch branch;
+  private final MemberId author;
+private final Branch branch;
   private final RecordCursor cursor;
   private final LongConsumer damageHandler;
 
   /** Reads from the chain that ends in {@code branch}, and reports damaged positions. */
-  RangeReader(MessageSlots slots, Branch branch, RecordReader reader, LongConsumer damageHandler) {
+  RangeReader(MessageSlots slots, MemberId author, Branch branch, RecordReader reader, LongConsumer damageHandler) {
     this.slots = slots;
-    this.branch = branch;
+    this.author = author; this.branch = branch;
     this.cursor = new RecordCursor(reader);
     this.damageHandler = damageHandler;
   }
@@ -31,7 +34,7 @@ final class RangeReader {
       return branch.getLastHash();
     }
     MessageLocation location = getLocation(sequence);
-    RecordBody body = readRecord(location);
+    RecordBody body = readRecord(sequence, location);
     return body == null ? null : body.getHash(location.index());
   }
 
@@ -40,7 +43,7 @@ final class RangeReader {
       long headSequence, long firstSequence, long lastSequence, int maxPayloadBytes)
       throws IOException {
     MessageLocation first = getLocation(firstSequence);
-    RecordBody firstBody = readRecord(first);
+    RecordBody firstBody = readRecord(firstSequence, first);
     if (firstBody == null) {
       return null;
     }
@@ -53,7 +56,7 @@ final class RangeReader {
     }
     for (long sequence = firstSequence; sequence <= endSequence; sequence++) {
       MessageLocation location = getLocation(sequence);
-      RecordBody body = readRecord(location);
+      RecordBody body = readRecord(sequence, location);
       if (body == null) {
         return null;
       }
@@ -93,11 +96,9 @@ final class RangeReader {
     return slots.getLocation(branch.getSlot(sequence));
   }
 
-  private @Nullable RecordBody readRecord(MessageLocation location) throws IOException {
+  private @Nullable RecordBody readRecord(long sequence, MessageLocation location) throws IOException {
     RecordBody body = cursor.readRecord(location);
-    if (body == null) {
-      damageHandler.accept(location.position());
-    }
+    if (body == null || !body.range().author().equals(author) || body.range().firstSequence() + location.index() != sequence) { damageHandler.accept(location.position()); return null; }
     return body;
   }
 }

@@ -6,6 +6,7 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 
 /**
@@ -42,7 +43,7 @@ record RecordBody(MessageRange range, ByteBuffer hashes) {
       return range.previousHash();
     }
     ByteBuffer view = hashes.duplicate();
-    view.position(index * Hash.BYTES);
+    ((Buffer) view).position(index * Hash.BYTES);
     return Hash.readFrom(new WireReader(view));
   }
 }

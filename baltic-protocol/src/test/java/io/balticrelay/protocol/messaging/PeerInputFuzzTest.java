@@ -1,0 +1,118 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.balticrelay.protocol.FrameCodec;
+import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Fuzzes what peers and users can send. With JAZZER_FUZZ=1, a test searches for new inputs. */
+class PeerInputFuzzTest {
+  static Stream<byte[]> createFrames() {
+    return addMutations(new LinkedPair().local.receivedFrames);
+  }
+
+  static Stream<byte[]> createInvites() {
+    LinkedPair pair = new LinkedPair();
+    String offer = pair.local.node.getMembership().createInvite();
+    String answer = pair.remote.node.getMembership().acceptInvite(offer);
+    return addMutations(
+        Stream.of(pair.remote.node.getMembership().createInvite(), answer)
+            .map(text -> Base64.getUrlDecoder().decode(text.substring(text.indexOf(':') + 1)))
+            .toList());
+  }
+
+  @Test
+  void pairExchangesMessages() {
+    Messaging messaging = new LinkedPair().local.node.getMessaging();
+    assertThat(messaging.getChannelStatus(FakeFleet.CHANNEL).messageCount()).isEqualTo(2);
+  }
+
+  @MethodSource("createFrames")
+  @FuzzTest(maxDuration = "1m")
+  void decodesFrameConsistentlyOrRefusesIt(byte[] input) {
+    Frame frame = decodeFrame(input);
+    if (frame != null) {
+      byte[] canonical = LinkedPair.encodeFrame(frame);
+      assertThat(LinkedPair.encodeFrame(FrameCodec.decode(ByteBuffer.wrap(canonical))))
+          .isEqualTo(canonical);
+    }
+  }
+
+  @MethodSource("createFrames")
+  @FuzzTest(maxDuration = "3m")
+  void keepsWorkingAfterAnyFrame(byte[] input) {
+    Frame frame = decodeFrame(input);
+    if (frame != null) {
+      LinkedPair pair = new LinkedPair();
+      pair.local.receiveFrame(frame);
+      assertPostIsStored(pair);
+    }
+  }
+
+  @MethodSource("createInvites")
+  @FuzzTest(maxDuration = "1m")
+  void keepsWorkingAfterAnyInvite(byte[] input) {
+    LinkedPair pair = new LinkedPair();
+    Membership membership = pair.local.node.getMembership();
+    membership.createInvite();
+    String encoded = Base64.getUrlEncoder().encodeToString(input);
+    List<Consumer<String>> parsers = List.of(membership::acceptInvite, membership::completeInvite);
+    for (String text :
+        List.of(
+            new String(input, StandardCharsets.UTF_8),
+            "baltic-offer-1:" + encoded,
+            "baltic-answer-1:" + encoded)) {
+      for (Consumer<String> parser : parsers) {
+        try {
+          parser.accept(text);
+        } catch (IllegalArgumentException e) {
+          assertThat(e.getMessage()).isNotBlank();
+        }
+      }
+    }
+    assertPostIsStored(pair);
+  }
+
+  private static void assertPostIsStored(LinkedPair pair) {
+    List<StoreException> results = new ArrayList<>();
+    pair.local
+        .node
+        .getMessaging()
+        .post(FakeFleet.CHANNEL, new Post(2, ByteBuffer.allocate(1)), results::add);
+    pair.scheduler.advanceTime(6_000);
+    assertThat(results).hasSize(1).containsOnlyNulls();
+  }
+
+  private static Frame decodeFrame(byte[] input) {
+    try {
+      return FrameCodec.decode(ByteBuffer.wrap(input));
+    } catch (MalformedDataException e) {
+      return null;
+    }
+  }
+
+  /** Returns the valid inputs, and copies of them with one byte changed. */
+  private static Stream<byte[]> addMutations(List<byte[]> validInputs) {
+    Random random = new Random(1);
+    Stream<byte[]> mutations =
+        Stream.generate(() -> validInputs.get(random.nextInt(validInputs.size())).clone())
+            .peek(bytes -> bytes[random.nextInt(bytes.length)] = (byte) random.nextInt())
+            .limit(100);
+    return Stream.concat(validInputs.stream(), mutations);
+  }
+}
