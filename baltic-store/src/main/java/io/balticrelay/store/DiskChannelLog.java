@@ -264,7 +264,9 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private @Nullable Hash readHash(FeedPosition position) {
     Branch branch = findBranch(position);
     try {
-      return branch == null ? null : createRangeReader(position.author(), branch).readHash(position.sequence());
+      return branch == null
+          ? null
+          : createRangeReader(position.author(), branch).readHash(position.sequence());
     } catch (IOException e) {
       throw Disk.createFailure("read messages", getDirectory(), e);
     }

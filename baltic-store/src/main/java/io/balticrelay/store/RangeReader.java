@@ -1,7 +1,6 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
-
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -16,14 +15,20 @@ import org.jspecify.annotations.Nullable;
 final class RangeReader {
   private final MessageSlots slots;
   private final MemberId author;
-private final Branch branch;
+  private final Branch branch;
   private final RecordCursor cursor;
   private final LongConsumer damageHandler;
 
   /** Reads from the chain that ends in {@code branch}, and reports damaged positions. */
-  RangeReader(MessageSlots slots, MemberId author, Branch branch, RecordReader reader, LongConsumer damageHandler) {
+  RangeReader(
+      MessageSlots slots,
+      MemberId author,
+      Branch branch,
+      RecordReader reader,
+      LongConsumer damageHandler) {
     this.slots = slots;
-    this.author = author; this.branch = branch;
+    this.author = author;
+    this.branch = branch;
     this.cursor = new RecordCursor(reader);
     this.damageHandler = damageHandler;
   }
@@ -96,9 +101,15 @@ private final Branch branch;
     return slots.getLocation(branch.getSlot(sequence));
   }
 
-  private @Nullable RecordBody readRecord(long sequence, MessageLocation location) throws IOException {
+  private @Nullable RecordBody readRecord(long sequence, MessageLocation location)
+      throws IOException {
     RecordBody body = cursor.readRecord(location);
-    if (body == null || !body.range().author().equals(author) || body.range().firstSequence() + location.index() != sequence) { damageHandler.accept(location.position()); return null; }
+    if (body == null
+        || !body.range().author().equals(author)
+        || body.range().firstSequence() + location.index() != sequence) {
+      damageHandler.accept(location.position());
+      return null;
+    }
     return body;
   }
 }
