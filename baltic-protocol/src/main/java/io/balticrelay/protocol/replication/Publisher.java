@@ -164,7 +164,8 @@ public final class Publisher {
     isOwnFeedCompared =
         isOwnFeedCompared
             || channel.countPeers(peer -> peer.isCompared() && peer.isCaughtUp()) > 0
-            || (channel.isSettled() && channel.countPeers(peer -> !peer.isCompared()) == 0)
+            || channel.isCaughtUp()
+            || (channel.isSettled() && channel.getPeers().isEmpty())
             || context.getTimeMillis() - linkedSinceMillis > OWN_FEED_TIMEOUT_MILLIS;
     return isOwnFeedCompared && !host.isOwnFeedMissing();
   }
