@@ -10,6 +10,8 @@ import io.balticrelay.cli.device.PostCommand;
 import io.balticrelay.cli.device.StatusCommand;
 import io.balticrelay.cli.device.TailCommand;
 import io.balticrelay.cli.testbed.BenchCommand;
+import io.balticrelay.cli.testbed.DemoCommand;
+import io.balticrelay.cli.testbed.FleetCommand;
 import io.balticrelay.cli.testbed.WorkloadCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -49,6 +51,8 @@ final class BalticCommand {
     // Simulation.
 
     // Real processes.
+    commandLine.addSubcommand(new FleetCommand());
+    commandLine.addSubcommand(new DemoCommand());
 
     // Benchmarks.
     commandLine.addSubcommand(new BenchCommand());

@@ -1,0 +1,100 @@
+package io.balticrelay.testbed.demo;
+
+import io.balticrelay.testbed.fleet.FileTrees;
+import io.balticrelay.testbed.fleet.FleetOptions;
+import io.balticrelay.testbed.fleet.FleetReport;
+import io.balticrelay.testbed.fleet.FleetRun;
+import io.balticrelay.testbed.workload.Workload;
+import io.balticrelay.testbed.workload.WorkloadWriter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the demo's workload as a local fleet, and shows it on the terminal and in a web page. */
+public final class Demo {
+  private static final int MIN_DURATION_SECONDS = 10;
+  private static final int MAX_DURATION_SECONDS = 3_600;
+  private static final int MIN_WARM_UP_SECONDS = 8;
+
+  /** The CPU time that starting and joining all processes may take. */
+  private static final int WARM_UP_CORE_SECONDS = 32;
+
+  private final int httpPort;
+  private final PrintWriter output;
+  private final Workload workload;
+  private final CatchUpProgress progress;
+  private final FleetView view;
+
+  /**
+   * Creates the demo.
+   *
+   * @param httpPort the loopback port of the live view, or 0 for a free one
+   */
+  public Demo(int durationSeconds, int httpPort, PrintWriter output) {
+    if (durationSeconds < MIN_DURATION_SECONDS || durationSeconds > MAX_DURATION_SECONDS) {
+      throw new IllegalArgumentException(
+          "the duration must be from %d to %d s, got %d"
+              .formatted(MIN_DURATION_SECONDS, MAX_DURATION_SECONDS, durationSeconds));
+    }
+    this.httpPort = httpPort;
+    this.output = output;
+    workload = DemoWorkload.createWorkload(durationSeconds);
+    progress = new CatchUpProgress(workload.getMessages(DemoWorkload.HISTORY_CHANNEL));
+    view = new FleetView(workload, progress);
+  }
+
+  /**
+   * Runs the demo. No process and no temporary file outlives the call, also after an interrupt.
+   *
+   * @param keptDirectory receives the report and the logs, unless it is null
+   * @return whether the phone has caught up and the checker has found no violation
+   */
+  public boolean runDemo(@Nullable Path keptDirectory) throws IOException, InterruptedException {
+    Path temporaryDirectory = Files.createTempDirectory("baltic-demo-");
+    try (LiveViewServer server = new LiveViewServer(httpPort, view)) {
+      output.println("Live view: " + server.getUrl());
+      Path outputDirectory = Objects.requireNonNullElse(keptDirectory, temporaryDirectory);
+      Path workloadFile = temporaryDirectory.resolve("demo.jsonl");
+      WorkloadWriter.write(workload, workloadFile);
+      runFleet(workloadFile, outputDirectory);
+      output.println();
+      boolean hasPassed =
+          FleetReport.writeReport(List.of(outputDirectory), outputDirectory, output);
+      FleetView.Snapshot snapshot = Objects.requireNonNull(view.takeSnapshot());
+      output.println(Narrator.describeCatchUp(snapshot));
+      return hasPassed && snapshot.catchUpSeconds() != null && progress.getWrongCount() == 0;
+    } finally {
+      FileTrees.deleteTree(temporaryDirectory);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The narration ends with its executor.
+  private void runFleet(Path workloadFile, Path outputDirectory)
+      throws IOException, InterruptedException {
+    Duration warmUp =
+        Duration.ofSeconds(
+            Math.max(
+                MIN_WARM_UP_SECONDS,
+                WARM_UP_CORE_SECONDS / Runtime.getRuntime().availableProcessors()));
+    Narrator narrator = new Narrator(output);
+    Runnable narration =
+        () -> Optional.ofNullable(view.takeSnapshot()).ifPresent(narrator::printChanges);
+    ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    try {
+      timer.scheduleAtFixedRate(narration, 0, 1, TimeUnit.SECONDS);
+      new FleetRun(workloadFile, FleetOptions.createLocal(outputDirectory, warmUp), output)
+          .runShard(view);
+    } finally {
+      timer.shutdownNow();
+    }
+  }
+}

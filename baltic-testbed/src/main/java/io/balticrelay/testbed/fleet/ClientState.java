@@ -1,0 +1,58 @@
+package io.balticrelay.testbed.fleet;
+
+import io.balticrelay.testbed.fleet.child.Command;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What a device's application remembers across restarts of its process. Thread-safe. */
+final class ClientState extends PartialObserver {
+  private record Position(long offset, long timeMicros) {}
+
+  private final Map<Integer, Position> positionsByChannel = new HashMap<>();
+  private final List<Command.Post> posts = new ArrayList<>();
+  private final Set<Long> savedPostIds = new HashSet<>();
+
+  @Override
+  public synchronized void onStreamOpened(
+      long nowMicros, int channel, long afterOffset, long afterPostId, long storedCount) {
+    positionsByChannel.put(channel, new Position(afterOffset, nowMicros));
+  }
+
+  @Override
+  public synchronized void onDelivered(
+      long nowMicros, int channel, long offset, int author, long sequence, long postId, int size) {
+    positionsByChannel.put(channel, new Position(offset, nowMicros));
+  }
+
+  @Override
+  public synchronized void onPostSaved(long nowMicros, long postId, int[] holders) {
+    savedPostIds.add(postId);
+  }
+
+  synchronized void setInitialOffset(int channel, long offset) {
+    positionsByChannel.put(channel, new Position(offset, Long.MIN_VALUE));
+  }
+
+  synchronized long getOffset(int channel) {
+    Position position = positionsByChannel.get(channel);
+    return position == null ? 0 : position.offset();
+  }
+
+  /** Forgets the offsets of a store that was replaced at {@code timeMicros}. */
+  synchronized void resetOffsets(long timeMicros) {
+    positionsByChannel.values().removeIf(position -> position.timeMicros() < timeMicros);
+  }
+
+  synchronized void addPost(Command.Post post) {
+    posts.add(post);
+  }
+
+  synchronized List<Command.Post> getUnsavedPosts() {
+    posts.removeIf(post -> savedPostIds.contains(post.postId()));
+    return List.copyOf(posts);
+  }
+}

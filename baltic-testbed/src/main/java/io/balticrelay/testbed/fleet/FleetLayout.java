@@ -1,0 +1,144 @@
+package io.balticrelay.testbed.fleet;
+
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.fleet.child.AddressSet;
+import io.balticrelay.testbed.fleet.child.PortBlock;
+import io.balticrelay.testbed.workload.Device;
+import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.Workload;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+
+/** Assigns devices to shards and ports. Every shard computes the same layout. Immutable. */
+final class FleetLayout {
+  private static final int MAX_PORT = 65_535;
+  private static final int SYMMETRIC_PORT_COUNT = 32;
+  private static final int CONE_PORT_COUNT = 2;
+
+  /** Free ranges are sought below the ephemeral ports of common systems. */
+  private static final int MIN_RANDOM_PORT = 10_000;
+
+  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  private static final int MAX_SEARCH_ATTEMPT_COUNT = 50;
+
+  private final List<InetAddress> hosts;
+  private final List<List<Integer>> devicesByShard = new ArrayList<>();
+  private final Map<Integer, PortBlock> blocksByDevice = new LinkedHashMap<>();
+
+  /** Shards whose hosts have the same address get disjoint ports. */
+  FleetLayout(Workload workload, List<InetAddress> hosts, int firstPort) {
+    this.hosts = hosts;
+    hosts.forEach(host -> devicesByShard.add(new ArrayList<>()));
+    // Dealing in this order gives every shard the same mix of devices.
+    List<Device> devices = new ArrayList<>(workload.getDevices());
+    devices.sort(
+        Comparator.comparing(Device::deviceClass)
+            .thenComparing(Device::natType)
+            .thenComparing(Device::isOnline));
+    Map<InetAddress, Integer> nextPorts = new HashMap<>();
+    for (int position = 0; position < devices.size(); position++) {
+      Device device = devices.get(position);
+      InetAddress host = hosts.get(position % hosts.size());
+      devicesByShard.get(position % hosts.size()).add(device.index());
+      int portCount = countPorts(workload, device);
+      if (portCount > 0) {
+        int endPort = nextPorts.getOrDefault(host, firstPort) + portCount;
+        if (firstPort < 1 || endPort - 1 > MAX_PORT) {
+          throw new IllegalArgumentException(
+              "the devices of " + host + " do not fit from port " + firstPort + " to " + MAX_PORT);
+        }
+        nextPorts.put(host, endPort);
+        blocksByDevice.put(
+            device.index(),
+            new PortBlock(new InetSocketAddress(host, endPort - portCount), portCount));
+      }
+    }
+    devicesByShard.forEach(Collections::sort);
+  }
+
+  /** Returns the start of a range of loopback ports that is free and holds all devices. */
+  static int findFreePorts(Workload workload) throws IOException {
+    int portCount =
+        workload.getDevices().stream().mapToInt(device -> countPorts(workload, device)).sum();
+    int choiceCount = Math.max(1, FIRST_EPHEMERAL_PORT - MIN_RANDOM_PORT - portCount);
+    Random random = new Random();
+    for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPT_COUNT; attempt++) {
+      int firstPort = MIN_RANDOM_PORT + random.nextInt(choiceCount);
+      if (isRangeFree(firstPort, Math.min(MAX_PORT + 1, firstPort + portCount))) {
+        return firstPort;
+      }
+    }
+    throw new IOException("found no " + portCount + " consecutive free UDP ports");
+  }
+
+  private static boolean isRangeFree(int firstPort, int endPort) throws IOException {
+    try {
+      for (int port = firstPort; port < endPort; port++) {
+        new DatagramSocket(port, InetAddress.getLoopbackAddress()).close();
+      }
+      return true;
+    } catch (BindException e) {
+      return false;
+    }
+  }
+
+  /** Returns 0 for a device that never runs. */
+  private static int countPorts(Workload workload, Device device) {
+    List<Event.DeviceEvent> events = workload.getEvents(device.index());
+    if (!device.isOnline() && events.stream().noneMatch(Event.Online.class::isInstance)) {
+      return 0;
+    }
+    long rebindCount = events.stream().filter(Event.Rebind.class::isInstance).count();
+    return device.natType() == NatType.SYMMETRIC
+        ? SYMMETRIC_PORT_COUNT
+        : (int) Math.min(SYMMETRIC_PORT_COUNT, CONE_PORT_COUNT + rebindCount);
+  }
+
+  List<Integer> getDevices(int shard) {
+    return devicesByShard.get(shard);
+  }
+
+  /** Returns the shard's devices that have a process at some time. */
+  List<Integer> getRunningDevices(int shard) {
+    return getDevices(shard).stream().filter(blocksByDevice::containsKey).toList();
+  }
+
+  /** Returns the addresses under which others reach those of {@code devices} that ever run. */
+  List<PortBlock> getBlocks(Collection<Integer> devices) {
+    return devices.stream().map(blocksByDevice::get).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the ports that a device binds: on loopback for a loopback host, else on all. */
+  PortBlock getListenBlock(int device) {
+    PortBlock block = Objects.requireNonNull(blocksByDevice.get(device));
+    return block.firstAddress().getAddress().isLoopbackAddress()
+        ? block
+        : new PortBlock(new InetSocketAddress(block.firstAddress().getPort()), block.portCount());
+  }
+
+  /** Returns the addresses of the devices in {@code group} of a partition. */
+  AddressSet computeGroupAddresses(int[] groupByDevice, int group) {
+    return AddressSet.fromBlocks(
+        getBlocks(
+            blocksByDevice.keySet().stream()
+                .filter(device -> groupByDevice[device] == group)
+                .toList()));
+  }
+
+  int getShardCount() {
+    return hosts.size();
+  }
+}

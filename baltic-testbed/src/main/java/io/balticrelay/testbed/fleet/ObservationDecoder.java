@@ -1,0 +1,111 @@
+package io.balticrelay.testbed.fleet;
+
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.testbed.check.DeviceObserver;
+import io.balticrelay.testbed.fleet.child.ObservationType;
+import io.balticrelay.testbed.workload.Workload;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+
+/** Decodes the children's observations, and maps ids to workload indexes. Thread-safe. */
+final class ObservationDecoder {
+  private static final ObservationType[] TYPES = ObservationType.values();
+  private static final int UNKNOWN_INDEX = -1;
+  private static final int MAX_ITEM_COUNT = 1 << 16;
+
+  private final Map<MemberId, Integer> devicesByMember = new HashMap<>();
+  private final Map<ChannelId, Integer> channelsById = new HashMap<>();
+
+  ObservationDecoder(Workload workload) {
+    Authority authority = Authority.fromSeed(workload.getSeed());
+    for (int device = 0; device < workload.getDevices().size(); device++) {
+      devicesByMember.put(authority.deriveMemberId(device), device);
+    }
+    List<String> names = workload.getChannelNames();
+    for (int channel = 0; channel < names.size(); channel++) {
+      channelsById.put(ChannelId.fromName(names.get(channel)), channel);
+    }
+  }
+
+  /** Passes each observation of {@code batch} to the observer of its device. */
+  void decodeBatch(ByteBuffer batch, IntFunction<DeviceObserver> observers, IntConsumer onAborted) {
+    WireReader reader = new WireReader(batch);
+    while (batch.hasRemaining()) {
+      ObservationType type = reader.readEnum(TYPES);
+      int device = readIndex(reader);
+      long time = reader.readLong();
+      DeviceObserver observer = observers.apply(device);
+      switch (type) {
+        case PROCESS_STARTED -> observer.onProcessStarted(time);
+        case STREAM_OPENED ->
+            observer.onStreamOpened(
+                time,
+                readIndex(reader),
+                reader.readVarint(),
+                reader.readLong(),
+                reader.readVarint());
+        case DELIVERED -> decodeDeliveries(time, reader, observer);
+        case POST_STORED -> observer.onPostStored(time, reader.readLong());
+        case POST_SAVED ->
+            observer.onPostSaved(time, reader.readLong(), readIndexes(reader, this::readDevice));
+        case CAUGHT_UP_CHANGED ->
+            observer.onCaughtUpChanged(time, readChannel(reader), reader.readBoolean());
+        case LINK_UP ->
+            observer.onLinkUp(time, readDevice(reader), readIndexes(reader, this::readChannel));
+        case LINK_DOWN -> observer.onLinkDown(time, readDevice(reader));
+        case SAMPLE ->
+            observer.onSample(
+                time,
+                readIndex(reader),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarint());
+        case UNTICKETED_LINK -> observer.onUnticketedLink(time, readDevice(reader));
+        case COUNTER ->
+            observer.onCounter(
+                StandardCharsets.UTF_8.decode(reader.readBuffer(MAX_ITEM_COUNT)).toString(),
+                reader.readLong());
+        case ABORTED -> onAborted.accept(device);
+      }
+    }
+  }
+
+  private void decodeDeliveries(long time, WireReader reader, DeviceObserver observer) {
+    int channel = readIndex(reader);
+    for (int count = readIndex(reader); count > 0; count--) {
+      observer.onDelivered(
+          time,
+          channel,
+          reader.readVarint(),
+          readDevice(reader),
+          reader.readVarint(),
+          reader.readLong(),
+          readIndex(reader) - 1);
+    }
+  }
+
+  private static int readIndex(WireReader reader) {
+    return reader.readCount(Integer.MAX_VALUE);
+  }
+
+  private static int[] readIndexes(WireReader reader, Function<WireReader, Integer> decoder) {
+    return reader.readList(MAX_ITEM_COUNT, decoder).stream().mapToInt(index -> index).toArray();
+  }
+
+  private int readDevice(WireReader reader) {
+    return devicesByMember.getOrDefault(MemberId.readFrom(reader), UNKNOWN_INDEX);
+  }
+
+  private int readChannel(WireReader reader) {
+    return channelsById.getOrDefault(ChannelId.readFrom(reader), UNKNOWN_INDEX);
+  }
+}

@@ -1,0 +1,46 @@
+package io.balticrelay.testbed.fleet;
+
+import io.balticrelay.testbed.check.DeviceObserver;
+
+/** An observer that ignores every observation whose method a subclass does not override. */
+public class PartialObserver implements DeviceObserver {
+  @Override
+  public void onProcessStarted(long nowMicros) {}
+
+  @Override
+  public void onStreamOpened(
+      long nowMicros, int channel, long afterOffset, long afterPostId, long storedCount) {}
+
+  @Override
+  public void onDelivered(
+      long nowMicros, int channel, long offset, int author, long sequence, long postId, int size) {}
+
+  @Override
+  public void onPostStored(long nowMicros, long postId) {}
+
+  @Override
+  public void onPostSaved(long nowMicros, long postId, int[] holders) {}
+
+  @Override
+  public void onCaughtUpChanged(long nowMicros, int channel, boolean isCaughtUp) {}
+
+  @Override
+  public void onLinkUp(long nowMicros, int peer, int[] channels) {}
+
+  @Override
+  public void onLinkDown(long nowMicros, int peer) {}
+
+  @Override
+  public void onSample(
+      long nowMicros,
+      int pendingHandshakeCount,
+      long receivedBytes,
+      long sentBytes,
+      long livePayloadCount) {}
+
+  @Override
+  public void onUnticketedLink(long nowMicros, int peer) {}
+
+  @Override
+  public void onCounter(String name, long value) {}
+}

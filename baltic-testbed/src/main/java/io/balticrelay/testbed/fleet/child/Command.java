@@ -1,0 +1,61 @@
+package io.balticrelay.testbed.fleet.child;
+
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.workload.AccessLink;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard asks of one device of its child process. Channels are workload indexes. */
+public sealed interface Command {
+  /**
+   * Starts the device's node.
+   *
+   * @param ports the address to bind, and the size of the port block that starts there
+   * @param isConnected false if the application has disconnected
+   * @param isSilent whether the device's network has vanished
+   * @param sharesThreads whether the node runs on the process's shared threads
+   * @param reachable the addresses on the device's side of a partition, or null without one
+   * @param unsavedPosts the earlier posts whose {@code saved} the client has not seen
+   */
+  record Start(
+      Path dataDirectory,
+      PortBlock ports,
+      NatType natType,
+      List<InetSocketAddress> contacts,
+      AccessLink link,
+      boolean isConnected,
+      boolean isSilent,
+      boolean sharesThreads,
+      @Nullable AddressSet reachable,
+      List<Follow> channels,
+      List<Post> unsavedPosts)
+      implements Command {}
+
+  /** Posts the seeded payload of {@code postId}. */
+  record Post(int channel, long postId, int size) implements Command {}
+
+  /** Follows a channel and reads it after {@code afterOffset}. */
+  record Follow(int channel, String name, long afterOffset) implements Command {}
+
+  /** Stops following a channel. */
+  record Unfollow(int channel) implements Command {}
+
+  /** Changes the access link. */
+  record SetLink(AccessLink link) implements Command {}
+
+  /** Starts a partition, or with null ends it. */
+  record SetPartition(@Nullable AddressSet reachable) implements Command {}
+
+  /** The commands without arguments. The last three replace signals in a shared process. */
+  enum Action implements Command {
+    DISCONNECT,
+    DROP_NETWORK,
+    GO_ONLINE,
+    REBIND,
+    PAUSE,
+    RESUME,
+    ABORT
+  }
+}

@@ -1,0 +1,157 @@
+package io.balticrelay.testbed.fleet.child;
+
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.workload.AccessLink;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The encoding of commands on a child's standard input. Both ends are the same build. */
+public final class CommandCodec {
+  private static final int START = 0;
+  private static final int POST = 1;
+  private static final int FOLLOW = 2;
+  private static final int UNFOLLOW = 3;
+  private static final int SET_LINK = 4;
+  private static final int SET_PARTITION = 5;
+  private static final int ACTION = 6;
+
+  private CommandCodec() {}
+
+  public static void writeCommand(Command command, DataOutput output) throws IOException {
+    if (command instanceof Command.Start start) {
+      output.writeByte(START);
+      writeStart(start, output);
+    } else if (command instanceof Command.Post post) {
+      output.writeByte(POST);
+      output.writeInt(post.channel());
+      output.writeLong(post.postId());
+      output.writeInt(post.size());
+    } else if (command instanceof Command.Follow follow) {
+      output.writeByte(FOLLOW);
+      output.writeInt(follow.channel());
+      output.writeUTF(follow.name());
+      output.writeLong(follow.afterOffset());
+    } else if (command instanceof Command.Unfollow unfollow) {
+      output.writeByte(UNFOLLOW);
+      output.writeInt(unfollow.channel());
+    } else if (command instanceof Command.SetLink change) {
+      output.writeByte(SET_LINK);
+      writeLink(change.link(), output);
+    } else if (command instanceof Command.SetPartition partition) {
+      output.writeByte(SET_PARTITION);
+      writeReachable(partition.reachable(), output);
+    } else {
+      output.writeByte(ACTION);
+      output.writeUTF(((Command.Action) command).name());
+    }
+  }
+
+  static Command readCommand(DataInput input) throws IOException {
+    int type = input.readByte();
+    return switch (type) {
+      case START -> readStart(input);
+      case POST -> new Command.Post(input.readInt(), input.readLong(), input.readInt());
+      case FOLLOW -> new Command.Follow(input.readInt(), input.readUTF(), input.readLong());
+      case UNFOLLOW -> new Command.Unfollow(input.readInt());
+      case SET_LINK -> new Command.SetLink(readLink(input));
+      case SET_PARTITION -> new Command.SetPartition(readReachable(input));
+      case ACTION -> Command.Action.valueOf(input.readUTF());
+      default -> throw new IOException("unknown command type " + type);
+    };
+  }
+
+  private static void writeStart(Command.Start start, DataOutput output) throws IOException {
+    output.writeInt(start.contacts().size());
+    for (InetSocketAddress contact : start.contacts()) {
+      writeAddress(contact, output);
+    }
+    output.writeUTF(start.dataDirectory().toString());
+    writeAddress(start.ports().firstAddress(), output);
+    output.writeInt(start.ports().portCount());
+    output.writeUTF(start.natType().name());
+    writeLink(start.link(), output);
+    output.writeBoolean(start.isConnected());
+    output.writeBoolean(start.isSilent());
+    output.writeBoolean(start.sharesThreads());
+    writeReachable(start.reachable(), output);
+    writeCommands(start.channels(), output);
+    writeCommands(start.unsavedPosts(), output);
+  }
+
+  private static Command.Start readStart(DataInput input) throws IOException {
+    List<InetSocketAddress> contacts = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      contacts.add(readAddress(input));
+    }
+    return new Command.Start(
+        Path.of(input.readUTF()),
+        new PortBlock(readAddress(input), input.readInt()),
+        NatType.valueOf(input.readUTF()),
+        contacts,
+        readLink(input),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean(),
+        readReachable(input),
+        readCommands(Command.Follow.class, input),
+        readCommands(Command.Post.class, input));
+  }
+
+  private static void writeCommands(List<? extends Command> commands, DataOutput output)
+      throws IOException {
+    output.writeInt(commands.size());
+    for (Command command : commands) {
+      writeCommand(command, output);
+    }
+  }
+
+  private static <T extends Command> List<T> readCommands(Class<T> type, DataInput input)
+      throws IOException {
+    List<T> commands = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      commands.add(type.cast(readCommand(input)));
+    }
+    return commands;
+  }
+
+  private static void writeAddress(InetSocketAddress address, DataOutput output)
+      throws IOException {
+    output.writeUTF(address.getAddress().getHostAddress());
+    output.writeInt(address.getPort());
+  }
+
+  private static InetSocketAddress readAddress(DataInput input) throws IOException {
+    return new InetSocketAddress(InetAddress.getByName(input.readUTF()), input.readInt());
+  }
+
+  private static void writeLink(AccessLink link, DataOutput output) throws IOException {
+    output.writeDouble(link.downMbitPerSecond());
+    output.writeDouble(link.upMbitPerSecond());
+    output.writeDouble(link.delayMillis());
+    output.writeDouble(link.lossPercent());
+  }
+
+  private static AccessLink readLink(DataInput input) throws IOException {
+    return new AccessLink(
+        input.readDouble(), input.readDouble(), input.readDouble(), input.readDouble());
+  }
+
+  private static void writeReachable(@Nullable AddressSet reachable, DataOutput output)
+      throws IOException {
+    output.writeBoolean(reachable != null);
+    if (reachable != null) {
+      reachable.writeTo(output);
+    }
+  }
+
+  private static @Nullable AddressSet readReachable(DataInput input) throws IOException {
+    return input.readBoolean() ? AddressSet.readFrom(input) : null;
+  }
+}

@@ -1,0 +1,216 @@
+package io.balticrelay.testbed.fleet.child;
+
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.ChannelProgress;
+import io.balticrelay.node.MessageId;
+import io.balticrelay.node.NodeBuilder;
+import io.balticrelay.node.NodeListener;
+import io.balticrelay.node.NodeRuntime;
+import io.balticrelay.node.NodeStatus;
+import io.balticrelay.node.PostReceipt;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.firewall.Firewall;
+import io.balticrelay.testbed.firewall.NatBehavior;
+import io.balticrelay.testbed.firewall.TicketAuditor;
+import io.balticrelay.testbed.workload.Payloads;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One running device: a node behind its emulated network, and the application that uses it through
+ * the public library. Commands run one at a time.
+ */
+final class DeviceClient {
+  private final DeviceReporter reporter;
+  private final Firewall firewall;
+  private final NodeSampler sampler;
+  private final BalticNode node;
+  private final Map<Integer, String> channelNames = new HashMap<>();
+
+  private volatile CompletableFuture<Void> pauseEnd = CompletableFuture.completedFuture(null);
+
+  /** Starts the node, on {@code runtime} or else on threads of its own. */
+  DeviceClient(Command.Start start, @Nullable NodeRuntime runtime, DeviceReporter reporter)
+      throws IOException {
+    this.reporter = reporter;
+    InetSocketAddress address = start.ports().firstAddress();
+    firewall =
+        new Firewall(
+            NatBehavior.valueOf(start.natType().name()),
+            address.getPort(),
+            start.ports().portCount());
+    firewall.setLink(start.link());
+    firewall.setSilent(start.isSilent());
+    setPartition(start.reachable());
+    sampler = new NodeSampler(firewall, reporter);
+    MemberId self = DeviceIdentity.load(start.dataDirectory()).getMemberId();
+    LongConsumer ticketGate = firewall.requireTickets();
+    NodeBuilder builder =
+        BalticNode.builder(start.dataDirectory())
+            .setListenAddress(address)
+            .setReachability(
+                start.natType() == NatType.PUBLIC ? Reachability.PUBLIC : Reachability.FIREWALLED)
+            .setOffline(true)
+            .setPacketHandler(firewall.createHandler())
+            .setTransportDecorator(
+                transport ->
+                    sampler.attachAuditor(
+                        new TicketAuditor(
+                            transport, self, reporter::reportUnticketedLink, ticketGate)))
+            .addListener(new EventReporter(reporter));
+    start.contacts().forEach(builder::addContact);
+    for (Command.Follow follow : start.channels()) {
+      builder.addChannel(follow.name());
+      channelNames.put(follow.channel(), follow.name());
+    }
+    if (runtime != null) {
+      builder.setRuntime(runtime);
+    }
+    node = builder.start();
+    reporter.reportProcessStarted();
+
+    // Calls run in order, so this status shows the store before anything has been fetched.
+    CompletableFuture<NodeStatus> initialStatus = node.getStatus();
+    if (start.isConnected()) {
+      connectNode();
+    }
+    resumeApplication(start, initialStatus.join());
+  }
+
+  private void resumeApplication(Command.Start start, NodeStatus status) {
+    start.channels().forEach(follow -> openStream(follow, status));
+    // A kill may have prevented an unfollow from reaching the disk.
+    for (String name : status.channels().keySet()) {
+      if (!channelNames.containsValue(name)) {
+        node.unfollow(name).join();
+      }
+    }
+    for (Command.Post post : start.unsavedPosts()) {
+      String name = channelNames.get(post.channel());
+      if (name != null) {
+        reportWhenSaved(post, node.awaitSaved(name, new MessageId(node.getId(), post.postId())));
+      }
+    }
+  }
+
+  void executeCommand(Command command) {
+    if (command instanceof Command.Post post) {
+      submitPost(post);
+    } else if (command instanceof Command.Follow follow) {
+      channelNames.put(follow.channel(), follow.name());
+      node.follow(follow.name()).join();
+      openStream(follow, node.getStatus().join());
+    } else if (command instanceof Command.Unfollow unfollow) {
+      node.unfollow(Objects.requireNonNull(channelNames.remove(unfollow.channel()))).join();
+    } else if (command instanceof Command.SetLink change) {
+      firewall.setLink(change.link());
+    } else if (command instanceof Command.SetPartition partition) {
+      setPartition(partition.reachable());
+    } else {
+      executeAction((Command.Action) command);
+    }
+  }
+
+  private void executeAction(Command.Action action) {
+    switch (action) {
+      case DISCONNECT -> Failures.handleResult(node.disconnect(), unused -> {});
+      case DROP_NETWORK -> firewall.setSilent(true);
+      case GO_ONLINE -> {
+        firewall.setSilent(false);
+        connectNode();
+      }
+      case REBIND -> firewall.rebind();
+      case PAUSE -> {
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        pauseEnd = end;
+        firewall.getEventLoop().execute(end::join);
+      }
+      case RESUME -> pauseEnd.complete(null);
+      case ABORT -> {
+        reporter.stopReporting();
+        firewall.setSilent(true);
+        pauseEnd.complete(null);
+        node.abort();
+        reporter.reportAborted();
+      }
+    }
+  }
+
+  /** Requests a sample, unless the node is paused. Any thread may call this. */
+  void requestSample() {
+    if (pauseEnd.isDone()) {
+      Failures.handleResult(node.getStatus(), sampler::reportSample);
+    }
+  }
+
+  /** Reports the resources of the process, which has no other node. */
+  void reportProcessUsage() throws IOException {
+    sampler.reportCounter(ProcessUsage.CPU_COUNTER, ProcessUsage.readCpuMillis());
+    sampler.reportCounter(ProcessUsage.RSS_COUNTER, ProcessUsage.readPeakRssKilobytes());
+  }
+
+  /** After a silent period, this is the operating system's notice of a network change. */
+  private void connectNode() {
+    Failures.handleResult(node.connect(), unused -> {});
+  }
+
+  private void setPartition(@Nullable AddressSet reachable) {
+    firewall.setPartition(address -> reachable != null && !reachable.contains(address));
+  }
+
+  private void openStream(Command.Follow follow, NodeStatus status) {
+    ChannelProgress progress = Objects.requireNonNull(status.channels().get(follow.name()));
+    new ChannelConsumer(node, follow, progress.messageCount(), reporter).startReading();
+  }
+
+  private void submitPost(Command.Post post) {
+    String name = Objects.requireNonNull(channelNames.get(post.channel()));
+    PostReceipt receipt =
+        node.post(name, Payloads.create(post.postId(), post.size()), post.postId());
+    reportWhenSaved(
+        post,
+        receipt
+            .stored()
+            .thenRun(() -> reporter.reportPostStored(post.postId()))
+            .thenCompose(unused -> receipt.saved()));
+  }
+
+  private void reportWhenSaved(Command.Post post, CompletableFuture<List<MemberId>> saved) {
+    Failures.handleResult(saved, holders -> reporter.reportPostSaved(post.postId(), holders));
+  }
+
+  private static final class EventReporter implements NodeListener {
+    private final DeviceReporter reporter;
+
+    EventReporter(DeviceReporter reporter) {
+      this.reporter = reporter;
+    }
+
+    @Override
+    public void onLinkUp(Membership.LinkStatus link) {
+      reporter.reportLinkUp(link.peer(), link.channels());
+    }
+
+    @Override
+    public void onLinkDown(MemberId peer) {
+      reporter.reportLinkDown(peer);
+    }
+
+    @Override
+    public void onCaughtUpChanged(String channel, boolean isCaughtUp) {
+      reporter.reportCaughtUp(ChannelId.fromName(channel), isCaughtUp);
+    }
+  }
+}

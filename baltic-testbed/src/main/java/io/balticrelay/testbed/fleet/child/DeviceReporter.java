@@ -1,0 +1,144 @@
+package io.balticrelay.testbed.fleet.child;
+
+import io.balticrelay.node.Message;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.testbed.workload.Payloads;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Encodes what one node's client and firewall observe. Thread-safe. */
+final class DeviceReporter {
+  private static final int MAX_BATCH_MESSAGE_COUNT = 1024;
+
+  private final ObservationOutput output;
+  private final int device;
+  private boolean isAborted;
+
+  DeviceReporter(ObservationOutput output, int device) {
+    this.output = output;
+    this.device = device;
+  }
+
+  void reportProcessStarted() {
+    report(ObservationType.PROCESS_STARTED, writer -> {});
+  }
+
+  void reportStreamOpened(int channel, long afterOffset, long afterPostId, long storedCount) {
+    report(
+        ObservationType.STREAM_OPENED,
+        writer -> {
+          writer.writeVarint(channel);
+          writer.writeVarint(afterOffset);
+          writer.writeLong(afterPostId);
+          writer.writeVarint(storedCount);
+        });
+  }
+
+  /** Compares each payload with the seeded one of its post id, and reports the messages. */
+  void reportDelivered(int channel, List<Message> messages) {
+    for (int start = 0; start < messages.size(); start += MAX_BATCH_MESSAGE_COUNT) {
+      List<Message> batch =
+          messages.subList(start, Math.min(messages.size(), start + MAX_BATCH_MESSAGE_COUNT));
+      boolean[] isIntact = new boolean[batch.size()];
+      for (int index = 0; index < isIntact.length; index++) {
+        Message message = batch.get(index);
+        isIntact[index] = Payloads.matches(message.id().postId(), message.payload());
+      }
+      report(
+          ObservationType.DELIVERED,
+          writer -> {
+            writer.writeVarint(channel);
+            writer.writeVarint(isIntact.length);
+            for (int index = 0; index < isIntact.length; index++) {
+              writeMessage(batch.get(index), isIntact[index], writer);
+            }
+          });
+    }
+  }
+
+  private static void writeMessage(Message message, boolean isIntact, WireWriter writer) {
+    writer.writeVarint(message.offset());
+    message.id().author().writeTo(writer);
+    writer.writeVarint(message.sequence());
+    writer.writeLong(message.id().postId());
+    writer.writeVarint(isIntact ? message.payload().remaining() + 1 : 0);
+  }
+
+  void reportPostStored(long postId) {
+    report(ObservationType.POST_STORED, writer -> writer.writeLong(postId));
+  }
+
+  void reportPostSaved(long postId, List<MemberId> holders) {
+    report(
+        ObservationType.POST_SAVED,
+        writer -> {
+          writer.writeLong(postId);
+          writer.writeList(holders, MemberId::writeTo);
+        });
+  }
+
+  void reportCaughtUp(ChannelId channel, boolean isCaughtUp) {
+    report(
+        ObservationType.CAUGHT_UP_CHANGED,
+        writer -> {
+          channel.writeTo(writer);
+          writer.writeBoolean(isCaughtUp);
+        });
+  }
+
+  void reportLinkUp(MemberId peer, List<ChannelId> channels) {
+    report(
+        ObservationType.LINK_UP,
+        writer -> {
+          peer.writeTo(writer);
+          writer.writeList(channels, ChannelId::writeTo);
+        });
+  }
+
+  void reportLinkDown(MemberId peer) {
+    report(ObservationType.LINK_DOWN, peer::writeTo);
+  }
+
+  void reportSample(
+      int pendingHandshakeCount, long receivedBytes, long sentBytes, long livePayloadCount) {
+    report(
+        ObservationType.SAMPLE,
+        writer -> {
+          writer.writeVarint(pendingHandshakeCount);
+          writer.writeVarint(receivedBytes);
+          writer.writeVarint(sentBytes);
+          writer.writeVarint(livePayloadCount);
+        });
+  }
+
+  void reportUnticketedLink(MemberId peer) {
+    report(ObservationType.UNTICKETED_LINK, peer::writeTo);
+  }
+
+  void reportCounter(String name, long value) {
+    report(
+        ObservationType.COUNTER,
+        writer -> {
+          writer.writeBuffer(StandardCharsets.UTF_8.encode(name));
+          writer.writeLong(value);
+        });
+  }
+
+  /** Drops all later observations, as the death of a process would. */
+  synchronized void stopReporting() {
+    isAborted = true;
+  }
+
+  void reportAborted() {
+    output.writeObservation(ObservationType.ABORTED, device, writer -> {});
+  }
+
+  private synchronized void report(ObservationType type, Consumer<WireWriter> body) {
+    if (!isAborted) {
+      output.writeObservation(type, device, body);
+    }
+  }
+}

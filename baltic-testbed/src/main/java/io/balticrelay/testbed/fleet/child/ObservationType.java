@@ -1,0 +1,18 @@
+package io.balticrelay.testbed.fleet.child;
+
+/** The observations on a child's standard output. Each starts with its type, device and time. */
+public enum ObservationType {
+  PROCESS_STARTED,
+  STREAM_OPENED,
+  DELIVERED,
+  POST_STORED,
+  POST_SAVED,
+  CAUGHT_UP_CHANGED,
+  LINK_UP,
+  LINK_DOWN,
+  SAMPLE,
+  UNTICKETED_LINK,
+  COUNTER,
+  /** A node of a shared process has released its files and ports. */
+  ABORTED
+}
