@@ -12,6 +12,8 @@ import io.balticrelay.cli.device.TailCommand;
 import io.balticrelay.cli.testbed.BenchCommand;
 import io.balticrelay.cli.testbed.DemoCommand;
 import io.balticrelay.cli.testbed.FleetCommand;
+import io.balticrelay.cli.testbed.ExperimentCommand;
+import io.balticrelay.cli.testbed.SimulateCommand;
 import io.balticrelay.cli.testbed.WorkloadCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -49,6 +51,8 @@ final class BalticCommand {
     commandLine.addSubcommand(new WorkloadCommand());
 
     // Simulation.
+    commandLine.addSubcommand(new SimulateCommand());
+    commandLine.addSubcommand(new ExperimentCommand());
 
     // Real processes.
     commandLine.addSubcommand(new FleetCommand());

@@ -54,6 +54,17 @@ final class ObserverAdapter implements Membership.Listener, Messaging.Listener {
     context.observer().onCaughtUpChanged(context.getTimeMicros(), index, isCaughtUp);
   }
 
+  void onUnticketedLink(MemberId peer) {
+    context
+        .observer()
+        .onUnticketedLink(context.getTimeMicros(), context.directory().findDevice(peer));
+  }
+
+  @Override
+  public void onPeerRejected(MemberId peer, String reason) {
+    throw new IllegalStateException("the honest member " + peer + " was rejected: " + reason);
+  }
+
   @Override
   public void onStateChanged(Membership.State state) {
     tap.traceLine(() -> "state " + state);

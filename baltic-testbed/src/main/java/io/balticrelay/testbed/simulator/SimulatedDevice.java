@@ -5,6 +5,7 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.membership.MembershipConfig;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.testbed.firewall.TicketAuditor;
 import io.balticrelay.testbed.simulator.disk.SimulatedAuthenticator;
 import io.balticrelay.testbed.simulator.disk.SimulatedDisk;
 import io.balticrelay.testbed.simulator.disk.SimulatedStore;
@@ -88,9 +89,8 @@ public final class SimulatedDevice {
     return context.host();
   }
 
-  /** Returns the number of the current process's connections and connection attempts. */
-  public int getConnectionCount() {
-    return getInstance().transport().getConnectionCount();
+  public SimulatedTransport getTransport() {
+    return getInstance().transport();
   }
 
   /** Replaces the configured contacts of the processes that start later. */
@@ -208,7 +208,7 @@ public final class SimulatedDevice {
     Ports ports =
         new Ports(
             getProcess(),
-            transport,
+            new TicketAuditor(transport, context.getMemberId(), adapter::onUnticketedLink),
             store,
             new SimulatedAuthenticator(
                 context.directory().getCredential(device.index()), getProcess()),

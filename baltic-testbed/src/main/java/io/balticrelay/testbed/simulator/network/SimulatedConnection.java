@@ -37,6 +37,7 @@ final class SimulatedConnection implements Connection {
   final SimulatedTransport transport;
   final long id;
   final boolean isDialer;
+  final long startMicros;
 
   /** The ticket's peer, or null for a signaling connection. */
   final @Nullable MemberId expectedPeer;
@@ -60,6 +61,7 @@ final class SimulatedConnection implements Connection {
       NetworkPath path) {
     this.transport = transport;
     this.id = id;
+    this.startMicros = transport.process.getVirtualTimeMicros();
     this.isDialer = isDialer;
     this.expectedPeer = expectedPeer;
     this.path = path;

@@ -34,9 +34,14 @@ public final class SimulatedTransport implements Transport {
     this.relayTable = new RelayTable(host);
   }
 
-  /** Returns the number of open connections and attempts. */
-  public int getConnectionCount() {
-    return connections.size();
+  /**
+   * Returns the number of open connections and attempts that began at least {@code ageMicros} ago.
+   */
+  public long countConnections(long ageMicros) {
+    long limitMicros = process.getVirtualTimeMicros() - ageMicros;
+    return connections.values().stream()
+        .filter(connection -> connection.startMicros <= limitMicros)
+        .count();
   }
 
   @Override

@@ -1,0 +1,90 @@
+package io.balticrelay.testbed.simulator.faults;
+
+import io.balticrelay.testbed.simulator.Convergence;
+import io.balticrelay.testbed.simulator.Problems;
+import io.balticrelay.testbed.simulator.SimulatedDevice;
+import io.balticrelay.testbed.simulator.Simulation;
+import io.balticrelay.testbed.simulator.SimulationOptions;
+import io.balticrelay.testbed.simulator.disk.SimulatedDisk;
+import io.balticrelay.testbed.simulator.engine.SimulationException;
+import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** One seed of the random-fault simulation: a random workload, and disk faults on top of it. */
+public final class RandomFaultRun {
+  private static final SimulationOptions OPTIONS =
+      SimulationOptions.DEFAULT.withWarmUpMicros(30 * Micros.SECOND).withCodec();
+  private static final double MAX_FULL_SECONDS = 8;
+
+  private final long seed;
+  private final Workload workload;
+
+  public RandomFaultRun(long seed) {
+    this.seed = seed;
+    this.workload = RandomWorkload.generate(seed);
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  /** Returns the violations, the exceptions and the failures to converge. */
+  public List<String> findProblems() {
+    return findProblems(List.of(), line -> {});
+  }
+
+  /** Also writes the trace of {@code tracedDevices}, and the disk faults, to {@code output}. */
+  public List<String> findProblems(List<Integer> tracedDevices, Consumer<String> output) {
+    try (Simulation simulation = new Simulation(workload, OPTIONS)) {
+      simulation.startTrace(tracedDevices, output);
+      injectDiskFaults(simulation, output);
+      List<String> problems = new ArrayList<>(Problems.describeViolations(simulation.finish()));
+      problems.addAll(Convergence.findProblems(simulation));
+      return problems;
+    } catch (SimulationException e) {
+      StackTraceElement[] frames = Objects.requireNonNull(e.getCause()).getStackTrace();
+      return List.of(e.getMessage() + " at " + Arrays.stream(frames).limit(6).toList());
+    }
+  }
+
+  /** Workload files cannot express disk faults, so the checker grants no exemption for them. */
+  private void injectDiskFaults(Simulation simulation, Consumer<String> output) {
+    Random random = new Random(new SplittableRandom(~seed).nextLong());
+    double meanGapSeconds = random.nextBoolean() ? 10 : 100;
+    for (double seconds = random.nextDouble(2 * meanGapSeconds);
+        seconds < RandomWorkload.FAULT_SECONDS - MAX_FULL_SECONDS;
+        seconds += random.nextDouble(2 * meanGapSeconds)) {
+      simulation.runUntil(Micros.fromSeconds(seconds));
+      int index = random.nextInt(1 + random.nextInt(workload.getDevices().size()));
+      SimulatedDevice device = simulation.getDevice(index);
+      String prefix = String.format(Locale.ROOT, "%.4f d%d disk ", seconds, index);
+      int kind = random.nextInt(3);
+      if (kind == 0) {
+        SimulatedDisk disk = device.getDisk();
+        seconds += random.nextDouble(MAX_FULL_SECONDS);
+        output.accept(prefix + "is full until " + seconds);
+        disk.setFull(true);
+        simulation.runUntil(Micros.fromSeconds(seconds));
+        disk.setFull(false);
+      } else if (kind == 1 && device.isRunning()) {
+        output.accept(prefix + "fails its next sync");
+        device.getStore().failNextSync();
+      } else if (device.isRunning() && !workload.getChannelNames().isEmpty()) {
+        int channel = random.nextInt(workload.getChannelNames().size());
+        output.accept(prefix + "is damaged in " + workload.getChannelNames().get(channel));
+        device
+            .getStore()
+            .damageLog(
+                simulation.getDirectory().getChannelId(channel), new Random(random.nextLong()));
+      }
+    }
+  }
+}
