@@ -1,5 +1,6 @@
 package io.balticrelay.cli.testbed;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.testbed.report.Report;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +97,7 @@ public final class SimulateCommand implements Callable<Integer> {
       report.write(outputDirectory);
       PrintWriter output = spec.commandLine().getOut();
       output.println(simulation.getFrameStatistics().formatTable());
-      report.getJson().path("counters").propertyStream().forEach(output::println);
+      printCounters(report.getJson().path("counters"), output);
       report
           .getJson()
           .path("slowest_catch_ups")
@@ -104,6 +106,23 @@ public final class SimulateCommand implements Callable<Integer> {
       output.print(report.formatSummary());
       output.flush();
       return report.getViolationCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+    }
+  }
+
+  private static void printCounters(JsonNode counters, PrintWriter output) {
+    String format = "%-32s %14s %12s %s%n";
+    output.printf(format, "counter, warm-up included", "total", "max", "on");
+    for (Map.Entry<String, JsonNode> entry : counters.properties()) {
+      JsonNode counter = entry.getValue();
+      long max = counter.path("max").asLong();
+      if (max > 0) {
+        output.printf(
+            format,
+            entry.getKey(),
+            counter.path("total"),
+            max,
+            counter.path("max_device").asText());
+      }
     }
   }
 
