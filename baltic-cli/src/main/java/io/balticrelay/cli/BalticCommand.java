@@ -13,6 +13,7 @@ import io.balticrelay.cli.testbed.BenchCommand;
 import io.balticrelay.cli.testbed.DemoCommand;
 import io.balticrelay.cli.testbed.ExperimentCommand;
 import io.balticrelay.cli.testbed.FleetCommand;
+import io.balticrelay.cli.testbed.PlotCommand;
 import io.balticrelay.cli.testbed.SimulateCommand;
 import io.balticrelay.cli.testbed.WorkloadCommand;
 import picocli.CommandLine;
@@ -49,6 +50,7 @@ final class BalticCommand {
 
     // Workloads.
     commandLine.addSubcommand(new WorkloadCommand());
+    commandLine.addSubcommand(new PlotCommand());
 
     // Simulation.
     commandLine.addSubcommand(new SimulateCommand());

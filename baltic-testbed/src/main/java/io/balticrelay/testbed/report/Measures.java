@@ -7,6 +7,7 @@ import io.balticrelay.testbed.check.Distribution;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 
 /** The JSON form of numbers and distributions in reports. */
 final class Measures {
@@ -22,7 +23,7 @@ final class Measures {
   private Measures() {}
 
   /** Returns the distribution of {@code values}, without those that are NEVER. */
-  static Distribution collectValues(java.util.stream.LongStream values) {
+  static Distribution collectValues(LongStream values) {
     Distribution distribution = new Distribution();
     values.filter(value -> value != Micros.NEVER).forEach(distribution::add);
     return distribution;

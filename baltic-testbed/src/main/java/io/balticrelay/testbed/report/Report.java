@@ -46,6 +46,10 @@ public final class Report {
   }
 
   public long getViolationCount() {
+    return countViolations(json);
+  }
+
+  static long countViolations(JsonNode json) {
     return json.path("violations").valueStream().mapToLong(JsonNode::asLong).sum();
   }
 
@@ -55,6 +59,7 @@ public final class Report {
     Files.writeString(
         outputDirectory.resolve("report.json"),
         MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(json) + "\n");
+    ReportPage.write(json, outputDirectory.resolve("report.html"));
   }
 
   /** Returns the main figures, and the first example of each kind of violation. */

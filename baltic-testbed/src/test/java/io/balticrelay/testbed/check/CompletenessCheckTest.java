@@ -1,0 +1,176 @@
+package io.balticrelay.testbed.check;
+
+import static io.balticrelay.testbed.check.ReportAssertions.assertFindings;
+import static io.balticrelay.testbed.check.ScriptedRun.CHANNEL;
+import static io.balticrelay.testbed.check.ScriptedRun.SIZE;
+import static io.balticrelay.testbed.check.ScriptedRun.toMicros;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.WorkloadBuilder;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The phone, device 5, lacks 100 kB of history. The first post has the index 100. */
+class CompletenessCheckTest {
+  private static final AccessLink SLOW_LINK = new AccessLink(0.016, 0.003, 0, 0);
+
+  private static WorkloadBuilder addPostAndReturn(WorkloadBuilder builder) {
+    return builder
+        .addPost(toMicros(10), 2, CHANNEL, SIZE)
+        .addOnline(toMicros(20), 5, Event.Disk.INTACT);
+  }
+
+  private static ScriptedRun createRunWithPhoneDeliveriesAt(
+      WorkloadBuilder builder, double seconds) {
+    ScriptedRun run = new ScriptedRun(addPostAndReturn(builder).build());
+    run.deliveryRule = (device, index, time) -> device == 5 ? toMicros(seconds) : time;
+    return run;
+  }
+
+  @Test
+  void measuresACorrectRun() {
+    JsonNode report =
+        new ScriptedRun(addPostAndReturn(ScriptedRun.createBuilder()).build()).createReport();
+    assertFindings(report);
+    assertThat(report.at("/catch_up_s/max").asDouble()).isEqualTo(2);
+    assertThat(report.at("/catch_up_excess_s/max").asDouble()).isCloseTo(2 - 1.01, within(0.001));
+    assertThat(report.at("/live_delivery_ms/count").asLong()).isEqualTo(4);
+    assertThat(report.at("/live_delivery_ms/p50").asDouble()).isEqualTo(200);
+    assertThat(report.at("/save_ms/max").asDouble()).isEqualTo(100);
+    assertThat(report.at("/isolation_s/max").asDouble()).isEqualTo(1);
+  }
+
+  @Test
+  void findsCatchUpThatTakesOver60Seconds() {
+    assertFindings(
+        createRunWithPhoneDeliveriesAt(ScriptedRun.createBuilder(), 79.9).createReport());
+    assertFindings(
+        createRunWithPhoneDeliveriesAt(ScriptedRun.createBuilder(), 80.1).createReport(),
+        "incomplete_after_60_s");
+  }
+
+  @Test
+  void exemptsBacklogOnlyAbove80PercentOfTheDownlink() {
+    WorkloadBuilder slower = ScriptedRun.createBuilder(AccessLink.IDEAL, SLOW_LINK);
+    assertFindings(createRunWithPhoneDeliveriesAt(slower, 90).createReport(), "downlink_capacity");
+    WorkloadBuilder faster =
+        ScriptedRun.createBuilder(AccessLink.IDEAL, new AccessLink(0.017, 1, 0, 0));
+    assertFindings(
+        createRunWithPhoneDeliveriesAt(faster, 90).createReport(), "incomplete_after_60_s");
+  }
+
+  @Test
+  void exemptsBacklogAboveTheHoldersUplinks() {
+    WorkloadBuilder builder = ScriptedRun.createBuilder(SLOW_LINK, AccessLink.IDEAL);
+    assertFindings(createRunWithPhoneDeliveriesAt(builder, 90).createReport(), "uplink_capacity");
+  }
+
+  @Test
+  void withholdsTheCapacityExemptionFromANodeThatClaimsToBeCaughtUp() {
+    ScriptedRun run =
+        createRunWithPhoneDeliveriesAt(ScriptedRun.createBuilder(AccessLink.IDEAL, SLOW_LINK), 90);
+    run.addStep(30, 5, observer -> observer.onCaughtUpChanged(toMicros(30), CHANNEL, true));
+    JsonNode report = run.createReport();
+    assertFindings(report, "incomplete_after_60_s");
+    assertThat(report.at("/warnings/premature_caught_up").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void doesNotWaitForAPostThatWasUnsavedAtTheReturn() {
+    ScriptedRun run = new ScriptedRun(addPostAndReturn(ScriptedRun.createBuilder()).build());
+    run.isSaved = index -> false;
+    run.deliveryRule = (device, index, time) -> index == 100 ? toMicros(150) : time;
+    JsonNode report = run.createReport();
+    assertFindings(report);
+    assertThat(report.at("/catch_up_s/max").asDouble()).isEqualTo(2);
+    assertThat(report.at("/warnings/unsaved_post").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void countsAReturnThatEndsBeforeItCatchesUp() {
+    WorkloadBuilder builder = addPostAndReturn(ScriptedRun.createBuilder());
+    JsonNode report =
+        new ScriptedRun(
+                builder
+                    .addEvent(new Event.Offline(toMicros(21), 5, Event.OfflineMode.KILL))
+                    .build())
+            .createReport();
+    assertFindings(report);
+    assertThat(report.at("/catch_up_unfinished_count").asLong()).isEqualTo(1);
+    assertThat(report.at("/catch_up_s/count").asLong()).isZero();
+  }
+
+  @Test
+  void findsSavedMessageThatNeverReachesAFollower() {
+    ScriptedRun run = new ScriptedRun(addPostAndReturn(ScriptedRun.createBuilder()).build());
+    run.deliveryRule = (device, index, time) -> device == 4 ? Micros.NEVER : time;
+    JsonNode report = run.createReport();
+    assertFindings(report, "lost");
+    assertThat(report.at("/examples/lost/0/device").asText()).isEqualTo("d4");
+  }
+
+  /** Only the author and its holders, devices 0 to 3, and possibly device 4 have the post. */
+  private static ScriptedRun createRunWithHoldersDown(
+      Event.@Nullable Disk returningDisk, boolean hasOtherCopy) {
+    WorkloadBuilder builder = ScriptedRun.createBuilder().addPost(toMicros(10), 2, CHANNEL, SIZE);
+    builder.addOnline(toMicros(11), 5, Event.Disk.INTACT);
+    IntStream.range(0, 4)
+        .forEach(
+            device ->
+                builder.addEvent(new Event.Offline(toMicros(15), device, Event.OfflineMode.KILL)));
+    if (returningDisk != null) {
+      builder.addOnline(toMicros(100), 0, returningDisk);
+    }
+    ScriptedRun run = new ScriptedRun(builder.build());
+    run.deliveryRule =
+        (device, index, time) ->
+            index == 100 && (device == 5 || (device == 4 && !hasOtherCopy)) ? Micros.NEVER : time;
+    return run;
+  }
+
+  @Test
+  void exemptsMessageWhoseHoldersNeverReturn() {
+    assertFindings(createRunWithHoldersDown(null, false).createReport(), "no_reachable_holder");
+  }
+
+  @Test
+  void expectsTheMessageFromOneHolderThatReturnsWithItsDisk() {
+    assertFindings(
+        createRunWithHoldersDown(Event.Disk.INTACT, false).createReport(),
+        "no_reachable_holder",
+        "lost");
+  }
+
+  @Test
+  void expectsNothingFromAHolderThatReturnsWithoutItsDisk() {
+    JsonNode lost =
+        createRunWithHoldersDown(Event.Disk.EMPTY, false).createReport().at("/examples/lost");
+    assertThat(lost.findValuesAsText("device"))
+        .as("the holder itself never fetches the history")
+        .containsExactly("d0");
+  }
+
+  @Test
+  void expectsTheMessageFromAFollowerThatIsNoListedHolder() {
+    assertFindings(
+        createRunWithHoldersDown(null, true).createReport(), "incomplete_after_60_s", "lost");
+  }
+
+  @Test
+  void treatsAnOutageAsAKillAndAReturn() {
+    ScriptedRun run =
+        new ScriptedRun(
+            ScriptedRun.createBuilder().addPost(toMicros(10), 2, CHANNEL, SIZE).build());
+    run.outages = List.of(new Outage(4, toMicros(5), toMicros(100)));
+    JsonNode report = run.createReport();
+    assertFindings(report);
+    assertThat(report.at("/catch_up_s/max").asDouble()).isEqualTo(2);
+  }
+}

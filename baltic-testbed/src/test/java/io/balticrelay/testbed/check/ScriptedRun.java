@@ -1,0 +1,217 @@
+package io.balticrelay.testbed.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.report.Report;
+import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.ChannelMessages;
+import io.balticrelay.testbed.workload.Device;
+import io.balticrelay.testbed.workload.DeviceState;
+import io.balticrelay.testbed.workload.DeviceTimeline;
+import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.History;
+import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.Workload;
+import io.balticrelay.testbed.workload.WorkloadBuilder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Plays a workload as a perfect system would, for tests to break: a full mesh of links, posts saved
+ * after 0.1 s, and each message delivered 0.2 s after its post or 2 s into a later session.
+ */
+public final class ScriptedRun {
+  public static final int CHANNEL = 0;
+  public static final int SIZE = 1_000;
+
+  /** Changes a delivery's time, or drops it with NEVER. */
+  public interface DeliveryRule {
+    long getTime(int device, int index, long regularMicros);
+  }
+
+  /** Whether {@code device} reports a link to {@code peer}, given whether the link can work. */
+  public interface LinkRule {
+    boolean isReported(int device, int peer, double seconds, boolean isPossible);
+  }
+
+  private record Step(long timeMicros, int device, Consumer<DeviceObserver> action) {}
+
+  public DeliveryRule deliveryRule = (device, index, time) -> time;
+  public LinkRule linkRule = (device, peer, seconds, isPossible) -> isPossible;
+  public BiPredicate<Integer, Integer> sharesChannel = (device, peer) -> true;
+  public IntPredicate isSaved = index -> true;
+  public List<Outage> outages = List.of();
+
+  private final Workload workload;
+  private final ChannelMessages messages;
+  private final List<Step> extraSteps = new ArrayList<>();
+
+  public ScriptedRun(Workload workload) {
+    this.workload = workload;
+    messages = workload.getMessages(CHANNEL);
+  }
+
+  /** Starts a 200 s workload of five laptops, d0 public, and the offline phone d5, with history. */
+  public static WorkloadBuilder createBuilder(AccessLink laptopLink, AccessLink phoneLink) {
+    WorkloadBuilder builder = new WorkloadBuilder("test", 1, toMicros(200));
+    builder.resolveChannel("crew");
+    for (int index = 0; index < 5; index++) {
+      builder.addDevice(
+          new Device(
+              index,
+              "d" + index,
+              DeviceClass.LAPTOP,
+              index == 0 ? NatType.PUBLIC : NatType.CONE,
+              List.of(CHANNEL),
+              laptopLink,
+              true,
+              0));
+    }
+    builder.addDevice(
+        new Device(
+            5,
+            "d5",
+            DeviceClass.PHONE,
+            NatType.CONE,
+            List.of(CHANNEL),
+            phoneLink,
+            false,
+            toMicros(-100)));
+    return builder.addHistory(
+        new History(CHANNEL, toMicros(-100), 0, SIZE, List.of(new History.AuthorCount(1, 100))));
+  }
+
+  /** Starts that workload with uncapped laptops and a phone that receives 100 kB/s. */
+  public static WorkloadBuilder createBuilder() {
+    return createBuilder(AccessLink.IDEAL, new AccessLink(0.8, 1, 0, 0));
+  }
+
+  public static long toMicros(double seconds) {
+    return Micros.fromSeconds(seconds);
+  }
+
+  public void addStep(double seconds, int device, Consumer<DeviceObserver> action) {
+    extraSteps.add(new Step(toMicros(seconds), device, action));
+  }
+
+  /** Records the run in {@code shardCount} shards. */
+  public List<ShardSummary> recordShards(int shardCount) {
+    List<ShardSummary> summaries = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      List<Integer> devices =
+          IntStream.iterate(
+                  shard,
+                  device -> device < workload.getDevices().size(),
+                  device -> device + shardCount)
+              .boxed()
+              .toList();
+      ShardRecorder recorder =
+          new ShardRecorder(
+              workload,
+              devices,
+              outages.stream().filter(outage -> devices.contains(outage.device())).toList());
+      devices.forEach(
+          device ->
+              planSteps(device)
+                  .forEach(step -> step.action().accept(recorder.getObserver(device))));
+      summaries.add(recorder.finish());
+    }
+    return summaries;
+  }
+
+  public JsonNode createReport() {
+    return Report.create(RunChecker.checkRun(workload, recordShards(2)), "test").getJson();
+  }
+
+  private List<Step> planSteps(int device) {
+    List<Step> steps = new ArrayList<>();
+    planDeliveries(device, steps);
+    planPosts(device, steps);
+    IntStream.range(0, workload.getDevices().size())
+        .filter(peer -> peer != device)
+        .forEach(peer -> planLink(device, peer, steps));
+    extraSteps.stream().filter(step -> step.device() == device).forEach(steps::add);
+    steps.sort(Comparator.comparingLong(Step::timeMicros));
+    return steps;
+  }
+
+  private void planDeliveries(int device, List<Step> steps) {
+    List<long[]> deliveries = new ArrayList<>();
+    int initialCount = workload.getInitialMessageCount(device, CHANNEL);
+    for (int index = initialCount; index < messages.getCount(); index++) {
+      long postTime = messages.getTimeMicros(index);
+      long activeTime = getTimeline(device).findTime(postTime, DeviceState::isActive);
+      if (activeTime != Micros.NEVER) {
+        long time =
+            deliveryRule.getTime(
+                device, index, activeTime + toMicros(activeTime == postTime ? 0.2 : 2));
+        deliveries.add(new long[] {time, index});
+      }
+    }
+    deliveries.removeIf(delivery -> delivery[0] == Micros.NEVER);
+    deliveries.sort(Comparator.comparingLong(delivery -> delivery[0]));
+    for (int position = 0; position < deliveries.size(); position++) {
+      long time = deliveries.get(position)[0];
+      int index = (int) deliveries.get(position)[1];
+      long offset = initialCount + position + 1L;
+      steps.add(
+          new Step(
+              time,
+              device,
+              observer ->
+                  observer.onDelivered(
+                      time,
+                      CHANNEL,
+                      offset,
+                      messages.getAuthor(index),
+                      messages.getSequence(index),
+                      messages.getPostId(index),
+                      messages.getSize(index))));
+    }
+  }
+
+  private void planPosts(int device, List<Step> steps) {
+    int[] holders = IntStream.range(0, 4).filter(holder -> holder != device).limit(3).toArray();
+    for (Event event : workload.getEvents(device)) {
+      if (event instanceof Event.Post post && isSaved.test(messages.findIndex(post.postId()))) {
+        long time = post.timeMicros() + toMicros(0.1);
+        steps.add(
+            new Step(time, device, observer -> observer.onPostSaved(time, post.postId(), holders)));
+      }
+    }
+  }
+
+  /** A link follows the devices' state after one second. */
+  private void planLink(int device, int peer, List<Step> steps) {
+    int[] channels = sharesChannel.test(device, peer) ? new int[] {CHANNEL} : new int[0];
+    boolean isUp = false;
+    for (int second = -1; second < 200; second++) {
+      long time = toMicros(second);
+      long earlier = time - Micros.SECOND;
+      boolean isPossible =
+          getTimeline(device).isHealthy(earlier, time)
+              && getTimeline(peer).getState(earlier).isActive()
+              && !workload.getPartitions().areSeparated(device, peer, earlier, earlier);
+      if (linkRule.isReported(device, peer, second, isPossible) != isUp) {
+        isUp = !isUp;
+        steps.add(
+            new Step(
+                time,
+                device,
+                isUp
+                    ? observer -> observer.onLinkUp(time, peer, channels)
+                    : observer -> observer.onLinkDown(time, peer)));
+      }
+    }
+  }
+
+  private DeviceTimeline getTimeline(int device) {
+    return Outage.applyAll(workload, device, outages);
+  }
+}

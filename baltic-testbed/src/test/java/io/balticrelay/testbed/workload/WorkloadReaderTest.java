@@ -1,0 +1,120 @@
+package io.balticrelay.testbed.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WorkloadReaderTest {
+  private static final String SETUP =
+      """
+      {"type":"workload","version":1,"name":"test","seed":7,"duration_s":600}
+      {"type":"device","id":"a","class":"laptop","nat":"public","channels":["x"],"down_mbit_s":100,"online":true,"synced_until_s":0}
+      {"type":"device","id":"b","class":"phone","nat":"symmetric","channels":["x"],"online":false,"synced_until_s":null}
+      """;
+  private static final String BODY =
+      """
+      {"type":"history","channel":"x","from_s":-60,"to_s":0,"size":10,"counts":{"a":3}}
+      {"type":"post","t":1.5,"device":"a","channel":"x","size":65536}
+      {"type":"snapshot","t":2,"device":"a"}
+      {"type":"offline","t":2,"device":"a","mode":"silent"}
+      {"type":"offline","t":3,"device":"a","mode":"kill"}
+      {"type":"online","t":4,"device":"a","disk":"snapshot"}
+      {"type":"follow","t":5,"device":"a","channel":"y"}
+      {"type":"unfollow","t":5,"device":"a","channel":"x"}
+      {"type":"pause","t":6,"device":"a"}
+      {"type":"resume","t":7,"device":"a"}
+      {"type":"rebind","t":8,"device":"a"}
+      {"type":"link","t":9,"device":"a","delay_ms":300}
+      {"type":"partition","t":10,"groups":[["b"]]}
+      {"type":"heal","t":11}
+      """;
+
+  @TempDir Path directory;
+
+  private Workload readText(String text) throws IOException {
+    return WorkloadReader.read(Files.writeString(directory.resolve("input.jsonl"), text));
+  }
+
+  @Test
+  void readsEveryRecordType() throws IOException {
+    Workload workload = readText(SETUP + BODY);
+    assertThat(workload.getEvents())
+        .hasSize(13)
+        .contains(
+            new Event.Post(1_500_000, 0, 0, 65_536, workload.getMessages(0).getPostId(3)),
+            new Event.Online(4_000_000, 0, Event.Disk.SNAPSHOT, true),
+            new Event.LinkChange(9_000_000, 0, new AccessLink(100, AccessLink.NO_CAP, 300, 0)));
+    assertThat(workload.getInitialMessageCount(0, 0)).isEqualTo(3);
+    assertThat(workload.getInitialMessageCount(1, 0)).isZero();
+    assertThat(workload.getMessages(0).getSequence(3)).isEqualTo(4);
+  }
+
+  @Test
+  void readsBackWhatItWroteWithCompression() throws IOException {
+    Workload expected = readText(SETUP + BODY);
+    WorkloadWriter.write(expected, directory.resolve("copy.gz"));
+    Workload copy = WorkloadReader.read(directory.resolve("copy.gz"));
+    assertThat(copy.getDevices()).isEqualTo(expected.getDevices());
+    assertThat(copy.getHistories()).isEqualTo(expected.getHistories());
+    assertThat(copy.getEvents()).isEqualTo(expected.getEvents());
+  }
+
+  @Test
+  void ignoresByteOrderMarkCarriageReturnsAndBlankLines() throws IOException {
+    assertThat(readText("\uFEFF" + (SETUP + BODY).replace("\n", "\r\n \r\n")).getEvents())
+        .isEqualTo(readText(SETUP + BODY).getEvents());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"type":"post","t":1,"device":"b","channel":"x","size":1}     | no running process
+          {"type":"post","t":1,"device":"a","channel":"y","size":1}     | does not follow
+          {"type":"post","t":1,"device":"a","channel":"x","size":65537} | size must be from 0 to 65536
+          {"type":"post","t":1,"device":"a","channel":"x","size":1.5}   | size must be a 32-bit integer
+          {"type":"pause","t":1,"device":"c"}                           | unknown device "c"
+          {"type":"pause","t":601,"device":"a"}                         | t must ascend
+          {"type":"pause","device":"a"}                                 | missing field t
+          {"type":"resume","t":1,"device":"a"}                          | is not paused
+          {"type":"online","t":1,"device":"a"}                          | already online
+          {"type":"online","t":1,"device":"b","disk":"snapshot"}        | has no snapshot
+          {"type":"offline","t":1,"device":"a","mode":"crash"}          | mode must be one of
+          {"type":"link","t":1,"device":"a","up_mbit_s":0}              | up_mbit_s must be positive
+          {"type":"partition","t":1,"groups":[["a"],["a"]]}             | twice
+          {"type":"reboot","t":1}                                       | unexpected record type
+          {"type":"heal","t":}                                          | invalid JSON
+          [1]                                                           | expected a JSON object
+          {"type":"history","channel":"x","from_s":-2,"to_s":-1,"size":1,"counts":{"b":1}} | synced_until_s before to_s
+          """)
+  void namesTheLineAndTheCause(String line, String cause) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readText(SETUP + "\r\n" + line))
+        .withMessageContainingAll("line 5", cause);
+  }
+
+  @Test
+  void refusesEmptyDeeplyNestedAndTruncatedFiles() throws IOException {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readText(""))
+        .withMessageContaining("no workload record");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readText("[".repeat(100_000)))
+        .withMessageContaining("nesting depth");
+    Path file = directory.resolve("truncated.gz");
+    WorkloadWriter.write(readText(SETUP + BODY), file);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 200));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> WorkloadReader.read(file))
+        .withMessageContaining("damaged gzip data");
+  }
+}

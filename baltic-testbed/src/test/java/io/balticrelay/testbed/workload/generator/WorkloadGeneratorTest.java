@@ -1,0 +1,90 @@
+package io.balticrelay.testbed.workload.generator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.workload.Device;
+import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.Workload;
+import io.balticrelay.testbed.workload.WorkloadReader;
+import io.balticrelay.testbed.workload.WorkloadWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class WorkloadGeneratorTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource(Scenario.class)
+  void writesAValidAndReproducibleFileAtEverySizeAndDuration(Scenario scenario) throws IOException {
+    for (GeneratorOptions options :
+        List.of(
+            GeneratorOptions.of(20, 1),
+            GeneratorOptions.of(23, 2).withDurationSeconds(7),
+            GeneratorOptions.of(300, 3))) {
+      WorkloadWriter.write(
+          WorkloadGenerator.generate(scenario.getName(), options),
+          directory.resolve("workload.jsonl"));
+      assertThat(WorkloadReader.read(directory.resolve("workload.jsonl")).getEvents())
+          .isEqualTo(WorkloadGenerator.generate(scenario.getName(), options).getEvents());
+    }
+  }
+
+  @Test
+  void steadyHasTheStatedPopulationAndRates() {
+    Workload workload = WorkloadGenerator.generate("steady", GeneratorOptions.of(4_000, 1));
+    assertThat(workload.getChannelNames()).hasSize(10);
+    assertThat(workload.getPublicDevices())
+        .hasSize(40)
+        .allMatch(device -> device.deviceClass() == DeviceClass.LAPTOP);
+    assertThat(workload.getDevices())
+        .filteredOn(device -> device.natType() == NatType.SYMMETRIC)
+        .hasSize(800);
+    assertThat(workload.getDevices()).filteredOn(Device::isOnline).hasSizeBetween(1_270, 1_400);
+    assertThat(workload.getEvents())
+        .filteredOn(Event.Post.class::isInstance)
+        .hasSizeBetween(23_500, 24_500);
+    assertThat(workload.getContacts(0))
+        .hasSize(8)
+        .doesNotHaveDuplicates()
+        .allMatch(Device::isPublic);
+    for (Event event : workload.getEvents()) {
+      if (event instanceof Event.Online online) {
+        long absence =
+            online.timeMicros() - workload.getDevices().get(online.device()).syncedUntilMicros();
+        assertThat(Micros.toSeconds(absence)).isBetween(2_999.99, 3_000.01);
+      }
+    }
+  }
+
+  @Test
+  void overnightPhonesMissEightHoursOfThreeChannels() {
+    Workload workload = WorkloadGenerator.generate("overnight", GeneratorOptions.of(500, 1));
+    assertThat(workload.getDevices())
+        .filteredOn(device -> device.syncedUntilMicros() == -28_800 * Micros.SECOND)
+        .map(
+            device ->
+                device.channels().stream()
+                    .mapToInt(channel -> workload.getMessages(channel).getHistoryCount())
+                    .sum())
+        .hasSize(8)
+        .containsOnly(345_600, 115_200);
+  }
+
+  @Test
+  void churnRemoves30PercentOfTheContacts() {
+    Workload workload = WorkloadGenerator.generate("churn30", GeneratorOptions.of(1_000, 1));
+    assertThat(workload.getPublicDevices())
+        .filteredOn(
+            device ->
+                !workload.getTimeline(device.index()).getState(301 * Micros.SECOND).isOnline())
+        .hasSize(3);
+  }
+}
