@@ -2,10 +2,13 @@ package io.balticrelay.cli.testbed;
 
 import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.cli.http.Json;
+import io.balticrelay.testbed.bench.ApiBenchmark;
 import io.balticrelay.testbed.bench.CatchUpBenchmark;
+import io.balticrelay.testbed.bench.StoreBenchmark;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Measure real processes over loopback. Each benchmark prints one JSON line.",
-    subcommands = {BenchCommand.CatchUp.class})
+    subcommands = {BenchCommand.CatchUp.class, BenchCommand.Api.class, BenchCommand.Store.class})
 public final class BenchCommand {
   /** The history that a benchmark starts with. */
   static final class HistoryOptions {
@@ -71,8 +74,66 @@ public final class BenchCommand {
       CatchUpBenchmark benchmark =
           new CatchUpBenchmark(
               history.messageCount, history.authorCount, runCount, isWarm, history.jvmOptions);
-      System.out.println(Json.encode(benchmark.runBenchmark()));
-      return ExitCodes.SUCCESS;
+      return printResult(benchmark.runBenchmark());
     }
+  }
+
+  @Command(
+      name = "api",
+      description = {
+        "Read a history and post to it through the library, the HTTP API and the command line.",
+        "Three other processes hold the posts, and a post counts when it is saved."
+      },
+      footer = {
+        "",
+        "Example:",
+        "  baltic bench api --messages 2000 --authors 20 --payload-bytes 65536"
+      })
+  static final class Api implements Callable<Integer> {
+    @Mixin HistoryOptions history = new HistoryOptions();
+
+    @Option(
+        names = "--payload-bytes",
+        paramLabel = "N",
+        description = "The size of every payload. Default: ${DEFAULT-VALUE}.")
+    int payloadBytes = 1024;
+
+    @Option(
+        names = "--posts",
+        paramLabel = "N",
+        description = "The posts for each figure. Default: ${DEFAULT-VALUE}.")
+    int postCount = 500;
+
+    @Override
+    public Integer call() throws IOException {
+      return printResult(
+          new ApiBenchmark(
+                  history.messageCount,
+                  history.authorCount,
+                  payloadBytes,
+                  postCount,
+                  history.jvmOptions)
+              .runBenchmark());
+    }
+  }
+
+  @Command(
+      name = "store",
+      description = "Time the store alone: opening a log, serving it, and ingesting it with syncs.",
+      footer = {"", "Example:", "  baltic bench store --messages 345600"})
+  static final class Store implements Callable<Integer> {
+    @Mixin HistoryOptions history = new HistoryOptions();
+
+    @Override
+    public Integer call() throws IOException {
+      return printResult(
+          StoreBenchmark.runBenchmark(
+              history.messageCount, history.authorCount, history.jvmOptions));
+    }
+  }
+
+  private static int printResult(Map<String, ?> result) {
+    System.out.println(Json.encode(result));
+    return ExitCodes.SUCCESS;
   }
 }

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +44,14 @@ final class BenchFixture implements AutoCloseable {
   private final Authority authority = Authority.fromSeed(SEED);
   private final Workload workload;
   private final Path directory;
+  private final List<String> jvmOptions;
   private final List<Process> processes = new ArrayList<>();
   private final Thread shutdownHook = new Thread(this::releaseResources);
   private @Nullable HistoryCache history;
 
-  BenchFixture(int messageCount, int authorCount, int payloadBytes) throws IOException {
+  BenchFixture(int messageCount, int authorCount, int payloadBytes, List<String> jvmOptions)
+      throws IOException {
+    this.jvmOptions = jvmOptions;
     workload = createWorkload(messageCount, authorCount, payloadBytes);
     directory = Files.createTempDirectory("baltic-bench-");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
@@ -85,10 +89,14 @@ final class BenchFixture implements AutoCloseable {
     return populateStore(saveIdentity(authority.deriveDevice(0, DeviceClass.LAPTOP)));
   }
 
-  /** Starts a JVM with a node's options. */
-  synchronized Process startProcess(
-      String mainClassName, List<String> jvmOptions, List<String> arguments, boolean mergesErrors)
+  /** Starts a JVM with a node's options, whose standard error is this process's. */
+  Process startProcess(Class<?> mainClass, Object... arguments) throws IOException {
+    return startProcess(mainClass.getName(), false, arguments);
+  }
+
+  synchronized Process startProcess(String mainClassName, boolean mergesErrors, Object... values)
       throws IOException {
+    List<String> arguments = Stream.of(values).map(String::valueOf).toList();
     Process process =
         new ProcessBuilder(NodeJvm.createCommand(mainClassName, jvmOptions, arguments))
             .redirectError(ProcessBuilder.Redirect.INHERIT)

@@ -32,13 +32,9 @@ public record CatchUpBenchmark(
   /** Returns the parameters, the figures of the median run, and those of every run. */
   public Map<String, Object> runBenchmark() throws IOException {
     List<Map<String, Number>> runs = new ArrayList<>();
-    try (BenchFixture fixture = new BenchFixture(messageCount, authorCount, PAYLOAD_BYTES)) {
-      Process source =
-          fixture.startProcess(
-              CatchUpSource.class.getName(),
-              jvmOptions,
-              List.of(fixture.createHolder().toString()),
-              false);
+    try (BenchFixture fixture =
+        new BenchFixture(messageCount, authorCount, PAYLOAD_BYTES, jvmOptions)) {
+      Process source = fixture.startProcess(HolderProcess.class, fixture.createHolder());
       Number sourcePort = Measurements.readFrom(source).getValue("port");
       for (int index = 0; index < runCount; index++) {
         runs.add(runReceiver(fixture, sourcePort).getValues());
@@ -66,13 +62,11 @@ public record CatchUpBenchmark(
     for (int index = 0; index <= (isWarm ? WARM_UP_COUNT : 0); index++) {
       devices.add(fixture.createDevice(DeviceClass.PHONE));
     }
-    List<String> arguments =
+    Object[] arguments =
         Stream.concat(
                 Stream.of(System.currentTimeMillis(), sourcePort, messageCount), devices.stream())
-            .map(String::valueOf)
-            .toList();
-    Process receiver =
-        fixture.startProcess(CatchUpReceiver.class.getName(), jvmOptions, arguments, false);
+            .toArray();
+    Process receiver = fixture.startProcess(CatchUpReceiver.class, arguments);
     Measurements measurements = Measurements.readFrom(receiver);
     Measurements.awaitExit(receiver);
     fixture.verifyStore(devices.get(devices.size() - 1));

@@ -65,6 +65,15 @@ final class Measurements {
     return this;
   }
 
+  Measurements addRate(String name, long count, double seconds) {
+    return addCount(name, Math.round(count / seconds));
+  }
+
+  /** Adds the time since {@code startMillis}, which another process may have read. */
+  Measurements addSecondsSinceEpochMillis(String name, long startMillis) {
+    return addDecimal(name, (System.currentTimeMillis() - startMillis) / 1e3);
+  }
+
   /** Adds the peak resident set size of {@code process}, on Linux only. */
   Measurements addPeakRss(ProcessHandle process) throws IOException {
     Path status = Path.of("/proc", Long.toString(process.pid()), "status");

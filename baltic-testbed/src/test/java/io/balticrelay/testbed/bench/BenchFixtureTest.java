@@ -30,12 +30,12 @@ class BenchFixtureTest {
   @Test
   void acceptsOnlyCompleteAndIntactStore() throws IOException {
     Path holder;
-    try (BenchFixture fixture = new BenchFixture(50, 7, 100)) {
+    try (BenchFixture fixture = new BenchFixture(50, 7, 100, List.of())) {
       holder = fixture.createHolder();
       fixture.verifyStore(holder);
       assertThatThrownBy(() -> fixture.verifyStore(fixture.createDevice(DeviceClass.PHONE)))
           .hasMessage("expected 50 messages, got 0");
-      try (BenchFixture other = new BenchFixture(50, 7, 101)) {
+      try (BenchFixture other = new BenchFixture(50, 7, 101, List.of())) {
         assertThatThrownBy(() -> other.verifyStore(holder))
             .hasMessageContaining("offset 1 is unknown, altered");
       }
