@@ -49,8 +49,13 @@ public final class RelaySelector {
   boolean shouldOfferRelay(MemberId target) {
     return self.getDescriptor().isSymmetric()
         || unreachablePeers.contains(target)
-        || (consecutiveFailureCount >= SUSPICIOUS_FAILURE_COUNT
-            && self.getTimeMillis() - lastFailureMillis < FAILURE_MEMORY_MILLIS);
+        || isPunchingFailing();
+  }
+
+  /** Returns whether the latest punches towards other firewalled members have all failed. */
+  public boolean isPunchingFailing() {
+    return consecutiveFailureCount >= SUSPICIOUS_FAILURE_COUNT
+        && self.getTimeMillis() - lastFailureMillis < FAILURE_MEMORY_MILLIS;
   }
 
   /** Asks a random public member to relay {@code nonce}. Returns its address, or null. */

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ public final class Session {
   private @Nullable PeerDescriptor descriptor;
   private long receiveMillis;
   private long expiryMillis;
-  private boolean isGreeted;
+  private @Nullable InetSocketAddress observedAddress;
+  private @Nullable InetSocketAddress reportedAddress;
   private boolean isClosed;
 
   Session(
@@ -100,11 +102,22 @@ public final class Session {
     this.descriptor = descriptor;
   }
 
-  /** Records a {@link Hello} from the peer, and returns whether it is the first. */
-  public boolean markGreeted() {
-    boolean isFirst = !isGreeted;
-    isGreeted = true;
-    return isFirst;
+  /** Records where the peer sees this member, and returns where it did before, or null. */
+  public @Nullable InetSocketAddress replaceObservedAddress(InetSocketAddress address) {
+    InetSocketAddress previous = observedAddress;
+    observedAddress = address;
+    return previous;
+  }
+
+  /** Sends {@code descriptor} and the peer's address. */
+  public void sendHello(PeerDescriptor descriptor) {
+    reportedAddress = getPeerAddress();
+    send(new Hello(descriptor, reportedAddress));
+  }
+
+  /** Returns whether the peer's NAT has rebound since the last {@link #sendHello}. */
+  boolean hasPeerMoved() {
+    return !Objects.equals(reportedAddress, getPeerAddress());
   }
 
   /** Returns the members that the peer has said it can broker. */

@@ -50,7 +50,7 @@ public final class SessionTable {
     keepOpen(session);
     sessionsByConnection.put(connection, session);
     register(session);
-    sendHello(session);
+    session.sendHello(self.getDescriptor());
     return session;
   }
 
@@ -74,10 +74,6 @@ public final class SessionTable {
       close(previous);
     }
     table.put(session.getPeer(), session);
-  }
-
-  public void sendHello(Session session) {
-    session.send(new Hello(self.getDescriptor(), session.getPeerAddress()));
   }
 
   public void close(Session session) {
@@ -125,7 +121,8 @@ public final class SessionTable {
   }
 
   /**
-   * Closes the connections that are silent, idle, or not read by their peer.
+   * Closes the connections that are silent, idle, or not read by their peer, and tells peers their
+   * new addresses.
    *
    * @param stallMillis how long this process did not run; frames of that time are still unread
    */
@@ -147,6 +144,8 @@ public final class SessionTable {
           && nowMillis > session.getExpiryMillis()
           && !isInUse.test(session)) {
         close(session);
+      } else if (session.hasPeerMoved()) {
+        session.sendHello(self.getDescriptor());
       }
     }
   }

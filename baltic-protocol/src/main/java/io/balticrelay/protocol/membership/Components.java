@@ -34,6 +34,7 @@ final class Components {
   final LocalMember self;
   final NatDiscovery natDiscovery;
   final SessionTable sessions;
+  final RelaySelector relays;
   final PendingHandshakes pending;
   final Offerer offerer;
   final Answerer answerer;
@@ -59,7 +60,7 @@ final class Components {
     blocklist = new Blocklist(self);
     activeView = new ActiveView(self, sessions);
     passiveView = new PassiveView(self, sessions);
-    RelaySelector relays = new RelaySelector(self, sessions);
+    relays = new RelaySelector(self, sessions);
     pending = new PendingHandshakes(self, sessions, relays, events::onLinkOpened);
     offerer = new Offerer(self, sessions, pending, relays);
     answerer = new Answerer(self, sessions, pending, relays, this::checkOffer);

@@ -118,7 +118,7 @@ final class FrameRouter implements Transport.Listener {
     if (peerAddress != null) {
       parts.directory.add(new ContactRecord(peerAddress, peer, 0));
     }
-    if (session.markGreeted() && hello.observedAddress() != null) {
+    if (hello.observedAddress() != null) {
       parts.natDiscovery.onObservation(session, hello.observedAddress());
       service.applyNatType();
     }

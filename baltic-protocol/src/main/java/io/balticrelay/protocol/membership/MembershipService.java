@@ -102,6 +102,8 @@ public final class MembershipService implements Membership, Overlay, Components.
     parts.sessions.expireSessions(
         stallMillis,
         session -> parts.pending.isInUse(session) || parts.dialer.isAwaitingReply(session));
+    parts.natDiscovery.updateSuspicion(parts.relays.isPunchingFailing(), parts.sessions.getAll());
+    applyNatType();
     parts.election.onTick(stallMillis);
     parts.activeView.publishChanges();
     heartbeats.sendToAll();
@@ -165,6 +167,11 @@ public final class MembershipService implements Membership, Overlay, Components.
       parts.randomWalks.onJoined();
       parts.search.restart(Scopes.MEMBERSHIP);
     }
+    if (link.getDescriptor().isPublic()
+        && parts.activeView.select(other -> other.getDescriptor().isPublic()).isEmpty()) {
+      // Peers that a punch could not reach may now be reached through a relay.
+      parts.walker.forgetFailures();
+    }
     parts.activeView.add(link);
     heartbeats.send(session);
     parts.blocklist.sendSetHash(session, false);
@@ -226,7 +233,7 @@ public final class MembershipService implements Membership, Overlay, Components.
   private void updateDescriptor(List<ChannelId> channels) {
     parts.self.setDescriptor(parts.natDiscovery.getNatType(), channels);
     parts.election.onDescriptorChanged();
-    parts.sessions.getAll().forEach(parts.sessions::sendHello);
+    parts.sessions.getAll().forEach(session -> session.sendHello(getDescriptor()));
     requestMaintenance();
   }
 

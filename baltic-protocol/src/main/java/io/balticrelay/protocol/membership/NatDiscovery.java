@@ -3,19 +3,34 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
 import java.net.InetSocketAddress;
+import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Infers this member's NAT type from the addresses at which its peers see it. */
 final class NatDiscovery {
+  /**
+   * After a rebind, the peers that still reach this member report its new address within a tick.
+   */
+  private static final int REBIND_WINDOW_MILLIS = 2000;
+
+  /** How long failed punches are taken as a symmetric NAT, before punching is tried again. */
+  private static final int SUSPICION_MILLIS = 300_000;
+
+  private record Observation(Session observer, InetSocketAddress address, long timeMillis) {}
+
   private final LocalMember self;
   private final MembershipConfig.Reachability reachability;
   private final StateFile file;
   private NatType natType;
-  private @Nullable Session lastObserver;
-  private @Nullable InetSocketAddress lastAddress;
+  private @Nullable Observation last;
+  private long suspectedUntilMillis;
+
+  /** Whether {@link #natType} is what two peers have seen, and not the last process's guess. */
+  private boolean isConfirmed;
 
   NatDiscovery(LocalMember self, MembershipConfig.Reachability reachability) {
     this.self = self;
@@ -33,28 +48,60 @@ final class NatDiscovery {
   }
 
   NatType getNatType() {
-    return natType;
+    return natType == NatType.CONE && self.getTimeMillis() < suspectedUntilMillis
+        ? NatType.SYMMETRIC
+        : natType;
   }
 
   /** Compares the port that the peer of {@code observer} sees with the previous observer's. */
   void onObservation(Session observer, InetSocketAddress address) {
-    self.setExternalAddress(address);
-    // An observer that has been silent since this connection began may have seen another network.
-    if (natType != NatType.PUBLIC
-        && lastObserver != null
-        && lastAddress != null
-        && !lastObserver.getPeer().equals(observer.getPeer())
-        && lastObserver.getReceiveMillis() >= observer.getStartMillis()
-        && lastAddress.getAddress().equals(address.getAddress())) {
-      NatType observed =
-          lastAddress.getPort() == address.getPort() ? NatType.CONE : NatType.SYMMETRIC;
-      if (observed != natType) {
-        natType = observed;
-        file.write(writer -> writer.writeBoolean(observed == NatType.SYMMETRIC));
-      }
+    InetSocketAddress earlierAddress = observer.replaceObservedAddress(address);
+    if (address.equals(earlierAddress)) {
+      return;
     }
-    lastObserver = observer;
-    lastAddress = address;
+    self.setExternalAddress(address);
+    Observation previous = last;
+    last = new Observation(observer, address, self.getTimeMillis());
+    if (natType == NatType.PUBLIC
+        || previous == null
+        || previous.observer().getPeer().equals(observer.getPeer())
+        || !previous.address().getAddress().equals(address.getAddress())) {
+      return;
+    }
+    // The previous observation may be of another network.
+    if (earlierAddress == null
+        ? previous.observer().getReceiveMillis() < observer.getStartMillis()
+        : self.getTimeMillis() - previous.timeMillis() > REBIND_WINDOW_MILLIS) {
+      return;
+    }
+    isConfirmed = true;
+    suspectedUntilMillis = 0;
+    NatType observed =
+        previous.address().getPort() == address.getPort() ? NatType.CONE : NatType.SYMMETRIC;
+    if (observed != natType) {
+      natType = observed;
+      file.write(writer -> writer.writeBoolean(observed == NatType.SYMMETRIC));
+    }
+  }
+
+  /**
+   * Covers the member that only one contact observes: it acts as symmetric while its punches fail,
+   * but only as long as there is a public member to relay for it.
+   */
+  void updateSuspicion(boolean isPunchingFailing, Collection<Session> sessions) {
+    if (isConfirmed || (!isPunchingFailing && suspectedUntilMillis == 0)) {
+      return;
+    }
+    boolean hasRelay = false;
+    for (Session session : sessions) {
+      PeerDescriptor peer = session.getDescriptor();
+      hasRelay |= peer != null && peer.isPublic();
+    }
+    if (!hasRelay) {
+      suspectedUntilMillis = 0;
+    } else if (isPunchingFailing) {
+      suspectedUntilMillis = self.getTimeMillis() + SUSPICION_MILLIS;
+    }
   }
 
   /** Takes an unsolicited connection as proof of being public. Returns whether to accept it. */
@@ -73,9 +120,9 @@ final class NatDiscovery {
             && natType == NatType.CONE
             && self.getDescriptor().isLaptop();
     return isCandidate
-            && lastAddress != null
-            && self.getPorts().transport().getLocalAddresses().contains(lastAddress)
-        ? lastAddress
+            && last != null
+            && self.getPorts().transport().getLocalAddresses().contains(last.address())
+        ? last.address()
         : null;
   }
 }

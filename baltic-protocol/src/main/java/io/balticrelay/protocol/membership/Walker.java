@@ -12,6 +12,7 @@ import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class Walker {
   private static final int MAX_ATTEMPT_COUNT = 48;
   private static final int MAX_AVOIDED_COUNT = 1024;
   private static final int FAILURE_RETRY_MILLIS = 2000;
+  private static final int MAX_RETRY_DOUBLING_COUNT = 5;
   private static final int BASE_STEP_MILLIS = 250;
   private static final int STEP_ROUND_TRIP_COUNT = 5;
 
@@ -37,6 +39,7 @@ final class Walker {
   private final Blocklist blocklist;
   private final Runnable failureListener;
   private final ExpiringSet<MemberId> avoidedMembers;
+  private final Map<MemberId, Integer> failureCounts = new HashMap<>();
   private final Map<MemberId, Attempt> attempts = new LinkedHashMap<>();
 
   Walker(
@@ -76,6 +79,19 @@ final class Walker {
 
   void forgetFailures() {
     avoidedMembers.clear();
+    failureCounts.clear();
+  }
+
+  /**
+   * Counts an attempt that got no reply or no connection, and returns the delay before the next.
+   */
+  private int recordFailure(MemberId member) {
+    if (failureCounts.size() >= MAX_AVOIDED_COUNT) {
+      failureCounts.clear();
+    }
+    int doublingCount =
+        Math.min(MAX_RETRY_DOUBLING_COUNT, failureCounts.merge(member, 1, Integer::sum) - 1);
+    return self.addJitter(FAILURE_RETRY_MILLIS << doublingCount);
   }
 
   boolean isBusy() {
@@ -180,6 +196,7 @@ final class Walker {
       }
       attempts.remove(getTarget());
       passiveView.remove(getTarget());
+      failureCounts.remove(getTarget());
       Link link = activeView.get(getTarget());
       if (link != null) {
         link.origin = origin;
@@ -191,8 +208,7 @@ final class Walker {
       attempts.remove(getTarget());
       passiveView.remove(getTarget());
       avoidMember(
-          getTarget(),
-          refusal == null ? self.addJitter(FAILURE_RETRY_MILLIS) : refusal.retryAfterMillis());
+          getTarget(), refusal == null ? recordFailure(getTarget()) : refusal.retryAfterMillis());
       if (refusal != null) {
         for (PeerDescriptor alternative : refusal.alternatives()) {
           passiveView.add(new Route(alternative, Route.extendPath(route.brokers(), getTarget())));
