@@ -77,6 +77,7 @@
                     <exclude>META-INF/INDEX.LIST</exclude>
                     <exclude>META-INF/io.netty.versions.properties</exclude>
                     <exclude>META-INF/versions/**</exclude>
+                    <exclude>META-INF/native/*.so</exclude>
                     <exclude>module-info.class</exclude>
                   </excludes>
                 </filter>
@@ -90,6 +91,27 @@
                   </manifestEntries>
                 </transformer>
               </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- The Linux libraries are files, so that no start has to extract them from the jar. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeGroupIds>io.netty,org.conscrypt</includeGroupIds>
+              <includes>META-INF/native/*.so</includes>
+              <outputDirectory>${project.build.directory}/baltic/lib/native</outputDirectory>
+              <markersDirectory>${project.build.directory}/baltic/cache/markers</markersDirectory>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
             </configuration>
           </execution>
         </executions>

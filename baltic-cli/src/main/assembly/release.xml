@@ -9,8 +9,7 @@
       <directory>${project.build.directory}/baltic</directory>
       <outputDirectory/>
       <includes>
-        <include>lib/*.jar</include>
-        <include>lib/*.options</include>
+        <include>lib/**</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -24,7 +24,7 @@ final class ApiClient {
   private final String baseUrl;
   private final String token;
 
-  private ApiClient(String baseUrl, String token) {
+  ApiClient(String baseUrl, String token) {
     this.baseUrl = baseUrl;
     this.token = token;
   }

@@ -14,7 +14,8 @@ public final class NodeJvm {
   private NodeJvm() {}
 
   /**
-   * Returns a command that runs {@code mainClassName} with this JVM's class path.
+   * Returns a command that runs {@code mainClassName} with this JVM's class path and native
+   * libraries, and with the class-data sharing archive of the launcher that started this JVM.
    *
    * @param extraJvmOptions follow the default options, and so override them
    */
@@ -23,6 +24,11 @@ public final class NodeJvm {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readOptions());
+    command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+    String classArchive = System.getProperty("baltic.classArchive");
+    if (classArchive != null) {
+      command.add("-XX:SharedArchiveFile=" + classArchive);
+    }
     command.addAll(extraJvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClassName));
     command.addAll(arguments);

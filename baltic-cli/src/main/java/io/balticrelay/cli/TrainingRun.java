@@ -1,0 +1,42 @@
+package io.balticrelay.cli;
+
+import io.balticrelay.cli.device.NodeExercise;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+
+/**
+ * Loads the classes that node processes and clients use. The launcher runs it once, records the
+ * classes and makes its class-data sharing archive from them. See journal/process-start.md.
+ */
+public final class TrainingRun {
+  private static final int TIMEOUT_SECONDS = 60;
+
+  private TrainingRun() {}
+
+  /** Takes an empty directory for the devices, which the caller deletes. */
+  public static void main(String[] arguments) throws Exception {
+    CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .execute(() -> System.exit(ExitCodes.FAILURE));
+    BalticCommand.createCommandLine().parseArgs("node", "run", "--data", ".", "--firewall", "cone");
+    NodeExercise.runNodes(Path.of(arguments[0]));
+    loadProjectClasses();
+  }
+
+  /** Covers the paths that a short run does not take, and the testbed's node processes. */
+  private static void loadProjectClasses() throws IOException, ClassNotFoundException {
+    try (JarFile jar = new JarFile(System.getProperty("java.class.path"))) {
+      for (JarEntry entry : Collections.list(jar.entries())) {
+        String name = entry.getName();
+        if (name.startsWith("io/balticrelay/") && name.endsWith(".class")) {
+          String className = name.substring(0, name.lastIndexOf('.')).replace('/', '.');
+          Class.forName(className, false, TrainingRun.class.getClassLoader());
+        }
+      }
+    }
+  }
+}

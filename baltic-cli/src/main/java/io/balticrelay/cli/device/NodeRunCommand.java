@@ -1,0 +1,173 @@
+package io.balticrelay.cli.device;
+
+import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.http.ApiServer;
+import io.balticrelay.node.Addresses;
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.NodeBuilder;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
+import io.balticrelay.testbed.firewall.Firewall;
+import io.balticrelay.testbed.firewall.NatBehavior;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code baltic node run}: a node and its HTTP API, for the lifetime of the process. */
+@Command(
+    name = "run",
+    description = "Run the node and its HTTP API until SIGINT or SIGTERM.",
+    footer = {
+      "",
+      "Examples:",
+      "  baltic node run --data laptop1 --listen 0.0.0.0:7400 --firewall public",
+      "  baltic node run --data phone1 --contact 127.0.0.1:7400 --follow crew"
+    })
+public final class NodeRunCommand implements Callable<Integer> {
+  private static final int CLOSE_TIMEOUT_MILLIS = 10_000;
+
+  @Mixin DataOption data = new DataOption();
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "The UDP address. Default: a free port on all interfaces.")
+  String listenAddress = "0.0.0.0:0";
+
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "The address of the HTTP API. Default: a free port on loopback.")
+  String httpAddress = "127.0.0.1:0";
+
+  @Option(
+      names = "--contact",
+      paramLabel = "HOST:PORT",
+      description = "A public member through which to join. Repeatable.")
+  List<String> contacts = new ArrayList<>();
+
+  @Option(
+      names = "--follow",
+      paramLabel = "CHANNEL",
+      description = "A channel to follow, from now on. Repeatable.")
+  List<String> channels = new ArrayList<>();
+
+  @Option(
+      names = "--firewall",
+      paramLabel = "public|cone|symmetric",
+      description =
+          "Simulate this NAT in front of the socket; public filters nothing and makes the node a contact."
+              + " Default: simulate nothing, and discover the reachability.")
+  @Nullable NatBehavior firewall;
+
+  @Option(names = "--offline", description = "Stay offline until 'baltic connect'.")
+  boolean isOffline;
+
+  /**
+   * Parses a plainly valid {@code node run} without picocli, whose start-up would double the time
+   * to the first packet (journal/process-start.md). Returns null for anything else, including help
+   * and every mistake, which picocli then handles.
+   */
+  public static @Nullable NodeRunCommand parsePlainArguments(String[] arguments) {
+    if (arguments.length < 2 || !arguments[0].equals("node") || !arguments[1].equals("run")) {
+      return null;
+    }
+    NodeRunCommand command = new NodeRunCommand();
+    Set<String> seenNames = new HashSet<>();
+    for (int index = 2; index < arguments.length; index++) {
+      String name = arguments[index];
+      if (!seenNames.add(name) && !name.equals("--contact") && !name.equals("--follow")) {
+        return null;
+      }
+      if (name.equals("--offline")) {
+        command.isOffline = true;
+      } else if (++index == arguments.length || !command.setOption(name, arguments[index])) {
+        return null;
+      }
+    }
+    return seenNames.contains("--data") ? command : null;
+  }
+
+  private boolean setOption(String name, String value) {
+    try {
+      switch (name) {
+        case "--data" -> data.directory = Path.of(value);
+        case "--listen" -> listenAddress = value;
+        case "--http" -> httpAddress = value;
+        case "--contact" -> contacts.add(value);
+        case "--follow" -> channels.add(value);
+        case "--firewall" -> firewall = NatBehavior.valueOf(value.toUpperCase(Locale.ROOT));
+        default -> {
+          return false;
+        }
+      }
+      return !value.startsWith("-");
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  @Override
+  @SuppressWarnings("try") // addressFile is held for its lock.
+  public Integer call() throws IOException, InterruptedException {
+    InetSocketAddress apiAddress = Addresses.parse(httpAddress);
+    CountDownLatch shutdownLatch = new CountDownLatch(1);
+    Thread mainThread = Thread.currentThread();
+    try (BalticNode node = startNode();
+        ApiServer server =
+            ApiServer.start(node, apiAddress, DeviceIdentity.readApiToken(data.directory));
+        FileChannel addressFile =
+            ApiAddressFile.publishAddress(data.directory, server.getAddress())) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitClose(shutdownLatch, mainThread)));
+      System.err.println(
+          "member "
+              + node.getId()
+              + " listens on UDP "
+              + Addresses.format(node.getStatus().join().addresses().get(0))
+              + " and http://"
+              + Addresses.format(server.getAddress()));
+      shutdownLatch.await();
+    }
+    // A requested stop is a success, whereas the JVM would exit with 128 plus the signal number.
+    Runtime.getRuntime().halt(ExitCodes.SUCCESS);
+    return ExitCodes.SUCCESS;
+  }
+
+  BalticNode startNode() throws IOException {
+    NodeBuilder builder =
+        BalticNode.builder(data.directory)
+            .setListenAddress(Addresses.parse(listenAddress))
+            .setOffline(isOffline);
+    contacts.forEach(contact -> builder.addContact(Addresses.parse(contact)));
+    channels.forEach(builder::addChannel);
+    if (firewall == NatBehavior.PUBLIC) {
+      builder.setReachability(Reachability.PUBLIC);
+    } else if (firewall != null) {
+      builder
+          .setReachability(Reachability.FIREWALLED)
+          .setPacketHandler(new Firewall(firewall).createHandler());
+    }
+    return builder.start();
+  }
+
+  private static void awaitClose(CountDownLatch shutdownLatch, Thread mainThread) {
+    shutdownLatch.countDown();
+    try {
+      mainThread.join(CLOSE_TIMEOUT_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
