@@ -199,7 +199,8 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     DatagramPacket packet = (DatagramPacket) message;
     QuicConnection connection = connections.getByVirtualAddress(packet.recipient());
-    if (connection == null) {
+    // Netty follows each close with an empty datagram, only to learn when it was flushed.
+    if (connection == null || !packet.content().isReadable()) {
       packet.release();
     } else {
       connection.getPath().sendPacket(packet.content());

@@ -4,7 +4,6 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -243,7 +242,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
       if (channel.isActive()) {
         writeLane(Lane.CONTROL.ordinal());
       }
-      channel.close(true, 0, Unpooled.EMPTY_BUFFER);
+      channel.close();
     }
     state = State.TERMINATED;
     for (LaneWriter lane : lanes) {

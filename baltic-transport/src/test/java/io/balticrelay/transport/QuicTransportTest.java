@@ -198,6 +198,18 @@ class QuicTransportTest {
   }
 
   @Test
+  void sendsNoEmptyDatagramWhenClosing() throws InterruptedException {
+    List<Integer> packetSizes = new ArrayList<>();
+    dialerTap.isDropped = packet -> !packetSizes.add(packet.content().readableBytes());
+    assertExchangesFrames(dialer.dialContact(acceptor));
+
+    dialer.transport.close().syncUninterruptibly();
+
+    takeNext(acceptor.closed);
+    assertThat(packetSizes).isNotEmpty().doesNotContain(0);
+  }
+
+  @Test
   void reportsNoConnectionBetweenDeployments() throws InterruptedException {
     TestEndpoint outsider = createEndpoint(createKeys(DEPLOYMENT + 1), null);
 
