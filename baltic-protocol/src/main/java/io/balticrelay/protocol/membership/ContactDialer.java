@@ -153,8 +153,12 @@ final class ContactDialer {
     return dialCount + dialFirst(entries, limit - dialCount, Join.Purpose.ENTER);
   }
 
-  /** Expires dials, and starts the periodic ones of a member that has links. */
-  void onTick(boolean isMembershipLeader) {
+  /**
+   * Expires dials, and starts the periodic ones of a member that has links.
+   *
+   * @param isPunchingFailing whether new links probably need a relay
+   */
+  void onTick(boolean isMembershipLeader, boolean isPunchingFailing) {
     long nowMillis = self.getTimeMillis();
     for (Connection connection : new ArrayList<>(dials.keySet())) {
       if (nowMillis - Objects.requireNonNull(dials.get(connection)).startMillis()
@@ -171,13 +175,38 @@ final class ContactDialer {
       nextProbeMillis =
           nowMillis
               + self.addJitter(isMembershipLeader ? LEADER_PROBE_MILLIS : CONTACT_PROBE_MILLIS);
-      List<ContactDirectory.Entry> entries = getDialableEntries();
-      entries.sort(Comparator.comparingLong(entry -> entry.dialMillis));
-      dialFirst(entries, isMembershipLeader ? 2 : 1, Join.Purpose.PROBE);
+      dialLeastRecent(isMembershipLeader ? 2 : 1);
     }
     if (own.isLaptop() && own.natType() == NatType.CONE) {
       maintainStandby(own);
     }
+    if (!own.isPublic()
+        && (own.isSymmetric()
+            || isPunchingFailing
+            || activeView.select(link -> !link.isRelayed()).isEmpty())) {
+      keepPublicPeer();
+    }
+  }
+
+  /** Stays connected to one public member, which can relay and sees this member's address. */
+  private void keepPublicPeer() {
+    for (Session session : sessions.getAll()) {
+      PeerDescriptor peer = session.getDescriptor();
+      if (peer != null
+          && peer.isPublic()
+          && !session.isRelayed()
+          && sessions.isResponsive(session)) {
+        sessions.keepOpen(session);
+        return;
+      }
+    }
+    dialLeastRecent(2);
+  }
+
+  private void dialLeastRecent(int limit) {
+    List<ContactDirectory.Entry> entries = getDialableEntries();
+    entries.sort(Comparator.comparingLong(entry -> entry.dialMillis));
+    dialFirst(entries, limit, Join.Purpose.PROBE);
   }
 
   private void maintainStandby(PeerDescriptor own) {

@@ -165,6 +165,10 @@ final class FrameRouter implements Transport.Listener {
       }
     } else if (frame instanceof JoinReply reply) {
       parts.dialer.onJoinReply(session, reply);
+      if (parts.relays.isPunchingFailing()) {
+        // Peers that a punch could not reach may now be reached through this contact as a relay.
+        parts.walker.forgetFailures();
+      }
       service.requestMaintenance();
     } else {
       return false;

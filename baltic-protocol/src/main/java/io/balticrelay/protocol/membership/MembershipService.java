@@ -107,7 +107,8 @@ public final class MembershipService implements Membership, Overlay, Components.
     parts.election.onTick(stallMillis);
     parts.activeView.publishChanges();
     heartbeats.sendToAll();
-    parts.dialer.onTick(parts.election.isLeader(Scopes.MEMBERSHIP));
+    parts.dialer.onTick(
+        parts.election.isLeader(Scopes.MEMBERSHIP), parts.relays.isPunchingFailing());
     if (!parts.activeView.isEmpty()) {
       parts.randomWalks.onTick();
       if (++tickCount % TICKS_PER_RELEASE == 0) {
@@ -167,11 +168,7 @@ public final class MembershipService implements Membership, Overlay, Components.
       parts.randomWalks.onJoined();
       parts.search.restart(Scopes.MEMBERSHIP);
     }
-    if (link.getDescriptor().isPublic()
-        && parts.activeView.select(other -> other.getDescriptor().isPublic()).isEmpty()) {
-      // Peers that a punch could not reach may now be reached through a relay.
-      parts.walker.forgetFailures();
-    }
+
     parts.activeView.add(link);
     heartbeats.send(session);
     parts.blocklist.sendSetHash(session, false);
