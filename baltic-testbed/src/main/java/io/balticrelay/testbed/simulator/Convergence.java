@@ -57,6 +57,9 @@ public final class Convergence {
     if (membership.getState() != Membership.State.CONNECTED) {
       problems.add(device.id() + " is " + membership.getState());
     }
+    if (membership.getCounters().getOrDefault("peers_rejected", 0L) > 0) {
+      problems.add(device.id() + " has rejected an honest peer");
+    }
     if (!device.isPublic() && auxiliaryCount > STANDBY_CONNECTION_COUNT) {
       problems.add(device.id() + " has " + auxiliaryCount + " old connections that are not links");
     }

@@ -62,7 +62,7 @@ final class ObserverAdapter implements Membership.Listener, Messaging.Listener {
 
   @Override
   public void onPeerRejected(MemberId peer, String reason) {
-    throw new IllegalStateException("the honest member " + peer + " was rejected: " + reason);
+    tap.traceLine(() -> "rejects " + peer + ": " + reason);
   }
 
   @Override

@@ -89,6 +89,11 @@ public final class SimulatedDevice {
     return context.host();
   }
 
+  /** Returns the monotonic time of the current process. */
+  public long getClockMillis() {
+    return getProcess().getTimeMillis();
+  }
+
   public SimulatedTransport getTransport() {
     return getInstance().transport();
   }

@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator.faults;
 
+import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.simulator.Convergence;
 import io.balticrelay.testbed.simulator.Problems;
 import io.balticrelay.testbed.simulator.SimulatedDevice;
@@ -24,6 +25,11 @@ public final class RandomFaultRun {
       SimulationOptions.DEFAULT.withWarmUpMicros(30 * Micros.SECOND).withCodec();
   private static final double MAX_FULL_SECONDS = 8;
 
+  /** In the last seconds of a run, a device sends little more than a heartbeat on each link. */
+  private static final long IDLE_SECONDS = 20;
+
+  private static final long MAX_IDLE_FRAMES_PER_SECOND = 30;
+
   private final long seed;
   private final Workload workload;
 
@@ -46,8 +52,17 @@ public final class RandomFaultRun {
     try (Simulation simulation = new Simulation(workload, OPTIONS)) {
       simulation.startTrace(tracedDevices, output);
       injectDiskFaults(simulation, output);
+      simulation.runUntil(workload.getDurationMicros() - IDLE_SECONDS * Micros.SECOND);
+      long earlierFrameCount = simulation.getFrameStatistics().countFrames(Frame.class);
       List<String> problems = new ArrayList<>(Problems.describeViolations(simulation.finish()));
       problems.addAll(Convergence.findProblems(simulation));
+      long idleRate =
+          (simulation.getFrameStatistics().countFrames(Frame.class) - earlierFrameCount)
+              / IDLE_SECONDS
+              / workload.getDevices().size();
+      if (idleRate > MAX_IDLE_FRAMES_PER_SECOND) {
+        problems.add("the idle fleet sends " + idleRate + " frames per device and second");
+      }
       return problems;
     } catch (SimulationException e) {
       StackTraceElement[] frames = Objects.requireNonNull(e.getCause()).getStackTrace();

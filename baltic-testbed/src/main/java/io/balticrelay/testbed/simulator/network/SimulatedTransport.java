@@ -5,9 +5,11 @@ import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,14 @@ public final class SimulatedTransport implements Transport {
     return connections.values().stream()
         .filter(connection -> connection.startMicros <= limitMicros)
         .count();
+  }
+
+  /** Returns the bytes that wait in all connections' lanes. */
+  public long getQueuedBytes() {
+    return connections.values().stream()
+        .flatMapToLong(
+            connection -> Arrays.stream(Lane.values()).mapToLong(connection::getQueuedBytes))
+        .sum();
   }
 
   @Override
