@@ -3,29 +3,51 @@ package io.balticrelay.transport;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts one inbound stream into frames, each in a heap array of its own. */
+/**
+ * Cuts one inbound stream into frames, each in a heap array of its own. The stream is read once per
+ * batch of packets instead of once per packet (journal/transport-cpu.md).
+ */
 final class LaneReader extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_LENGTH_SHIFT = 14;
 
+  private static final RecvByteBufAllocator READ_ALLOCATOR =
+      new FixedRecvByteBufAllocator(32 << 10);
+
+  private final Channel stream;
   private final Consumer<ByteBuffer> frameConsumer;
+  private boolean isReadPending;
   private int length;
   private int lengthShift;
   private byte @Nullable [] frame;
   private int filledBytes;
 
-  LaneReader(Consumer<ByteBuffer> frameConsumer) {
+  LaneReader(Channel stream, Consumer<ByteBuffer> frameConsumer) {
     super(ByteBuf.class);
+    this.stream = stream;
     this.frameConsumer = frameConsumer;
+    stream.config().setAutoRead(false).setRecvByteBufAllocator(READ_ALLOCATOR);
+  }
+
+  /** Reads all that has arrived. The last read stays pending, and takes the next packet's bytes. */
+  void readAvailable() {
+    while (!isReadPending) {
+      isReadPending = true;
+      stream.read();
+    }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    isReadPending = false;
     while (bytes.isReadable()) {
       byte[] current = frame;
       if (current == null) {

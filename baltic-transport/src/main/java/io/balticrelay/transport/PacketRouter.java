@@ -41,6 +41,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
   private final RecentMap<InetSocketAddress> earlySources = new RecentMap<>(MAX_EARLY_SOURCE_COUNT);
 
   private final Runnable flushTask = this::flushTurn;
+  private final AckDelay ackDelay = new AckDelay(flushTask);
 
   @SuppressWarnings("NullAway.Init") // Set when the pipeline is built.
   private ChannelHandlerContext context;
@@ -147,6 +148,8 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
 
   private void passToCodec(QuicConnection connection, ByteBuf packet) {
     long localId = connection.getLocalId();
+    connection.requestFlush();
+    ackDelay.recordPacket(packet.readableBytes(), connection.getFirstRoundTripMillis());
     // Each codec consumes every packet, so the client codec is reached from behind the other.
     (ConnectionIds.isAcceptor(localId) ? context : serverCodecContext)
         .fireChannelRead(
@@ -182,9 +185,13 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
     try {
       do {
         for (QuicConnection next; (next = connectionsToFlush.poll()) != null; ) {
-          next.flush();
+          if (next.flush()) {
+            ackDelay.endWait();
+          }
         }
-        completeCodecReads();
+        if (!ackDelay.tryWait(context.executor())) {
+          completeCodecReads();
+        }
       } while (!connectionsToFlush.isEmpty());
     } finally {
       isFlushPending = false;

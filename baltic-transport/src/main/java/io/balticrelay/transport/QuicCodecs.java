@@ -19,7 +19,10 @@ import java.util.concurrent.TimeUnit;
 final class QuicCodecs {
   private static final int IDLE_TIMEOUT_MILLIS = 60_000;
   private static final String APPLICATION_PROTOCOL = "baltic/1";
-  private static final int MAX_PACKET_BYTES = 1350;
+  private static final String PACKET_SIZE_PROPERTY = "baltic.maxPacketBytes";
+  private static final int DEFAULT_PACKET_BYTES = 1350;
+  private static final int MIN_PACKET_BYTES = 1200;
+  private static final int MAX_PACKET_BYTES = 16_000;
   private static final int INITIAL_WINDOW_PACKETS = 64;
   private static final int STREAM_WINDOW_BYTES = 8 << 20;
   private static final int CONNECTION_WINDOW_BYTES = 12 << 20;
@@ -53,17 +56,42 @@ final class QuicCodecs {
         .applicationProtocols(APPLICATION_PROTOCOL)
         .option(BoringSSLContextOption.SIGNATURE_ALGORITHMS, new String[] {"ed25519"})
         .option(BoringSSLContextOption.GROUPS, new String[] {"x25519"});
+    int packetBytes = getPacketBytes();
     return codec
         .sslContext(tls.build())
         .localConnectionIdLength(ConnectionIds.ID_BYTES)
         .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
         .initialCongestionWindowPackets(INITIAL_WINDOW_PACKETS)
-        .maxSendUdpPayloadSize(MAX_PACKET_BYTES)
+        .maxSendUdpPayloadSize(packetBytes)
+        .maxRecvUdpPayloadSize(packetBytes)
         .maxIdleTimeout(IDLE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .initialMaxData(CONNECTION_WINDOW_BYTES)
         .initialMaxStreamDataUnidirectional(STREAM_WINDOW_BYTES)
         .initialMaxStreamsUnidirectional(Lane.values().length)
         .grease(false);
+  }
+
+  /**
+   * Returns the largest UDP payload; a link uses the lower value of its two ends. 16,000 bytes cut
+   * the CPU time of a loopback transfer to a fraction, but packets above a path's MTU are
+   * fragmented or lost, so raise it only where every path has jumbo frames
+   * (journal/transport-cpu.md).
+   */
+  private static int getPacketBytes() {
+    String text = System.getProperty(PACKET_SIZE_PROPERTY);
+    int packetBytes =
+        text == null ? DEFAULT_PACKET_BYTES : Integer.getInteger(PACKET_SIZE_PROPERTY, 0);
+    if (packetBytes < MIN_PACKET_BYTES || packetBytes > MAX_PACKET_BYTES) {
+      throw new IllegalArgumentException(
+          PACKET_SIZE_PROPERTY
+              + " must be from "
+              + MIN_PACKET_BYTES
+              + " to "
+              + MAX_PACKET_BYTES
+              + ", got "
+              + text);
+    }
+    return packetBytes;
   }
 
   /** Derives the acceptor's id from the dialer's. */

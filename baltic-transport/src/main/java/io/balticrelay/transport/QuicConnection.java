@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -17,6 +18,8 @@ import io.netty.handler.codec.quic.QuicStreamType;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   private final LaneWriter[] lanes = {
     new LaneWriter(4 << 20), new LaneWriter(16 << 20), new LaneWriter(32 << 20)
   };
+  private final List<LaneReader> readers = new ArrayList<>();
   private State state = State.CONNECTING;
   private @Nullable MemberId peer;
   private @Nullable QuicChannel channel;
@@ -73,6 +77,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   private boolean isFlushRequested;
   private int streamCount;
   private int roundTripMillis;
+  private int firstRoundTripMillis;
   private long roundTripExpiryNanos = System.nanoTime();
 
   /** With {@code expectedPeer} null, any member of the deployment is accepted. */
@@ -181,6 +186,11 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     return roundTripMillis;
   }
 
+  /** Returns the handshake's round-trip time, or 0 before its end. */
+  int getFirstRoundTripMillis() {
+    return firstRoundTripMillis;
+  }
+
   @Override
   public void close() {
     isKnownToListener = false;
@@ -201,40 +211,53 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     return state == State.CONNECTING || state == State.ESTABLISHED;
   }
 
-  private void requestFlush() {
+  void requestFlush() {
     if (!isFlushRequested) {
       isFlushRequested = true;
       owner.requestFlush(this);
     }
   }
 
-  /** Writes the queued frames, or completes a close. */
-  void flush() {
+  /**
+   * Reads the frames that arrived, and then writes the queued ones or completes a close.
+   *
+   * @return whether the codec may have more than acknowledgements to send
+   */
+  boolean flush() {
+    for (int index = 0; index < readers.size() && state == State.ESTABLISHED; index++) {
+      readers.get(index).readAvailable();
+    }
     isFlushRequested = false;
-    if (state == State.ESTABLISHED) {
-      for (int index = 0; index < lanes.length; index++) {
-        writeLane(index);
-      }
-    } else if (state == State.CLOSING) {
+    if (state == State.CLOSING) {
       terminate();
     }
+    if (state != State.ESTABLISHED) {
+      return true;
+    }
+    boolean hasData = false;
+    for (int index = 0; index < lanes.length; index++) {
+      hasData |= writeLane(index);
+    }
+    return hasData;
   }
 
-  private void writeLane(int index) {
+  /** Returns false if the lane had nothing to write. */
+  private boolean writeLane(int index) {
     if (channel == null || lanes[index].getQueuedBytes() == 0) {
-      return;
+      return false;
     }
     // Streams are numbered in the order of their creation.
     for (; streamCount <= index; streamCount++) {
       QuicStreamChannel stream = channel.createStream(QuicStreamType.UNIDIRECTIONAL, null).getNow();
       if (stream == null) {
         fail("the peer allows no stream " + streamCount);
-        return;
+        return true;
       }
       stream.updatePriority(new QuicStreamPriority(streamCount, false));
       lanes[streamCount].setStream(stream);
     }
     lanes[index].writeFrames();
+    return true;
   }
 
   private void terminate() {
@@ -242,7 +265,8 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
       if (channel.isActive()) {
         writeLane(Lane.CONTROL.ordinal());
       }
-      channel.close();
+      // An application close: a transport close may use handshake keys that the peer has dropped.
+      channel.close(true, 0, Unpooled.EMPTY_BUFFER);
     }
     state = State.TERMINATED;
     for (LaneWriter lane : lanes) {
@@ -272,14 +296,19 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     isKnownToListener = true;
     stopProbing();
     path.markEstablished();
+    firstRoundTripMillis = getRoundTripMillis();
     requestFlush();
     owner.onEstablished(this);
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object stream) {
-    ((QuicStreamChannel) stream).pipeline().addLast(new LaneReader(this::onFrameBytes));
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    QuicStreamChannel stream = (QuicStreamChannel) message;
+    LaneReader reader = new LaneReader(stream, this::onFrameBytes);
+    readers.add(reader);
+    stream.pipeline().addLast(reader);
     context.fireChannelRead(stream); // The pipeline's tail registers the stream.
+    requestFlush();
   }
 
   private void onFrameBytes(ByteBuffer frame) {

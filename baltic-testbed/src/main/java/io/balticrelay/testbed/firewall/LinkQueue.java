@@ -19,6 +19,9 @@ final class LinkQueue {
   /** Release times are rounded to the nearest tick, so that one wake-up serves many packets. */
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** A coarser tick for packets that wait in a backlog anyway, at least twice this long. */
+  private static final long BACKLOG_TICK_NANOS = 4 * TICK_NANOS;
+
   private final ArrayDeque<TimedPacket> packets = new ArrayDeque<>();
   private final EventExecutor executor;
   private final Consumer<DatagramPacket> receiver;
@@ -56,8 +59,9 @@ final class LinkQueue {
       return false;
     }
     busyUntilNanos = now + waitNanos + (long) (ipBytes * nanosPerByte);
-    long dueNanos = busyUntilNanos + (long) (delayMillis * 1e6) + TICK_NANOS / 2;
-    dueNanos -= Math.floorMod(dueNanos, TICK_NANOS);
+    long tickNanos = waitNanos < 2 * BACKLOG_TICK_NANOS ? TICK_NANOS : BACKLOG_TICK_NANOS;
+    long dueNanos = busyUntilNanos + (long) (delayMillis * 1e6) + tickNanos / 2;
+    dueNanos -= Math.floorMod(dueNanos, tickNanos);
     packets.add(new TimedPacket(packet, dueNanos));
     setTimer(now);
     return true;
@@ -67,7 +71,8 @@ final class LinkQueue {
   long getDrainNanos() {
     return packets.isEmpty()
         ? 0
-        : Math.max(0, packets.getLast().dueNanos() - executor.ticker().nanoTime()) + TICK_NANOS;
+        : Math.max(0, packets.getLast().dueNanos() - executor.ticker().nanoTime())
+            + BACKLOG_TICK_NANOS;
   }
 
   void clear() {

@@ -48,8 +48,8 @@ class LinkQueueTest {
     advanceMillis(25);
     assertThat(released).isEmpty();
     advanceMillis(50);
-    assertThat(released).hasSizeBetween(49, 50);
-    advanceMillis(52);
+    assertThat(released).hasSizeBetween(48, 52); // Half a tick either way.
+    advanceMillis(54);
     assertThat(released).hasSize(101);
   }
 

@@ -70,8 +70,7 @@ final class TransportBenchmark {
         }
       }
       case "live" ->
-          new TransportBenchmark(values[0], AccessLink.IDEAL, AccessLink.IDEAL)
-              .measureLive(values[1], values[2]);
+          new TransportBenchmark(values[0], LAPTOP, LAPTOP).measureLive(values[1], values[2]);
       default -> throw new IllegalArgumentException("unknown benchmark " + arguments[0]);
     }
   }
