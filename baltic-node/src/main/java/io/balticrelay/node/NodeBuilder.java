@@ -11,11 +11,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Configures and starts a {@link BalticNode}. Each method validates its argument at once. */
 public final class NodeBuilder {
+  final CompletableFuture<?> preloading = Preloader.startLoading();
   final Path dataDirectory;
   final Set<InetSocketAddress> contacts = new LinkedHashSet<>();
   final Set<String> channels = new LinkedHashSet<>();

@@ -4,9 +4,11 @@ import io.balticrelay.node.identity.Crypto;
 import io.balticrelay.node.identity.DeviceAuthenticator;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.ProtocolNode;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.MembershipConfig;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.transport.DeviceKeys;
@@ -18,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
@@ -63,6 +66,8 @@ final class NodeEngine {
   private NodeEngine(NodeBuilder settings, Deque<AutoCloseable> resources) throws IOException {
     this.resources = resources;
     identity = DeviceIdentity.load(settings.dataDirectory);
+    // Netty has cyclic class initializers, which can deadlock if two threads enter them.
+    settings.preloading.join();
     if (settings.runtime == null) {
       int processorCount = Runtime.getRuntime().availableProcessors();
       runtime = new NodeRuntime(1, Math.min(MAX_CRYPTO_THREAD_COUNT, processorCount));
@@ -86,6 +91,9 @@ final class NodeEngine {
     subscriptions = new Subscriptions(store, runtime.getDiskExecutor());
     NodeConfiguration configuration = new NodeConfiguration(settings.dataDirectory);
     followedChannels = new FollowedChannels(configuration);
+    Set<String> channelNames = new HashSet<>(followedChannels.getAll().keySet());
+    channelNames.addAll(settings.channels);
+    runtime.getDiskExecutor().execute(() -> preloadLogs(channelNames));
     MembershipConfig membershipConfig =
         new MembershipConfig(
             identity.getDeviceClass(),
@@ -111,6 +119,15 @@ final class NodeEngine {
         new PostTracker(
             identity.getMemberId(), protocol.getMessaging(), store, calls, followedChannels);
     runOnEventLoop(() -> startProtocol(settings.isOffline));
+  }
+
+  /** Opens the logs while the socket is bound. The protocol thread waits for any that is late. */
+  private void preloadLogs(Set<String> channelNames) {
+    try {
+      channelNames.forEach(name -> store.getReader(ChannelId.fromName(name)));
+    } catch (StoreException e) {
+      LoggerFactory.getLogger(BalticNode.class).debug("the protocol will open the log again", e);
+    }
   }
 
   private PostTracker getPosts() {

@@ -34,7 +34,7 @@ public final class Subscription implements AutoCloseable {
   // Guarded by this.
   private CompletableFuture<List<Message>> request = CompletableFuture.completedFuture(List.of());
   private boolean acceptsEmptyBatch;
-  private boolean shouldRead;
+  private boolean shouldRead = true;
   private boolean isTaskRunning;
   private @Nullable BalticException closeReason;
 
@@ -87,7 +87,11 @@ public final class Subscription implements AutoCloseable {
   /** Reports that the channel has more durable messages. Never blocks on the reader. */
   synchronized void onDelivery() {
     shouldRead = true;
-    if (!isTaskRunning && !request.isDone() && closeReason == null) {
+    startTask();
+  }
+
+  private synchronized void startTask() {
+    if (shouldRead && !isTaskRunning && !request.isDone() && closeReason == null) {
       isTaskRunning = true;
       diskExecutor.execute(this::serveRequests);
     }
@@ -100,7 +104,8 @@ public final class Subscription implements AutoCloseable {
     if (request.isDone()) {
       request = new CompletableFuture<>();
       this.acceptsEmptyBatch = acceptsEmptyBatch;
-      onDelivery();
+      shouldRead |= acceptsEmptyBatch;
+      startTask();
     }
     return request;
   }
@@ -118,20 +123,36 @@ public final class Subscription implements AutoCloseable {
         currentRequest = request;
         mayBeEmpty = acceptsEmptyBatch;
       }
-      try {
-        List<Message> batch = readBatch();
-        long lastOffset = batch.isEmpty() ? offset : batch.get(batch.size() - 1).offset();
-        if ((mayBeEmpty || !batch.isEmpty()) && currentRequest.complete(batch)) {
-          offset = lastOffset;
-        }
-      } catch (RuntimeException e) {
-        currentRequest.completeExceptionally(e);
+      if (serveRequest(currentRequest, mayBeEmpty)) {
+        onDelivery();
       }
     }
   }
 
-  private List<Message> readBatch() {
-    ChannelReader reader = readerSupplier.get();
+  /** Returns whether the next read may have a result without a further delivery. */
+  private boolean serveRequest(
+      CompletableFuture<List<Message>> currentRequest, boolean mayBeEmpty) {
+    try {
+      ChannelReader reader = readerSupplier.get();
+      List<Message> batch = readBatch(reader);
+      if (batch.isEmpty()) {
+        if (mayBeEmpty) {
+          currentRequest.complete(batch);
+        }
+        return false;
+      }
+      long lastOffset = batch.get(batch.size() - 1).offset();
+      if (currentRequest.complete(batch)) {
+        offset = lastOffset;
+      }
+      return offset < reader.getMessageCount();
+    } catch (RuntimeException e) {
+      currentRequest.completeExceptionally(e);
+      return true;
+    }
+  }
+
+  private List<Message> readBatch(ChannelReader reader) {
     if (uncheckedId != null
         && !reader.hasMessage(offset, uncheckedId.author(), uncheckedId.postId())) {
       throw new BalticException(

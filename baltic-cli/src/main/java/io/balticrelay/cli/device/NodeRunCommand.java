@@ -125,20 +125,24 @@ public final class NodeRunCommand implements Callable<Integer> {
     InetSocketAddress apiAddress = Addresses.parse(httpAddress);
     CountDownLatch shutdownLatch = new CountDownLatch(1);
     Thread mainThread = Thread.currentThread();
-    try (BalticNode node = startNode();
-        ApiServer server =
-            ApiServer.start(node, apiAddress, DeviceIdentity.readApiToken(data.directory));
-        FileChannel addressFile =
-            ApiAddressFile.publishAddress(data.directory, server.getAddress())) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitClose(shutdownLatch, mainThread)));
-      System.err.println(
-          "member "
-              + node.getId()
-              + " listens on UDP "
-              + Addresses.format(node.getStatus().join().addresses().get(0))
-              + " and http://"
-              + Addresses.format(server.getAddress()));
-      shutdownLatch.await();
+    try (BalticNode node = startNode()) {
+      // The status waits for the protocol's first dial, which the API's start-up must not delay.
+      InetSocketAddress udpAddress = node.getStatus().join().addresses().get(0);
+      try (ApiServer server =
+              ApiServer.start(node, apiAddress, DeviceIdentity.readApiToken(data.directory));
+          FileChannel addressFile =
+              ApiAddressFile.publishAddress(data.directory, server.getAddress())) {
+        Runtime.getRuntime()
+            .addShutdownHook(new Thread(() -> awaitClose(shutdownLatch, mainThread)));
+        System.err.println(
+            "member "
+                + node.getId()
+                + " listens on UDP "
+                + Addresses.format(udpAddress)
+                + " and http://"
+                + Addresses.format(server.getAddress()));
+        shutdownLatch.await();
+      }
     }
     // A requested stop is a success, whereas the JVM would exit with 128 plus the signal number.
     Runtime.getRuntime().halt(ExitCodes.SUCCESS);
