@@ -5,10 +5,12 @@ import io.balticrelay.testbed.check.DeviceRecord.Session;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.Device;
+import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -47,16 +49,43 @@ final class CapacityModel {
     return Optional.empty();
   }
 
-  /** Returns whether the mean live traffic ever exceeds the usable downlink in the session. */
+  /**
+   * Returns whether the mean live traffic ever exceeds the usable downlink in the session or,
+   * behind a symmetric NAT, what the public uplinks can carry to all such devices at its end.
+   */
   boolean isSaturated(int device, Session session) {
-    long time =
-        run.getTimeline(device)
-            .findTime(
-                session.interval().startMicros(),
-                state ->
-                    state.channels().stream().mapToDouble(this::getLiveBytesPerSecond).sum()
-                        > Limits.USABLE_CAPACITY * state.link().getDownBytesPerSecond());
-    return time < session.interval().endMicros();
+    long end = session.interval().endMicros();
+    Predicate<DeviceState> exceedsDownlink =
+        state ->
+            getLiveBytesPerSecond(state)
+                > Limits.USABLE_CAPACITY * state.link().getDownBytesPerSecond();
+    return run.getTimeline(device).findTime(session.interval().startMicros(), exceedsDownlink) < end
+        || computePublicLoad(
+                device,
+                end - 1,
+                other -> getLiveBytesPerSecond(run.getTimeline(other).getState(end - 1)))
+            > Limits.USABLE_CAPACITY;
+  }
+
+  /**
+   * Divides the demand of the symmetric devices within reach by the uplinks of the public ones,
+   * through which all of it flows. Returns 0 unless {@code device} is symmetric and can reach a
+   * public one.
+   */
+  private double computePublicLoad(int device, long timeMicros, IntToDoubleFunction getDemand) {
+    if (!isSymmetric(device)) {
+      return 0;
+    }
+    double supply = 0;
+    double demand = 0;
+    for (Device other : run.workload.getDevices()) {
+      if (other.natType() != NatType.CONE
+          && availability.canReach(device, other.index(), timeMicros)) {
+        supply += other.isPublic() ? getLink(other.index(), timeMicros).getUpBytesPerSecond() : 0;
+        demand += other.isPublic() ? 0 : getDemand.applyAsDouble(other.index());
+      }
+    }
+    return supply == 0 ? 0 : demand / supply;
   }
 
   private double computeMeanDownlink(int device, long startMicros, long lengthMicros) {
@@ -74,7 +103,6 @@ final class CapacityModel {
   private double computeUplinkSeconds(int device, Session session, long timeMicros) {
     double supply = 0;
     long demand = 0;
-    long symmetricDemand = 0;
     for (int other : run.getFollowers(session.channel())) {
       if (availability.canReach(device, other, timeMicros)) {
         long competingBytes =
@@ -86,20 +114,12 @@ final class CapacityModel {
         }
       }
     }
-    double publicSupply = 0;
-    if (isSymmetric(device)) {
-      for (Device other : run.workload.getDevices()) {
-        if (other.natType() != NatType.CONE
-            && availability.canReach(device, other.index(), timeMicros)) {
-          publicSupply +=
-              other.isPublic() ? getLink(other.index(), timeMicros).getUpBytesPerSecond() : 0;
-          symmetricDemand +=
-              other.isPublic() ? 0 : countCompetingBytes(other.index(), session, each -> true);
-        }
-      }
-    }
     return Math.max(
-        supply == 0 ? 0 : demand / supply, publicSupply == 0 ? 0 : symmetricDemand / publicSupply);
+        supply == 0 ? 0 : demand / supply,
+        computePublicLoad(
+            device,
+            timeMicros,
+            other -> (double) countCompetingBytes(other, session, each -> true)));
   }
 
   private long countCompetingBytes(int device, Session session, Predicate<Session> filter) {
@@ -113,7 +133,11 @@ final class CapacityModel {
         .sum();
   }
 
-  private double getLiveBytesPerSecond(int channel) {
+  private double getLiveBytesPerSecond(DeviceState state) {
+    return state.channels().stream().mapToDouble(this::getChannelBytesPerSecond).sum();
+  }
+
+  private double getChannelBytesPerSecond(int channel) {
     return liveBytesPerSecondByChannel.computeIfAbsent(
         channel,
         unused -> {

@@ -1,7 +1,7 @@
 package io.balticrelay.testbed.check;
 
+import io.balticrelay.testbed.check.DeviceRecord.MessageEvent;
 import io.balticrelay.testbed.check.DeviceRecord.Missing;
-import io.balticrelay.testbed.check.DeviceRecord.Skip;
 import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.DeviceTimeline;
 import io.balticrelay.testbed.workload.Micros;
@@ -72,10 +72,10 @@ final class DeliveredSet {
         posts);
   }
 
-  List<Skip> getSkips() {
+  List<MessageEvent> getSkips() {
     return skipTimes.entrySet().stream()
         .filter(skip -> skip.getValue() != Micros.NEVER)
-        .map(skip -> new Skip(channel, skip.getKey(), skip.getValue()))
+        .map(skip -> new MessageEvent(channel, skip.getKey(), skip.getValue()))
         .toList();
   }
 

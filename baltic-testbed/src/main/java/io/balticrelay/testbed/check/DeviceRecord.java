@@ -13,6 +13,8 @@ import java.util.Map;
  *
  * @param skips the messages that a stream passed over, which is right only if they were never
  *     stored
+ * @param refetches the posts from just before a kill that the store lacked after it, with the time
+ *     of the restart, which is right only if the device had not acknowledged them
  * @param links in order of their start
  */
 record DeviceRecord(
@@ -20,7 +22,8 @@ record DeviceRecord(
     List<Long> processStartTimes,
     List<OwnPost> posts,
     List<Session> sessions,
-    List<Skip> skips,
+    List<MessageEvent> skips,
+    List<MessageEvent> refetches,
     List<Link> links,
     Traffic traffic,
     Map<String, Long> counters) {
@@ -31,7 +34,7 @@ record DeviceRecord(
   /** A message and the time of its delivery. */
   record Delivery(int index, long timeMicros) {}
 
-  record Skip(int channel, int index, long timeMicros) {}
+  record MessageEvent(int channel, int index, long timeMicros) {}
 
   /** A link as one end reported it, with unchanged channels in ascending order. */
   record Link(int peer, long upMicros, long downMicros, List<Integer> channels) {}

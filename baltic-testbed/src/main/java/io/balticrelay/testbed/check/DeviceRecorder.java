@@ -175,7 +175,7 @@ final class DeviceRecorder implements DeviceObserver {
   DeviceRecord finish() {
     endProcess(Micros.NEVER);
     List<DeviceRecord.Session> sessions = new ArrayList<>();
-    List<DeviceRecord.Skip> skips = new ArrayList<>();
+    List<DeviceRecord.MessageEvent> skips = new ArrayList<>();
     Stream.of(streams).forEach(stream -> stream.finish(sessions, skips));
     links.sort(Comparator.comparingLong(Link::upMicros));
     List<OwnPost> ownPosts =
@@ -188,6 +188,7 @@ final class DeviceRecorder implements DeviceObserver {
         ownPosts,
         sessions,
         skips,
+        Stream.of(streams).flatMap(stream -> stream.getRefetches().stream()).toList(),
         links,
         context.traffic(),
         counters);

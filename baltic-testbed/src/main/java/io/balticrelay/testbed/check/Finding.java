@@ -33,7 +33,10 @@ public enum Finding {
   INTERRUPTED_SAVE(Category.WARNING),
   /** A follower left without a message that was posted in its session and saved 5 s earlier. */
   UNDELIVERED_LIVE_MESSAGE(Category.WARNING),
-  /** A follower fell behind because its channels' live traffic exceeds 80% of its downlink. */
+  /**
+   * A follower fell behind because live traffic exceeds 80% of its downlink or of the public
+   * uplinks.
+   */
   SATURATED_FOLLOWER(Category.WARNING),
   /** A member was paused. It does not count as online meanwhile. */
   PAUSED_MEMBER(Category.WARNING);

@@ -8,7 +8,10 @@ import io.balticrelay.testbed.workload.Micros;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Measures saving, and finds the gaps that only the authors' records reveal. */
+/**
+ * Measures saving, and finds the gaps and false acknowledgements that only the authors' records
+ * reveal.
+ */
 final class PostChecker {
   private static final long UNSAVED_MICROS = 10 * Micros.SECOND;
 
@@ -16,8 +19,10 @@ final class PostChecker {
 
   /** Returns the saves of the posts whose authors were active from the post until it was saved. */
   static List<Interval> checkPosts(MergedRecord run) {
-    run.getDevices()
-        .forEach(device -> device.skips().forEach(skip -> checkSkip(run, device.device(), skip)));
+    for (DeviceRecord device : run.getDevices()) {
+      device.skips().forEach(skip -> checkSkip(run, device.device(), skip));
+      device.refetches().forEach(refetch -> checkRefetch(run, device.device(), refetch));
+    }
     List<Interval> saves = new ArrayList<>();
     for (Event event : run.workload.getEvents()) {
       if (event instanceof Event.Post post) {
@@ -58,7 +63,24 @@ final class PostChecker {
                 + (isStored ? " was stored" : " was not stored"));
   }
 
-  private static void checkSkip(MergedRecord run, int device, DeviceRecord.Skip skip) {
+  private static void checkRefetch(
+      MergedRecord run, int device, DeviceRecord.MessageEvent refetch) {
+    DeviceRecord.OwnPost post = run.findPost(refetch.channel(), refetch.index());
+    if (post != null
+        && post.savedMicros() <= refetch.timeMicros()
+        && post.holders().contains(device)) {
+      run.getFindings()
+          .add(
+              Finding.LOST,
+              refetch.timeMicros(),
+              device,
+              refetch.channel(),
+              run.workload.describeMessage(refetch.channel(), refetch.index())
+                  + " was not in its holder's store after a kill");
+    }
+  }
+
+  private static void checkSkip(MergedRecord run, int device, DeviceRecord.MessageEvent skip) {
     if (run.findPost(skip.channel(), skip.index()) != null
         || run.getSavedMicros(skip.channel(), skip.index()) != Micros.NEVER) {
       run.getFindings()

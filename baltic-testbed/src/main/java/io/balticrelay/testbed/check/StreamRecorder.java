@@ -11,12 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks one device's stream of one channel, and divides it into sessions. */
 final class StreamRecorder {
+  /**
+   * Posts up to this long before a kill are checked for acknowledgements that preceded the sync.
+   */
+  private static final long REFETCH_MICROS = 2 * Micros.SECOND;
+
   private final RecorderContext context;
   private final int channel;
   private final ChannelMessages messages;
   private final Deque<Interval> pendingIntervals;
   private final List<DeviceRecord.Session> sessions = new ArrayList<>();
-  private final List<DeviceRecord.Skip> earlierSkips = new ArrayList<>();
+  private final List<DeviceRecord.MessageEvent> earlierSkips = new ArrayList<>();
+  private final List<DeviceRecord.MessageEvent> refetches = new ArrayList<>();
   private DeliveredSet delivered;
   private @Nullable SessionRecorder session;
   private long nextTransitionMicros;
@@ -32,6 +38,9 @@ final class StreamRecorder {
   private long lastPostId;
 
   private long storedCount;
+
+  /** The last time in which the process was dead, if the disk has survived it. */
+  private @Nullable Interval downtime;
 
   StreamRecorder(RecorderContext context, int channel) {
     this.context = context;
@@ -65,6 +74,15 @@ final class StreamRecorder {
     isOpen = true;
     readOffset = afterOffset;
     storedCount = newStoredCount;
+    downtime =
+        context.timeline().findIntervals(nowMicros, state -> !state.isRunning()).stream()
+            .filter(interval -> interval.startMicros() < interval.endMicros())
+            .reduce((earlier, later) -> later)
+            .filter(
+                last ->
+                    context.timeline().getState(last.startMicros()).diskGeneration()
+                        == diskGeneration)
+            .orElse(null);
   }
 
   void recordDelivery(
@@ -100,6 +118,12 @@ final class StreamRecorder {
     if (isFetched && nowMicros >= 0) {
       context.traffic().deliveredPayloadBytes += messages.getSize(index);
     }
+    if (isFetched && downtime != null) {
+      long ageMicros = downtime.startMicros() - messages.getTimeMicros(index);
+      if (index >= messages.getHistoryCount() && ageMicros > 0 && ageMicros <= REFETCH_MICROS) {
+        refetches.add(new DeviceRecord.MessageEvent(channel, index, downtime.endMicros()));
+      }
+    }
     if (session != null) {
       session.recordDelivery(nowMicros, index, isFetched);
     }
@@ -118,7 +142,11 @@ final class StreamRecorder {
     return session != null && !session.isCaughtUpSince(sinceMicros);
   }
 
-  void finish(List<DeviceRecord.Session> allSessions, List<DeviceRecord.Skip> allSkips) {
+  List<DeviceRecord.MessageEvent> getRefetches() {
+    return refetches;
+  }
+
+  void finish(List<DeviceRecord.Session> allSessions, List<DeviceRecord.MessageEvent> allSkips) {
     advanceTime(context.workload().getDurationMicros());
     allSessions.addAll(sessions);
     allSkips.addAll(earlierSkips);

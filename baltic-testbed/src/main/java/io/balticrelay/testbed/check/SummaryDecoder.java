@@ -53,12 +53,17 @@ final class SummaryDecoder {
                 new DeviceRecord.OwnPost(
                     readInt(), readIndex(), readTime(), readList(this::readInt))),
         readList(this::readSession),
-        readList(() -> new DeviceRecord.Skip(readInt(), readIndex(), readTime())),
+        readList(this::readMessageEvent),
+        readList(this::readMessageEvent),
         readList(
             () ->
                 new DeviceRecord.Link(readInt(), readTime(), readTime(), readList(this::readInt))),
         Traffic.readFrom(reader),
         readCounters());
+  }
+
+  private DeviceRecord.MessageEvent readMessageEvent() {
+    return new DeviceRecord.MessageEvent(readInt(), readIndex(), readTime());
   }
 
   private Map<String, Long> readCounters() {

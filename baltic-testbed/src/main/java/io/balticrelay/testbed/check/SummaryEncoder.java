@@ -55,13 +55,8 @@ final class SummaryEncoder {
           writeList(post.holders(), holder -> writeNumber(holder));
         });
     writeList(device.sessions(), this::writeSession);
-    writeList(
-        device.skips(),
-        skip -> {
-          writeNumber(skip.channel());
-          writeIndex(skip.index());
-          writeTime(skip.timeMicros());
-        });
+    writeList(device.skips(), this::writeMessageEvent);
+    writeList(device.refetches(), this::writeMessageEvent);
     writeList(
         device.links(),
         link -> {
@@ -73,6 +68,12 @@ final class SummaryEncoder {
     device.traffic().writeTo(writer);
     writeList(device.counters().keySet(), this::writeText);
     device.counters().values().forEach(this::writeNumber);
+  }
+
+  private void writeMessageEvent(DeviceRecord.MessageEvent event) {
+    writeNumber(event.channel());
+    writeIndex(event.index());
+    writeTime(event.timeMicros());
   }
 
   private void writeSession(DeviceRecord.Session session) {

@@ -11,7 +11,9 @@ import org.jsoup.nodes.Element;
 /** A line chart as inline SVG. */
 final class Chart {
   private static final List<String> COLORS =
-      List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#b07d00", "#56b4e9", "#444444");
+      List.of(
+          "#0072b2", "#d55e00", "#009e73", "#cc79a7", "#b07d00", "#56b4e9", "#444444", "#6a3d9a",
+          "#8c564b", "#7a9a01", "#e41a1c", "#999999");
   private static final int WIDTH = 580;
   private static final int HEIGHT = 250;
   private static final int LEFT = 56;

@@ -164,6 +164,18 @@ class CompletenessCheckTest {
   }
 
   @Test
+  void doesNotBlameAFollowerWhoseDownlinkCannotCarryTheLiveTraffic() {
+    WorkloadBuilder builder = ScriptedRun.createBuilder().addPost(toMicros(10), 2, CHANNEL, 65_536);
+    builder.addEvent(new Event.LinkChange(toMicros(10), 4, new AccessLink(0.003, 1, 0, 0)));
+    ScriptedRun run = new ScriptedRun(builder.build());
+    run.linkRule = (device, peer, seconds, isPossible) -> device < 5 && peer < 5;
+    run.deliveryRule = (device, index, time) -> device == 4 ? Micros.NEVER : time;
+    JsonNode report = run.createReport();
+    assertFindings(report);
+    assertThat(report.at("/warnings/saturated_follower").asLong()).isEqualTo(1);
+  }
+
+  @Test
   void treatsAnOutageAsAKillAndAReturn() {
     ScriptedRun run =
         new ScriptedRun(

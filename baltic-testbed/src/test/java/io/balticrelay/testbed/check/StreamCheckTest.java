@@ -180,6 +180,17 @@ class StreamCheckTest {
   }
 
   @Test
+  void findsHolderThatLacksItsMessageAfterAKill() {
+    restartDevice(2, Event.Disk.INTACT);
+    startRun();
+    openStream(100, 0, 101);
+    deliverMessage(101, 100, 101);
+    assertFindings(run.createReport());
+    deliverMessage(102, 101, 102);
+    assertFindings(run.createReport(), "lost");
+  }
+
+  @Test
   void findsSaveWithoutThreeOtherHolders() {
     startRun();
     run.isSaved = index -> index != 102;
