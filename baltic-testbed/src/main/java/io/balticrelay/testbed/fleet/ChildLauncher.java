@@ -49,6 +49,7 @@ final class ChildLauncher {
             "-XX:MaxGCPauseMillis=30",
             "-XX:ParallelGCThreads=4",
             "-XX:TieredStopAtLevel=4",
+            "-XX:CICompilerCount=3",
             "-Xmx" + (BASE_HEAP_MEGABYTES + (long) HEAP_MEGABYTES_PER_NODE * nodeCount) + "m");
     return launchChild(
         "devices-from-" + firstDevice, options, 1 + nodeCount / NODES_PER_EVENT_LOOP);
