@@ -22,7 +22,10 @@ public final class Broadcaster {
   private final Map<ChannelPeer, Map<MemberId, List<FeedPosition>>> unannouncedHeads =
       new HashMap<>();
 
-  /** Takes the task that schedules a call of {@link #flushAnnouncements()}. */
+  /**
+   * Takes the task that schedules an early call of {@link #flushAnnouncements()}, for messages that
+   * the tree does not bring. All other announcements wait for the call at the next heartbeat.
+   */
   public Broadcaster(Channel channel, TreePolicy tree, Runnable flushRequest) {
     this.channel = channel;
     this.tree = tree;
@@ -33,12 +36,14 @@ public final class Broadcaster {
    * Spreads a range that has just been appended.
    *
    * @param hopCount the links that the range has crossed so far
+   * @param isLive false for catch-up, which is never pushed
    * @param isHolder selects the peers that are known to have the range
    * @param isPushTarget selects the peers that get the payload; the others get an announcement
    */
   public void spreadRange(
       VerifiedRange range,
       int hopCount,
+      boolean isLive,
       Predicate<ChannelPeer> isHolder,
       Predicate<ChannelPeer> isPushTarget) {
     MemberId author = range.range().author();
@@ -50,14 +55,15 @@ public final class Broadcaster {
             range.getLastHash().getShortHash(),
             Math.min(hopCount + 1, GossipFrame.MAX_HOP_COUNT));
     for (ChannelPeer peer : channel.getPeers()) {
-      boolean isInformed = isHolder.test(peer) || (isPushTarget.test(peer) && push(peer, gossip));
+      boolean isInformed =
+          isHolder.test(peer) || (isLive && isPushTarget.test(peer) && push(peer, gossip));
       // Sequence numbers do not tell which branches of a forked feed a peer has.
       if (!isInformed || heads.size() > 1) {
         unannouncedHeads.computeIfAbsent(peer, unused -> new LinkedHashMap<>()).put(author, heads);
-        if (tree.isBatchingAnnouncements()) {
-          flushRequest.run();
-        } else {
+        if (!tree.isBatchingAnnouncements()) {
           sendAnnouncements(peer, gossip.hopCount());
+        } else if (!isLive || peer.isEager()) {
+          flushRequest.run();
         }
       } else {
         Map<MemberId, List<FeedPosition>> pending = unannouncedHeads.get(peer);

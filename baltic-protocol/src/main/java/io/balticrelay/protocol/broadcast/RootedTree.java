@@ -31,15 +31,29 @@ final class RootedTree implements TreePolicy {
   private static final int SUSPICION_REPAIR_COUNT = 3;
   private static final int SUSPICION_SILENCE_MILLIS = 700;
   private static final int SUSPICION_MILLIS = 5_000;
+  private static final int CONGESTION_MEMORY_MILLIS = 30_000;
+  private static final int ROOT_DEMOTION_MILLIS = 600_000;
+  private static final int NEARBY_HOP_COUNT = 3;
+  private static final int GRAFT_DELAY_MILLIS = 300;
   private static final int RANK_CLASS_SHIFT = 60;
 
   private final Channel channel;
   private final NodeContext context;
   private final ChildBudget budget;
   private final Map<ChannelPeer, Edge> edges = new LinkedHashMap<>();
+  private final PathLengthBound lengthBound = new PathLengthBound();
   private final Alarm updateAlarm;
   private final Integer shortId;
+  private final Alarm graftAlarm;
+
+  /** The next hop of the advertised route. */
+  private @Nullable Edge nextHop;
+
+  /**
+   * The peer that this member has grafted onto. It follows {@link #nextHop} once that is stable.
+   */
   private @Nullable Edge parent;
+
   private @Nullable RouteFrame advertisedRoute;
   private long lastParentPushMillis;
   private int repairCount;
@@ -61,12 +75,28 @@ final class RootedTree implements TreePolicy {
     this.context = channel.getContext();
     this.budget = budget;
     this.updateAlarm = context.createAlarm(this::updateTree);
+    this.graftAlarm = context.createAlarm(() -> setParent(nextHop));
     this.shortId = context.getSelf().hashCode();
   }
 
   @Override
   public boolean isBatchingAnnouncements() {
     return true;
+  }
+
+  @Override
+  public boolean isNearby(ChannelPeer peer) {
+    RouteFrame own = advertisedRoute;
+    RouteFrame other = getEdge(peer).route;
+    if (own == null || other == null || own.rootRank() != other.rootRank()) {
+      return false;
+    }
+    int commonCount = 0;
+    while (commonCount < Math.min(own.path().size(), other.path().size())
+        && own.path().get(commonCount).equals(other.path().get(commonCount))) {
+      commonCount++;
+    }
+    return own.path().size() + other.path().size() - 2 * commonCount <= NEARBY_HOP_COUNT;
   }
 
   @Override
@@ -83,8 +113,9 @@ final class RootedTree implements TreePolicy {
     Edge edge = getEdge(peer);
     setChild(edge, false);
     edges.remove(peer);
-    if (edge == parent) {
-      parent = null;
+    if (edge == parent || edge == nextHop) {
+      parent = edge == parent ? null : parent;
+      nextHop = edge == nextHop ? null : nextHop;
       updateAlarm.scheduleWithin(0);
     }
   }
@@ -107,6 +138,9 @@ final class RootedTree implements TreePolicy {
       setChild(edge, false);
     } else {
       edge.retryMillis = context.getTimeMillis() + prune.retryMillis();
+      if (edge == parent) {
+        setParent(null);
+      }
       updateTree();
     }
   }
@@ -145,11 +179,21 @@ final class RootedTree implements TreePolicy {
       }
     }
     long ownRank = computeOwnRank();
-    setParent(selectParent(ownRank));
-    advertiseRoute(ownRank);
+    Edge previousHop = nextHop;
+    nextHop = selectNextHop(ownRank);
+    boolean isRouteChanged = advertiseRoute(ownRank);
+    if (parent == null || context.getTimeMillis() < parent.suspectedUntilMillis) {
+      setParent(nextHop);
+    } else if (parent != nextHop) {
+      // While routes converge, the old tree still carries messages.
+      if (isRouteChanged || nextHop != previousHop) {
+        graftAlarm.cancel();
+      }
+      graftAlarm.scheduleWithin(GRAFT_DELAY_MILLIS);
+    }
   }
 
-  private @Nullable Edge selectParent(long ownRank) {
+  private @Nullable Edge selectNextHop(long ownRank) {
     long nowMillis = context.getTimeMillis();
     Edge best = null;
     long bestRank = ownRank;
@@ -159,12 +203,13 @@ final class RootedTree implements TreePolicy {
       if (route == null
           || nowMillis < edge.retryMillis
           || route.path().size() >= RouteFrame.MAX_PATH_LENGTH
+          || !lengthBound.isAcceptable(route, nowMillis)
           || route.path().contains(shortId)) {
         continue;
       }
       int cost = route.cost() + getLinkCost(edge);
       cost += nowMillis < edge.suspectedUntilMillis ? CONGESTED_COST : 0;
-      cost -= edge == parent ? SWITCH_MARGIN : 0;
+      cost -= edge == nextHop ? SWITCH_MARGIN : 0;
       if (route.rootRank() < bestRank || (route.rootRank() == bestRank && cost < bestCost)) {
         best = edge;
         bestRank = route.rootRank();
@@ -192,18 +237,20 @@ final class RootedTree implements TreePolicy {
     }
   }
 
-  private void advertiseRoute(long ownRank) {
+  /** Returns whether the route has changed. */
+  private boolean advertiseRoute(long ownRank) {
     long rank = ownRank;
     int cost = getForwardingCost();
     List<Integer> path = new ArrayList<>();
-    if (parent != null) {
-      RouteFrame parentRoute = Objects.requireNonNull(parent.route);
-      rank = parentRoute.rootRank();
-      cost = Math.min(RouteFrame.MAX_COST, cost + parentRoute.cost() + getLinkCost(parent));
-      path.addAll(parentRoute.path());
-      context.getOverlay().retainLink(parent.peer.getLink().getNeighbor());
+    if (nextHop != null) {
+      RouteFrame hopRoute = Objects.requireNonNull(nextHop.route);
+      rank = hopRoute.rootRank();
+      cost = Math.min(RouteFrame.MAX_COST, cost + hopRoute.cost() + getLinkCost(nextHop));
+      path.addAll(hopRoute.path());
+      context.getOverlay().retainLink(nextHop.peer.getLink().getNeighbor());
     }
     path.add(shortId);
+    lengthBound.recordRoute(rank, path.size(), context.getTimeMillis());
     RouteFrame previous = advertisedRoute;
     if (previous == null
         || previous.rootRank() != rank
@@ -212,7 +259,9 @@ final class RootedTree implements TreePolicy {
       RouteFrame route = new RouteFrame(channel.getId(), rank, cost, path);
       advertisedRoute = route;
       edges.keySet().forEach(peer -> peer.send(route));
+      return true;
     }
+    return false;
   }
 
   /** Ranks healthy laptops that can punch first, in an order that differs between channels. */
@@ -220,7 +269,7 @@ final class RootedTree implements TreePolicy {
     PeerDescriptor self = context.getOverlay().getDescriptor();
     long rankClass = self.isLaptop() ? 0 : 2;
     rankClass += self.natType() == NatType.SYMMETRIC ? 1 : 0;
-    rankClass += budget.isCongested() ? 4 : 0;
+    rankClass += context.getAccessLink().wasCongestedWithin(ROOT_DEMOTION_MILLIS) ? 4 : 0;
     long order = (self.id().value() ^ channel.getId().value()) * 0x9E3779B97F4A7C15L;
     return (rankClass << RANK_CLASS_SHIFT) | (order >>> (Long.SIZE - RANK_CLASS_SHIFT));
   }
@@ -228,7 +277,9 @@ final class RootedTree implements TreePolicy {
   private int getForwardingCost() {
     return (context.isLaptop() ? 0 : PHONE_COST)
         + (channel.isCaughtUp() ? 0 : CATCHING_UP_COST)
-        + (budget.isCongested() ? CONGESTED_COST : 0);
+        + (context.getAccessLink().wasCongestedWithin(CONGESTION_MEMORY_MILLIS)
+            ? CONGESTED_COST
+            : 0);
   }
 
   private static int getLinkCost(Edge edge) {

@@ -10,6 +10,11 @@ public interface TreePolicy {
   /** Returns false if each message is to be announced at once, with its hop count. */
   boolean isBatchingAnnouncements();
 
+  /** Returns whether the tree reaches {@code peer} so soon that a direct push would be wasted. */
+  default boolean isNearby(ChannelPeer peer) {
+    return false;
+  }
+
   void onPeerAdded(ChannelPeer peer);
 
   void onPeerRemoved(ChannelPeer peer);

@@ -54,7 +54,7 @@ public final class Link {
   }
 
   /** Moves the base round trip towards the current one, in case the path has changed. */
-  public void sampleRoundTrip() {
+  void sampleRoundTrip() {
     int delayMillis = getQueueingDelayMillis();
     baseRoundTripMillis += delayMillis / BASE_DRIFT_SAMPLE_COUNT;
   }

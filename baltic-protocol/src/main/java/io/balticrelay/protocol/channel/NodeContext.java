@@ -22,6 +22,7 @@ public final class NodeContext {
   private final Overlay overlay;
   private final Map<Neighbor, Link> links = new LinkedHashMap<>();
   private final Map<Counter, long[]> counters = new EnumMap<>(Counter.class);
+  private final AccessLinkMonitor accessLink = new AccessLinkMonitor();
   private final Alarm syncAlarm;
   private boolean isSyncRunning;
   private boolean hasUnsyncedWrites;
@@ -63,6 +64,10 @@ public final class NodeContext {
   /** Returns a random delay from {@code millis} to 1.5 times {@code millis}. */
   public int addJitter(int millis) {
     return millis + ports.random().nextInt(millis / 2 + 1);
+  }
+
+  public AccessLinkMonitor getAccessLink() {
+    return accessLink;
   }
 
   public Collection<Link> getLinks() {

@@ -107,6 +107,7 @@ public final class MembershipService implements Membership, Overlay, Components.
     parts.election.onTick(stallMillis);
     parts.activeView.publishChanges();
     heartbeats.sendToAll();
+    getNeighborListener().onHeartbeat();
     parts.dialer.onTick(
         parts.election.isLeader(Scopes.MEMBERSHIP), parts.relays.isPunchingFailing());
     if (!parts.activeView.isEmpty()) {

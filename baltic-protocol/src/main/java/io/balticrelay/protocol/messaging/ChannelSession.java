@@ -145,6 +145,7 @@ final class ChannelSession implements Publisher.Host {
     }
     if (channel.getPeers().isEmpty() && (peer != null || context.getLinks().isEmpty())) {
       tracker.resetState();
+      publisher.sequencePosts();
     }
   }
 
@@ -237,8 +238,9 @@ final class ChannelSession implements Publisher.Host {
     broadcaster.spreadRange(
         range,
         incoming.getHopCount(),
+        isLive,
         peer -> peer == sender || missingFeeds.isOfferedBy(peer, end),
-        peer -> isLive && peer.isEager());
+        ChannelPeer::isEager);
     holdResponder.onAppended(end);
     if (incoming.getOrigin() == IncomingRange.Origin.REPAIR && sender.isOpen()) {
       tree.onRepaired(sender);
@@ -253,7 +255,11 @@ final class ChannelSession implements Publisher.Host {
   @Override
   public void spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
     broadcaster.spreadRange(
-        range, 0, peer -> false, peer -> peer.isEager() || holders.contains(peer));
+        range,
+        0,
+        true,
+        peer -> false,
+        peer -> peer.isEager() || (holders.contains(peer) && !tree.isNearby(peer)));
   }
 
   @Override
@@ -292,6 +298,7 @@ final class ChannelSession implements Publisher.Host {
 
   /** Runs the tasks of each second. Returns true if the channel need no longer be carried. */
   boolean runMaintenance() {
+    broadcaster.flushAnnouncements();
     onProgress();
     tree.updateTree();
     tracker.requestSources();

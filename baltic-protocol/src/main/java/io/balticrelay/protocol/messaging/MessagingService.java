@@ -34,18 +34,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A device's data plane: broadcast, catch-up and saving for each channel that it carries. */
 public final class MessagingService implements Messaging, Neighbor.Listener {
-  private static final int MAINTENANCE_INTERVAL_MILLIS = 1_000;
+
   private static final int ANTI_ENTROPY_INTERVAL_MILLIS = 5_000;
 
-  /** How long announcements are batched. A phone's are rarely needed, since it is a leaf. */
-  private static final int LAPTOP_ANNOUNCE_MILLIS = 200;
-
-  private static final int PHONE_ANNOUNCE_MILLIS = 500;
+  /** How long the announcements of messages that no tree spreads are batched. */
+  private static final int ANNOUNCE_DELAY_MILLIS = 100;
 
   private final NodeContext context;
   private final SharedServices shared;
   private final Map<ChannelId, ChannelSession> sessions = new LinkedHashMap<>();
-  private final Alarm maintenanceAlarm;
+
   private long nextAntiEntropyMillis;
 
   /** Resumes carrying the channels of the previous run, and registers with the store. */
@@ -57,10 +55,10 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   public MessagingService(
       Ports ports, Overlay overlay, Messaging.Listener listener, TreeMode treeMode) {
     context = new NodeContext(ports, overlay);
-    maintenanceAlarm = context.createAlarm(this::runMaintenance);
+
     Alarm announceAlarm =
         context.createAlarm(() -> sessions.values().forEach(ChannelSession::flushAnnouncements));
-    int announceMillis = context.isLaptop() ? LAPTOP_ANNOUNCE_MILLIS : PHONE_ANNOUNCE_MILLIS;
+
     shared =
         new SharedServices(
             treeMode,
@@ -68,7 +66,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
             new Uploader(context),
             new ChildBudget(context),
             new CarriedChannels(context),
-            () -> announceAlarm.scheduleWithin(announceMillis),
+            () -> announceAlarm.scheduleWithin(ANNOUNCE_DELAY_MILLIS),
             listener);
     ports.store().setDamageListener(this::onLogDamaged);
     shared.carriedChannels().readRoles().forEach(this::addSession);
@@ -149,7 +147,6 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   @Override
   public void onNeighborUp(Neighbor neighbor) {
     openSharedChannels(context.addLink(neighbor));
-    maintenanceAlarm.scheduleWithin(MAINTENANCE_INTERVAL_MILLIS);
   }
 
   @Override
@@ -240,8 +237,9 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     }
   }
 
-  private void runMaintenance() {
-    context.getLinks().forEach(Link::sampleRoundTrip);
+  @Override
+  public void onHeartbeat() {
+    context.getAccessLink().sampleLinks(context.getLinks(), context.getTimeMillis());
     shared.childBudget().updateLimit();
     shared.carriedChannels().enforceQuota();
     for (ChannelSession session : new ArrayList<>(sessions.values())) {
@@ -258,9 +256,6 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
       nextAntiEntropyMillis = context.getTimeMillis() + ANTI_ENTROPY_INTERVAL_MILLIS;
       sessions.values().forEach(ChannelSession::runAntiEntropy);
       context.getLinks().forEach(this::openSharedChannels);
-    }
-    if (!context.getLinks().isEmpty()) {
-      maintenanceAlarm.scheduleWithin(MAINTENANCE_INTERVAL_MILLIS);
     }
   }
 }

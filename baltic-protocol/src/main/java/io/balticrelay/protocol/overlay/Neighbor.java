@@ -32,5 +32,8 @@ public interface Neighbor {
 
     /** Delivers a frame of the live or bulk lane. */
     void onFrame(Neighbor neighbor, Frame frame);
+
+    /** Runs once a second while online. Frames sent from it share the heartbeats' packets. */
+    default void onHeartbeat() {}
   }
 }

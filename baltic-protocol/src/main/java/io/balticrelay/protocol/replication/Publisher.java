@@ -10,7 +10,6 @@ import io.balticrelay.protocol.channel.Positions;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
@@ -24,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a channel's own posts from the outbox to the saved state: gives each a sequence number,
@@ -37,13 +35,13 @@ public final class Publisher {
   /** With a link but no conclusive comparison, posts get their sequence numbers after this time. */
   private static final int OWN_FEED_TIMEOUT_MILLIS = 10_000;
 
-  private static final int SEQUENCE_BATCH_SIZE = 64;
-  private static final int HEDGE_MARGIN_MILLIS = 60;
+  private static final int HEDGE_MARGIN_MILLIS = 90;
   private static final int RETRY_MILLIS = 1_000;
 
   private final Channel channel;
   private final NodeContext context;
   private final Host host;
+  private final OwnFeed ownFeed;
   private final Alarm sequenceAlarm;
   private final Alarm retryAlarm;
   private final ArrayDeque<Post> unsequencedPosts = new ArrayDeque<>();
@@ -79,6 +77,7 @@ public final class Publisher {
     this.channel = channel;
     this.context = channel.getContext();
     this.host = host;
+    this.ownFeed = new OwnFeed(channel);
     this.sequenceAlarm = context.createAlarm(this::sequencePosts);
     this.retryAlarm = context.createAlarm(this::retryPosts);
     unsequencedPosts.addAll(getOutbox().getPendingPosts(channel.getId()));
@@ -117,39 +116,33 @@ public final class Publisher {
     // A post that survives a failed sync in the outbox is published too, as after a restart.
     if (getOutbox().isPending(channel.getId(), post.id())) {
       unsequencedPosts.add(post);
-      sequencePosts();
+      sequenceAlarm.scheduleWithin(0);
     }
   }
 
   /** Gives waiting posts their sequence numbers, if the own feed is known to be complete. */
   public void sequencePosts() {
-    if (!checkOwnFeed() || unsequencedPosts.isEmpty()) {
+    if (!checkOwnFeed() || unsequencedPosts.isEmpty() || !channel.isWritable()) {
       return;
     }
     List<ChannelPeer> holders = selectHolders();
-    List<FeedPosition> positions = new ArrayList<>();
-    long retryMillis = context.getTimeMillis() + getHedgeDelayMillis(holders);
-    while (!unsequencedPosts.isEmpty() && channel.isWritable()) {
-      if (positions.size() == SEQUENCE_BATCH_SIZE) {
-        sequenceAlarm.scheduleWithin(0);
-        break;
-      }
-      Post post = unsequencedPosts.getFirst();
-      FeedPosition position = channel.getLog().findOwnPost(post.id());
-      position = position != null ? position : appendPost(post, holders);
-      if (position == null) {
-        break;
-      }
+    List<FeedPosition> positions =
+        ownFeed.appendPosts(unsequencedPosts, range -> host.spreadOwnRange(range, holders));
+    if (positions.isEmpty()) {
+      return;
+    }
+    int hedgeDelayMillis = getHedgeDelayMillis(holders);
+    for (FeedPosition position : positions) {
       UnsavedPost unsaved =
           new UnsavedPost(unsequencedPosts.removeFirst(), context.getTimeMillis());
-      unsaved.retryMillis = retryMillis;
+      unsaved.retryMillis = context.getTimeMillis() + hedgeDelayMillis;
       unsavedPosts.put(position, unsaved);
-      positions.add(position);
     }
-    if (!positions.isEmpty()) {
-      holders.forEach(peer -> sendHold(peer, positions));
-      syncPosts(positions);
-      retryAlarm.scheduleWithin(retryMillis - context.getTimeMillis());
+    holders.forEach(peer -> sendHold(peer, positions));
+    syncPosts(positions);
+    retryAlarm.scheduleWithin(hedgeDelayMillis);
+    if (!unsequencedPosts.isEmpty()) {
+      sequenceAlarm.scheduleWithin(0);
     }
   }
 
@@ -168,25 +161,6 @@ public final class Publisher {
             || (channel.isSettled() && channel.getPeers().isEmpty())
             || context.getTimeMillis() - linkedSinceMillis > OWN_FEED_TIMEOUT_MILLIS;
     return isOwnFeedCompared && !host.isOwnFeedMissing();
-  }
-
-  private @Nullable FeedPosition appendPost(Post post, List<ChannelPeer> holders) {
-    FeedPosition head = channel.findLongestHead(context.getSelf());
-    long sequence = head == null ? 1 : head.sequence() + 1;
-    Hash previousHash;
-    try {
-      previousHash = head == null ? Hash.ZERO : channel.getLog().getHeadHash(head);
-    } catch (StoreException e) {
-      context.incrementCounter(Counter.STORE_FAILURES);
-      return null;
-    }
-    VerifiedRange range =
-        context.getAuthenticator().sign(channel.getId(), sequence, previousHash, post);
-    if (channel.appendRange(range) == null) {
-      return null;
-    }
-    host.spreadOwnRange(range, holders);
-    return range.getEnd();
   }
 
   /** Prefers caught-up laptops, and among them tree neighbors, which get the push anyway. */

@@ -205,7 +205,10 @@ public final class Downloader {
   private void releaseOverdueRequests(Source source) {
     for (OpenRequest request : source.requests) {
       long ageMillis = context.getTimeMillis() - request.sentMillis;
-      long usualMillis = source.window.getTargetLatencyMillis();
+      long usualMillis =
+          Math.max(
+              source.window.getTargetLatencyMillis(),
+              request.peer.getLink().getNeighbor().getRoundTripMillis());
       if (request.frame.isBulk()) {
         usualMillis = Math.max(usualMillis, meanLatencyMillis);
       }

@@ -24,10 +24,16 @@ public final class MissingFeeds {
   /** How long an announced message may take to arrive by push, beyond the link's round trip. */
   private static final int PUSH_TIMEOUT_MILLIS = 250;
 
-  /** The delay before a gap that a push or a post has revealed is requested. */
+  /** On a congested access link, an early request would only add a second copy to the queue. */
+  private static final int CONGESTED_PUSH_TIMEOUT_MILLIS = 3_000;
+
+  /** How long a message that a peer asks this device to hold may take to arrive by push. */
+  private static final int HOLD_TIMEOUT_MILLIS = 100;
+
+  /** The delay before a gap that a push has revealed is requested. */
   private static final int GAP_TIMEOUT_MILLIS = 25;
 
-  /** While catching up, an announced gap of more than this many messages is backlog. */
+  /** A longer gap is not expected to close by push once a request for it has been due. */
   private static final int LIVE_GAP_COUNT = 16;
 
   private static final int MAX_FEED_COUNT = 65_536;
@@ -89,7 +95,11 @@ public final class MissingFeeds {
   /** Records a peer's heads. Those of one author are adjacent and replace the earlier ones. */
   public void addOffers(ChannelPeer peer, List<FeedPosition> heads, boolean isDigest) {
     MemberId replacedAuthor = null;
-    int timeoutMillis = PUSH_TIMEOUT_MILLIS + peer.getLink().getBaseRoundTripMillis();
+    // An eager peer announces only what it will not push.
+    int timeoutMillis =
+        peer.isEager() && !isDigest
+            ? GAP_TIMEOUT_MILLIS
+            : getPushTimeoutMillis() + peer.getLink().getNeighbor().getRoundTripMillis();
     for (FeedPosition head : heads) {
       if (!channel.getLog().contains(head)) {
         addOffer(peer, head, !head.author().equals(replacedAuthor), isDigest, timeoutMillis);
@@ -98,17 +108,28 @@ public final class MissingFeeds {
     }
   }
 
+  private int getPushTimeoutMillis() {
+    return context.getAccessLink().wasCongestedWithin(CONGESTED_PUSH_TIMEOUT_MILLIS)
+        ? CONGESTED_PUSH_TIMEOUT_MILLIS
+        : PUSH_TIMEOUT_MILLIS;
+  }
+
   /** Records that {@code peer} has {@code position}, whose predecessors no push will bring. */
   @Nullable MissingFeed addGap(ChannelPeer peer, FeedPosition position) {
+    return addPosition(peer, position, GAP_TIMEOUT_MILLIS);
+  }
+
+  private @Nullable MissingFeed addPosition(
+      ChannelPeer peer, FeedPosition position, int delayMillis) {
     if (peer.isOpen() && !channel.getLog().contains(position)) {
-      addOffer(peer, position, !isOfferedBy(peer, position), false, GAP_TIMEOUT_MILLIS);
+      addOffer(peer, position, !isOfferedBy(peer, position), false, delayMillis);
     }
     return feeds.get(position.author());
   }
 
   /** Fetches {@code position} ahead of other feeds, because {@code peer} waits for that. */
   public void addUrgentOffer(ChannelPeer peer, FeedPosition position) {
-    MissingFeed feed = addGap(peer, position);
+    MissingFeed feed = addPosition(peer, position, HOLD_TIMEOUT_MILLIS);
     if (feed != null && !feed.isUrgent) {
       detachFeed(feed);
       feed.isUrgent = true;
@@ -161,9 +182,9 @@ public final class MissingFeeds {
             offer.head.sequence() <= feed.storedSequence && channel.getLog().contains(offer.head));
     if (feed.storedSequence >= feed.targetSequence && !feed.hasShortBranch()) {
       feed.isBacklog = false;
-      feed.isDue = false;
       feed.targetSequence = feed.getOfferedSequence();
-      feed.dueMillis = context.getTimeMillis() + PUSH_TIMEOUT_MILLIS;
+      feed.isDue &= feed.targetSequence - feed.storedSequence > LIVE_GAP_COUNT;
+      feed.dueMillis = context.getTimeMillis() + getPushTimeoutMillis();
     }
     attachFeed(feed);
   }

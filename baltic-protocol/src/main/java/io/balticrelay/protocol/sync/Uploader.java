@@ -131,7 +131,9 @@ public final class Uploader {
     }
     int limit = context.isLaptop() ? MAX_LAPTOP_CLIENT_COUNT : MAX_PHONE_CLIENT_COUNT;
     boolean isAdmitted =
-        client.isActive() || activeCount < limit || client.refusalCount >= MAX_REFUSAL_COUNT;
+        client.isActive()
+            || activeCount < (context.getAccessLink().isCongested() ? 1 : limit)
+            || client.refusalCount >= MAX_REFUSAL_COUNT;
     client.refusalCount = isAdmitted ? 0 : client.refusalCount + 1;
     return isAdmitted;
   }

@@ -35,6 +35,12 @@ final class FakeDevice implements Overlay {
     this.authenticator = FakeAuthenticator.createForIndex(index, fleet.scheduler);
     this.id = authenticator.getCredential().getMemberId();
     restartWithEmptyDisk();
+    fleet.scheduler.schedule(fleet.random.nextInt(1_000), this::runHeartbeat);
+  }
+
+  private void runHeartbeat() {
+    service.onHeartbeat();
+    fleet.scheduler.schedule(1_000, this::runHeartbeat);
   }
 
   void restartWithEmptyDisk() {

@@ -136,12 +136,17 @@ final class SimulatedLog implements ChannelLog {
     }
     writeCache.requireSpace();
     if (last == null) {
-      if (!range.author().equals(owner) || range.posts().size() != 1) {
+      if (!range.author().equals(owner)) {
         throw new IllegalStateException("its author has never stored " + verified.getEnd());
       }
-      last = feed.addMessage(parent, range.posts().get(0), verified.getLastHash());
+      last = parent;
+      for (int index = 0; index < range.posts().size(); index++) {
+        Hash hash = verified.hashes().get(index);
+        StoredMessage known = feed.findMessage(range.firstSequence() + index, hash);
+        last = known != null ? known : feed.addMessage(last, range.posts().get(index), hash);
+      }
     }
-    writeCache.add(new Append(previousHeads, last));
+    writeCache.add(new Append(previousHeads, Objects.requireNonNull(last)));
     return AppendResult.APPENDED;
   }
 

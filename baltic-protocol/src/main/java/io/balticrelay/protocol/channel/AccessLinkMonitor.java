@@ -1,0 +1,43 @@
+package io.balticrelay.protocol.channel;
+
+import io.balticrelay.protocol.wire.Lane;
+import java.util.Collection;
+
+/**
+ * Detects congestion of the device's own access link. A device is not told its link speed, but if
+ * most of its links queue at once, the cause is at its end and not at one slow neighbor.
+ */
+public final class AccessLinkMonitor {
+  private static final int CONGESTED_DELAY_MILLIS = 300;
+  private static final int CONGESTED_QUEUE_BYTES = 96 * 1024;
+
+  private boolean isQueueing;
+  private long lastCongestionMillis = Long.MIN_VALUE / 2;
+  private long lastSampleMillis;
+
+  /** Called once a second. */
+  public void sampleLinks(Collection<Link> links, long nowMillis) {
+    int queueingLinkCount = 0;
+    for (Link link : links) {
+      link.sampleRoundTrip();
+      if (link.getQueueingDelayMillis() > CONGESTED_DELAY_MILLIS
+          || link.getNeighbor().getQueuedBytes(Lane.LIVE) > CONGESTED_QUEUE_BYTES) {
+        queueingLinkCount++;
+      }
+    }
+    isQueueing = queueingLinkCount > 1 && 2 * queueingLinkCount > links.size();
+    lastSampleMillis = nowMillis;
+    if (isQueueing) {
+      lastCongestionMillis = nowMillis;
+    }
+  }
+
+  /** Returns whether the latest sample found congestion. */
+  public boolean isCongested() {
+    return isQueueing;
+  }
+
+  public boolean wasCongestedWithin(int millis) {
+    return lastSampleMillis - lastCongestionMillis < millis;
+  }
+}

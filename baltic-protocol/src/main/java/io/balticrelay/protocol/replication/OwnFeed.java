@@ -1,0 +1,96 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.port.StoreException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Appends this device's posts to its feed in one channel. */
+final class OwnFeed {
+  private static final int MAX_BATCH_COUNT = 256;
+
+  private final Channel channel;
+  private final NodeContext context;
+
+  OwnFeed(Channel channel) {
+    this.channel = channel;
+    this.context = channel.getContext();
+  }
+
+  /**
+   * Gives the first posts of {@code waitingPosts} a position. New ones are appended as one range,
+   * which costs each receiver one signature check, and passed to {@code listener}.
+   *
+   * @return the positions of a prefix of the posts; none if the store has failed
+   */
+  List<FeedPosition> appendPosts(Collection<Post> waitingPosts, Consumer<VerifiedRange> listener) {
+    List<Post> newPosts = new ArrayList<>();
+    List<FeedPosition> positions = new ArrayList<>();
+    int payloadBytes = 0;
+    for (Post post : waitingPosts) {
+      FeedPosition known = channel.getLog().findOwnPost(post.id());
+      payloadBytes += post.payload().remaining();
+      if (newPosts.size() + positions.size() == MAX_BATCH_COUNT) {
+        break;
+      } else if (known != null && newPosts.isEmpty()) {
+        positions.add(known);
+      } else if (known == null && positions.isEmpty() && payloadBytes <= Post.MAX_PAYLOAD_BYTES) {
+        newPosts.add(post);
+      } else {
+        break;
+      }
+    }
+    VerifiedRange range = newPosts.isEmpty() ? null : signPosts(newPosts);
+    if (range != null && channel.appendRange(range) != null) {
+      listener.accept(range);
+      for (Hash hash : range.hashes()) {
+        long sequence = range.range().firstSequence() + positions.size();
+        positions.add(new FeedPosition(context.getSelf(), sequence, hash.getShortHash()));
+      }
+    }
+    return positions;
+  }
+
+  private @Nullable VerifiedRange signPosts(List<Post> posts) {
+    FeedPosition head = channel.findLongestHead(context.getSelf());
+    long firstSequence = head == null ? 1 : head.sequence() + 1;
+    Hash previousHash;
+    try {
+      previousHash = head == null ? Hash.ZERO : channel.getLog().getHeadHash(head);
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+      return null;
+    }
+    Authenticator authenticator = context.getAuthenticator();
+    VerifiedRange first =
+        authenticator.sign(channel.getId(), firstSequence, previousHash, posts.get(0));
+    VerifiedRange last = first;
+    List<Hash> hashes = new ArrayList<>(first.hashes());
+    for (Post post : posts.subList(1, posts.size())) {
+      last =
+          authenticator.sign(
+              channel.getId(), firstSequence + hashes.size(), last.getLastHash(), post);
+      hashes.add(last.getLastHash());
+    }
+    return new VerifiedRange(
+        new MessageRange(
+            context.getSelf(),
+            firstSequence,
+            previousHash,
+            first.range().credential(),
+            posts,
+            last.range().signature()),
+        hashes);
+  }
+}
