@@ -111,7 +111,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private static void printCounters(JsonNode counters, PrintWriter output) {
     String format = "%-32s %14s %12s %s%n";
-    output.printf(format, "counter, warm-up included", "total", "max", "on");
+    output.printf(format, "counter", "total", "max", "on");
     for (Map.Entry<String, JsonNode> entry : counters.properties()) {
       JsonNode counter = entry.getValue();
       long max = counter.path("max").asLong();

@@ -1,11 +1,13 @@
 package io.balticrelay.testbed.simulator;
 
 import io.balticrelay.protocol.FrameCodec;
+import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import io.balticrelay.testbed.simulator.network.TrafficTap;
+import io.balticrelay.testbed.workload.Micros;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,6 +24,9 @@ final class DeviceTap implements TrafficTap {
   private @Nullable DeviceTrace trace;
   private @Nullable FrameInterceptor interceptor;
   private long livePayloadCount;
+  private long brokeredSecond;
+  private int brokeredCount;
+  private int maxBrokeredCount;
 
   DeviceTap(DeviceContext context, FrameStatistics statistics) {
     this.context = context;
@@ -44,6 +49,18 @@ final class DeviceTap implements TrafficTap {
     return count;
   }
 
+  /** Returns the most offers that the device has forwarded for others in one second. */
+  int getMaxBrokeredRate() {
+    return maxBrokeredCount;
+  }
+
+  private void countBrokeredOffer() {
+    long second = context.getTimeMicros() / Micros.SECOND;
+    brokeredCount = second == brokeredSecond ? brokeredCount + 1 : 1;
+    brokeredSecond = second;
+    maxBrokeredCount = Math.max(maxBrokeredCount, brokeredCount);
+  }
+
   void traceLine(Supplier<String> text) {
     if (trace != null) {
       trace.addLine(text.get());
@@ -54,6 +71,9 @@ final class DeviceTap implements TrafficTap {
   public Frame onSend(@Nullable MemberId peer, Frame frame, int encodedBytes) {
     if (context.getTimeMicros() >= 0) {
       statistics.addFrame(frame, encodedBytes);
+      if (frame instanceof Offer offer && !offer.offerer().id().equals(context.getMemberId())) {
+        countBrokeredOffer();
+      }
     }
     if (trace != null) {
       trace.addLine("-> " + peer + " " + encodedBytes + " B " + frame);

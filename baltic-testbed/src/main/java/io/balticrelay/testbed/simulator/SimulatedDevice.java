@@ -5,6 +5,7 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.membership.MembershipConfig;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.firewall.TicketAuditor;
 import io.balticrelay.testbed.simulator.disk.SimulatedAuthenticator;
 import io.balticrelay.testbed.simulator.disk.SimulatedDisk;
@@ -47,6 +48,9 @@ public final class SimulatedDevice {
 
   /** The application's calls while its process is still starting. */
   private final List<Consumer<ProtocolNode>> earlyCalls = new ArrayList<>();
+
+  /** The first process's counters at {@code t} = 0, which the report leaves out. */
+  private Map<String, Long> warmUpCounters = Map.of();
 
   private long sampledReceivedBytes;
   private long sampledSentBytes;
@@ -115,6 +119,7 @@ public final class SimulatedDevice {
   void scheduleWorkload(long startMicros) {
     if (context.device().isOnline()) {
       context.loop().schedule(startMicros, () -> startProcess(0));
+      context.loop().schedule(0, () -> warmUpCounters = isRunning() ? getCounters() : Map.of());
     }
     scheduleNextEvent(
         context.directory().getWorkload().getEvents(context.device().index()).iterator());
@@ -124,7 +129,18 @@ public final class SimulatedDevice {
   void reportTotals() {
     if (instance != null) {
       reportSample();
-      getCounters().forEach(context.observer()::onCounter);
+      getCounters()
+          .forEach(
+              (name, value) ->
+                  context
+                      .observer()
+                      .onCounter(
+                          name,
+                          RunResult.isMaximum(name)
+                              ? value
+                              : value - warmUpCounters.getOrDefault(name, 0L)));
+      context.observer().onCounter("max_offers_brokered_per_second", tap.getMaxBrokeredRate());
+      warmUpCounters = Map.of();
     }
   }
 
