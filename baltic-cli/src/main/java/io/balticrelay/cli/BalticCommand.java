@@ -16,6 +16,7 @@ import io.balticrelay.cli.testbed.FleetCommand;
 import io.balticrelay.cli.testbed.PlotCommand;
 import io.balticrelay.cli.testbed.SimulateCommand;
 import io.balticrelay.cli.testbed.WorkloadCommand;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -30,39 +31,50 @@ import picocli.CommandLine.ScopeType;
 final class BalticCommand {
   private BalticCommand() {}
 
-  static CommandLine createCommandLine() {
+  private static List<Object> createSubcommands() {
+    return List.of(
+        new DeploymentCommand(),
+        new DeviceCommand(),
+        new NodeCommand(),
+        new PostCommand(),
+        new TailCommand(),
+        new StatusCommand(),
+        new DoctorCommand(),
+        new ControlCommands.Follow(),
+        new ControlCommands.Unfollow(),
+        new ControlCommands.Connect(),
+        new ControlCommands.Disconnect(),
+        new ControlCommands.Dashboard(),
+        new InviteCommand(),
+        new WorkloadCommand(),
+        new PlotCommand(),
+        new SimulateCommand(),
+        new ExperimentCommand(),
+        new FleetCommand(),
+        new DemoCommand(),
+        new BenchCommand());
+  }
+
+  /**
+   * Returns a parser for {@code arguments}. It omits the other subcommands, whose models are slow
+   * to build.
+   */
+  static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new BalticCommand());
-    // Device commands.
-    commandLine.addSubcommand(new DeploymentCommand());
-    commandLine.addSubcommand(new DeviceCommand());
-
-    commandLine.addSubcommand(new NodeCommand());
-    commandLine.addSubcommand(new PostCommand());
-    commandLine.addSubcommand(new TailCommand());
-    commandLine.addSubcommand(new StatusCommand());
-    commandLine.addSubcommand(new DoctorCommand());
-    commandLine.addSubcommand(new ControlCommands.Follow());
-    commandLine.addSubcommand(new ControlCommands.Unfollow());
-    commandLine.addSubcommand(new ControlCommands.Connect());
-    commandLine.addSubcommand(new ControlCommands.Disconnect());
-    commandLine.addSubcommand(new ControlCommands.Dashboard());
-    commandLine.addSubcommand(new InviteCommand());
-
-    // Workloads.
-    commandLine.addSubcommand(new WorkloadCommand());
-    commandLine.addSubcommand(new PlotCommand());
-
-    // Simulation.
-    commandLine.addSubcommand(new SimulateCommand());
-    commandLine.addSubcommand(new ExperimentCommand());
-
-    // Real processes.
-    commandLine.addSubcommand(new FleetCommand());
-    commandLine.addSubcommand(new DemoCommand());
-
-    // Benchmarks.
-    commandLine.addSubcommand(new BenchCommand());
-
+    List<Object> subcommands = createSubcommands();
+    List<Object> namedSubcommands =
+        subcommands.stream()
+            .filter(
+                subcommand ->
+                    arguments.length > 0
+                        && subcommand
+                            .getClass()
+                            .getAnnotation(Command.class)
+                            .name()
+                            .equals(arguments[0]))
+            .toList();
+    (namedSubcommands.isEmpty() ? subcommands : namedSubcommands)
+        .forEach(commandLine::addSubcommand);
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

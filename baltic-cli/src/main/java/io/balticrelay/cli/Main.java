@@ -12,7 +12,9 @@ public final class Main {
   public static void main(String[] arguments) {
     NodeRunCommand nodeRun = NodeRunCommand.parsePlainArguments(arguments);
     System.exit(
-        nodeRun == null ? BalticCommand.createCommandLine().execute(arguments) : runNode(nodeRun));
+        nodeRun == null
+            ? BalticCommand.createCommandLine(arguments).execute(arguments)
+            : runNode(nodeRun));
   }
 
   private static int runNode(NodeRunCommand command) {

@@ -127,7 +127,7 @@ public final class NodeRunCommand implements Callable<Integer> {
     Thread mainThread = Thread.currentThread();
     try (BalticNode node = startNode()) {
       // The status waits for the protocol's first dial, which the API's start-up must not delay.
-      InetSocketAddress udpAddress = node.getStatus().join().addresses().get(0);
+      List<InetSocketAddress> udpAddresses = node.getStatus().join().addresses();
       try (ApiServer server =
               ApiServer.start(node, apiAddress, DeviceIdentity.readApiToken(data.directory));
           FileChannel addressFile =
@@ -138,7 +138,7 @@ public final class NodeRunCommand implements Callable<Integer> {
             "member "
                 + node.getId()
                 + " listens on UDP "
-                + Addresses.format(udpAddress)
+                + String.join(",", udpAddresses.stream().map(Addresses::format).toList())
                 + " and http://"
                 + Addresses.format(server.getAddress()));
         shutdownLatch.await();

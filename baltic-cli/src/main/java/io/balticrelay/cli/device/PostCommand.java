@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "post",
     description = {
       "Post a message through the running node.",
-      "Exits with 1 if the message is not saved in time. It is then stored, and the node keeps trying: do not post it again without --key."
+      "Exits with 1 if the message is stored but not saved in time. The node keeps trying, so posting it again makes a duplicate unless both calls have the same --key."
     },
     footer = {
       "",

@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final int POLL_INTERVAL_MILLIS = 100;
+  private static final int START_POLL_COUNT = 100;
 
   @Mixin DataOption data = new DataOption();
   @Mixin JsonOption json = new JsonOption();
@@ -39,8 +40,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ApiClient client = ApiClient.connect(data.directory);
-    JsonNode status = awaitsCatchUp ? awaitCatchUp(client) : client.getStatus();
+    JsonNode status =
+        awaitsCatchUp ? awaitCatchUp() : ApiClient.connect(data.directory).getStatus();
     if (json.isEnabled) {
       System.out.println(status);
     } else {
@@ -53,8 +54,15 @@ public final class StatusCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private JsonNode awaitCatchUp(ApiClient client) throws IOException, InterruptedException {
+  private JsonNode awaitCatchUp() throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
+    // The node may have been started just before this command.
+    for (int pollCount = 0;
+        pollCount < START_POLL_COUNT && ApiAddressFile.findAddress(data.directory) == null;
+        pollCount++) {
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+    ApiClient client = ApiClient.connect(data.directory);
     JsonNode status = client.getStatus();
     long initialCount = sumChannelField(status, "messageCount");
     try (ProgressBar progressBar = new ProgressBar()) {

@@ -84,6 +84,11 @@ public final class TailCommand implements Callable<Integer> {
           output.flush();
         }
       }
+    } catch (IOException e) {
+      // A consumer such as head closes the pipe when it has read enough.
+      if (!"Broken pipe".equals(e.getMessage())) {
+        throw e;
+      }
     }
     return ExitCodes.SUCCESS;
   }
