@@ -5,8 +5,6 @@ import io.balticrelay.protocol.wire.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -19,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class LaneReader extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_LENGTH_SHIFT = 14;
 
-  private static final RecvByteBufAllocator READ_ALLOCATOR =
-      new FixedRecvByteBufAllocator(32 << 10);
+  private static final ReusedReadBuffer READ_BUFFER = new ReusedReadBuffer();
 
   private final Channel stream;
   private final Consumer<ByteBuffer> frameConsumer;
@@ -34,7 +31,7 @@ final class LaneReader extends SimpleChannelInboundHandler<ByteBuf> {
     super(ByteBuf.class);
     this.stream = stream;
     this.frameConsumer = frameConsumer;
-    stream.config().setAutoRead(false).setRecvByteBufAllocator(READ_ALLOCATOR);
+    stream.config().setAutoRead(false).setRecvByteBufAllocator(READ_BUFFER);
   }
 
   /** Reads all that has arrived. The last read stays pending, and takes the next packet's bytes. */

@@ -1,6 +1,7 @@
 package io.balticrelay.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.net.InetSocketAddress;
@@ -67,7 +68,9 @@ final class RelayTable {
     long debtNanos = Math.max(0, paidUntilNanos - now) + packet.readableBytes() * NANOS_PER_BYTE;
     if (recipient != null && debtNanos <= BURST_BYTES * NANOS_PER_BYTE) {
       paidUntilNanos = now + debtNanos;
-      sender.sendPacket(packet.retain(), recipient);
+      sender.sendPacket(
+          ByteBufAllocator.DEFAULT.directBuffer(packet.readableBytes()).writeBytes(packet),
+          recipient);
     }
     return true;
   }

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -28,8 +27,7 @@ import java.util.concurrent.ThreadFactory;
 /** Event loops and sockets of the platform's best kind: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
-  private static final int READ_BUFFER_BYTES = 64 << 10;
-  private static final int MAX_READS_PER_TURN = 64;
+  private static final ReusedReadBuffer READ_BUFFER = new ReusedReadBuffer();
 
   private Sockets() {}
 
@@ -58,10 +56,7 @@ public final class Sockets {
             .disableResolver()
             .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
             .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new FixedRecvByteBufAllocator(READ_BUFFER_BYTES)
-                    .maxMessagesPerRead(MAX_READS_PER_TURN))
+            .option(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFER)
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES))

@@ -72,6 +72,7 @@ public final class Firewall {
     lossSeed = seed;
   }
 
+  /** A link with a delay needs a firewall at every peer, since the receiver applies the delay. */
   public void setLink(AccessLink link) {
     this.link = link;
   }

@@ -78,7 +78,8 @@ final class FirewallHandler extends ChannelDuplexHandler {
       return;
     }
     int ipBytes = LinkQueue.getIpBytes(packet, packet.recipient());
-    if (uplink.offerPacket(packet, ipBytes, link.getUpBytesPerSecond(), link.delayMillis())) {
+    DatagramPacket marked = DelayHeader.prepend(context.alloc(), packet, link.delayMillis());
+    if (uplink.offerPacket(marked, ipBytes, link.getUpBytesPerSecond(), 0)) {
       firewall.sentBytes.addAndGet(ipBytes);
     }
   }
@@ -175,10 +176,11 @@ final class FirewallHandler extends ChannelDuplexHandler {
       return;
     }
     AccessLink link = firewall.link;
+    double delayMillis = link.delayMillis() + DelayHeader.readDelayMillis(packet.content());
     int ipBytes = LinkQueue.getIpBytes(packet, packet.sender());
-    boolean isDelayed = link.delayMillis() > 0 || link.downMbitPerSecond() != AccessLink.NO_CAP;
+    boolean isDelayed = delayMillis > 0 || link.downMbitPerSecond() != AccessLink.NO_CAP;
     DatagramPacket queued = isDelayed ? copyAndRelease(packet) : packet;
-    if (downlink.offerPacket(queued, ipBytes, link.getDownBytesPerSecond(), link.delayMillis())) {
+    if (downlink.offerPacket(queued, ipBytes, link.getDownBytesPerSecond(), delayMillis)) {
       firewall.receivedBytes.addAndGet(ipBytes);
     }
   }

@@ -95,6 +95,18 @@ class FirewallTest {
   }
 
   @Test
+  void roundTripCrossesBothAccessLinksTwice() throws InterruptedException {
+    FirewalledEndpoint phone = createEndpoint(NatBehavior.CONE);
+    FirewalledEndpoint contact = createEndpoint(NatBehavior.PUBLIC);
+    phone.firewall.setLink(new AccessLink(50, 10, 25, 0));
+    contact.firewall.setLink(new AccessLink(100, 20, 10, 0));
+
+    phone.call(() -> phone.transport.dialContact(contact.address));
+
+    assertThat(phone.call(phone.connected.take()::getRoundTripMillis)).isGreaterThanOrEqualTo(69);
+  }
+
+  @Test
   void dropsUnsolicitedSignaling() throws InterruptedException {
     FirewalledEndpoint dialer = createEndpoint(NatBehavior.PUBLIC);
     FirewalledEndpoint target = createEndpoint(NatBehavior.CONE);

@@ -54,6 +54,17 @@ class LinkQueueTest {
   }
 
   @Test
+  void releasesPacketWithShorterDelayFirst() {
+    offerPacket(AccessLink.NO_CAP, 300);
+    offerPacket(AccessLink.NO_CAP, 20);
+
+    advanceMillis(21);
+    assertThat(released).hasSize(1);
+    advanceMillis(280);
+    assertThat(released).hasSize(2);
+  }
+
+  @Test
   void passesPacketsOfIdealLinkAtOnce() {
     offerPacket(AccessLink.NO_CAP, 0);
 
