@@ -26,7 +26,7 @@ final class IsolationChecker {
 
   private record Candidate(Scope scope, int component) {}
 
-  /** An isolation period in progress. */
+  /** An isolation period in progress, with the channel that it concerned last. */
   private record OpenPeriod(long startMicros, int channel, boolean isJoin) {}
 
   final List<Interval> joinIsolations = new ArrayList<>();
@@ -141,6 +141,9 @@ final class IsolationChecker {
       endIsolation(device, time);
     } else if (isolations[device] == null) {
       isolations[device] = startPeriod(device, channel, time);
+    } else {
+      OpenPeriod period = Objects.requireNonNull(isolations[device]);
+      isolations[device] = new OpenPeriod(period.startMicros(), channel, period.isJoin());
     }
     if (!isActive || routes.isInLargestRegion(device)) {
       endExemption(device, time);
