@@ -1,0 +1,42 @@
+package io.balticrelay.testbed.experiment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.broadcast.TreeMode;
+import io.balticrelay.testbed.check.RunResult;
+import io.balticrelay.testbed.simulator.Problems;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExperimentTest {
+  private static final PaperFleet FLEET = new PaperFleet(100, 1, 1);
+
+  @Test
+  void paperTreeIsPerfectForOneSenderAndRedundantUnderOverlap() {
+    List<BroadcastExperiment.Row> rows = BroadcastExperiment.run(FLEET, TreeMode.PAPER);
+
+    assertThat(rows).extracting(BroadcastExperiment.Row::reliability).containsOnly(1.0);
+    assertThat(rows.get(0).redundancy()).isBetween(0.0, 0.02);
+    assertThat(rows.get(2).redundancy()).isGreaterThan(rows.get(0).redundancy());
+  }
+
+  @Test
+  void overlayHealsAfterHalfOfItFailsWithEveryContact() {
+    FailureExperiment.Row row = FailureExperiment.run(FLEET, 50, true);
+
+    assertThat(row.violations()).isEmpty();
+    assertThat(row.reliabilities()).isSorted().last().matches(share -> share > 0.9);
+  }
+
+  @Test
+  void pathsStayAsShortAsARandomGraphsAfterTenTurnovers() {
+    RunResult result = TurnoverExperiment.run(150, 1, 1);
+    RunResult.OverlaySample first = result.overlay().get(0);
+    RunResult.OverlaySample last = result.overlay().get(result.overlay().size() - 1);
+
+    assertThat(Problems.describeViolations(result)).isEmpty();
+    assertThat(last.meanPathLength())
+        .isLessThan(1.2 * TurnoverExperiment.computeRandomPathLength(last));
+    assertThat(last.clustering()).isLessThan(1.5 * first.clustering());
+  }
+}
