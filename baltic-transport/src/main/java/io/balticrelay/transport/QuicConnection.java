@@ -304,6 +304,11 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     QuicStreamChannel stream = (QuicStreamChannel) message;
+    // QUIC's own limit counts only open streams.
+    if (readers.size() == lanes.length) {
+      fail("the peer opened more than " + lanes.length + " streams");
+      return;
+    }
     LaneReader reader = new LaneReader(stream, this::onFrameBytes);
     readers.add(reader);
     stream.pipeline().addLast(reader);

@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class RelayTable {
   static final int MAX_RELAY_COUNT = 512;
   static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Longer than a ticket lives. Many relays are opened for offers that are then refused. */
+  static final long UNUSED_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   static final int BURST_BYTES = 2 << 20;
 
   /** 100 Mbit/s for all relayed links together. */
@@ -39,7 +45,7 @@ final class RelayTable {
     if (relays.containsKey(dialerId)) {
       return true;
     }
-    if (relays.size() >= MAX_RELAY_COUNT) {
+    if (relays.size() >= MAX_RELAY_COUNT && !evictOldestUnused()) {
       return false;
     }
     relays.put(dialerId, new Relay(dialer, acceptor, now));
@@ -49,6 +55,15 @@ final class RelayTable {
     return true;
   }
 
+  private boolean evictOldestUnused() {
+    Optional<Relay> oldest =
+        relays.values().stream()
+            .filter(relay -> !relay.isInUse())
+            .min(Comparator.comparingLong(relay -> relay.lastPacketNanos));
+    oldest.ifPresent(evicted -> relays.values().removeIf(evicted::equals));
+    return oldest.isPresent();
+  }
+
   /** Returns false if no relay is open for {@code receiverId}. Does not release the packet. */
   boolean forwardPacket(long receiverId, ByteBuf packet, InetSocketAddress source) {
     Relay relay = relays.get(ConnectionIds.toDialerId(receiverId));
@@ -56,7 +71,6 @@ final class RelayTable {
     if (relay == null || relay.isExpired(now)) {
       return false;
     }
-    relay.lastPacketNanos = now;
     InetSocketAddress recipient;
     if (ConnectionIds.isAcceptor(receiverId)) {
       relay.dialer = source;
@@ -64,6 +78,9 @@ final class RelayTable {
     } else {
       relay.acceptor = source;
       recipient = relay.dialer;
+    }
+    if (relay.isInUse()) {
+      relay.lastPacketNanos = now;
     }
     long debtNanos = Math.max(0, paidUntilNanos - now) + packet.readableBytes() * NANOS_PER_BYTE;
     if (recipient != null && debtNanos <= BURST_BYTES * NANOS_PER_BYTE) {
@@ -86,8 +103,13 @@ final class RelayTable {
       lastPacketNanos = now;
     }
 
+    /** Tells whether both ends have sent a packet. */
+    boolean isInUse() {
+      return dialer != null && acceptor != null;
+    }
+
     boolean isExpired(long now) {
-      return now - lastPacketNanos > EXPIRY_NANOS;
+      return now - lastPacketNanos > (isInUse() ? EXPIRY_NANOS : UNUSED_EXPIRY_NANOS);
     }
   }
 }

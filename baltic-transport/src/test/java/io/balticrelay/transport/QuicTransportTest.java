@@ -12,7 +12,13 @@ import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.quic.DefaultQuicStreamFrame;
+import io.netty.handler.codec.quic.QuicChannel;
+import io.netty.handler.codec.quic.QuicStreamChannel;
+import io.netty.handler.codec.quic.QuicStreamType;
+import java.lang.reflect.Field;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -179,6 +185,57 @@ class QuicTransportTest {
     assertThat(takeNext(acceptor.closed)).isSameAs(takeNext(acceptor.connected));
     assertThat(takeNext(dialer.closed)).isSameAs(connection);
     assertThat(acceptor.frames).isEmpty();
+  }
+
+  @Test
+  void closesConnectionWhosePeerOpensMoreStreamsThanLanes() throws Exception {
+    Connection connection = dialer.dialContact(acceptor);
+    takeNext(dialer.connected);
+    Field channelField = QuicConnection.class.getDeclaredField("channel");
+    channelField.setAccessible(true);
+    QuicChannel channel = (QuicChannel) channelField.get(connection);
+
+    // Each finished stream earns another.
+    group.scheduleWithFixedDelay(
+        () -> {
+          QuicStreamChannel stream =
+              channel.createStream(QuicStreamType.UNIDIRECTIONAL, null).getNow();
+          if (stream != null) {
+            stream.write(
+                new DefaultQuicStreamFrame(Unpooled.wrappedBuffer(new byte[] {100}), true));
+          }
+        },
+        0,
+        10,
+        TimeUnit.MILLISECONDS);
+
+    assertThat(takeNext(acceptor.closed)).isSameAs(takeNext(acceptor.connected));
+  }
+
+  @Test
+  void ignoresHandshakesBeyondLimit() {
+    ConnectionTable table = new ConnectionTable();
+    for (long index = 1; index <= ConnectionTable.MAX_INBOUND_COUNT; index++) {
+      long id = ConnectionIds.toPeerId(index);
+      assertThat(table.admitInbound(id)).isTrue();
+      QuicConnection connection = new QuicConnection(null, id, null, null);
+      table.add(connection);
+      table.markEstablished(connection);
+    }
+
+    assertThat(table.admitInbound(ConnectionIds.toPeerId(ConnectionTable.MAX_INBOUND_COUNT + 1)))
+        .isFalse();
+  }
+
+  @Test
+  void rejectsInvalidPacketSize() {
+    System.setProperty("baltic.maxPacketBytes", "jumbo");
+    try {
+      assertThatThrownBy(() -> createEndpoint(createKeys(DEPLOYMENT), null))
+          .hasMessage("baltic.maxPacketBytes must be from 1200 to 16000, got jumbo");
+    } finally {
+      System.clearProperty("baltic.maxPacketBytes");
+    }
   }
 
   @Test

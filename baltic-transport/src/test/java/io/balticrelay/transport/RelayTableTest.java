@@ -60,9 +60,33 @@ class RelayTableTest implements PacketSender {
   }
 
   @Test
+  void expiresRelayThatOnlyOneEndUses() {
+    relays.openRelay(DIALER_ID, null, null);
+    nowNanos += RelayTable.UNUSED_EXPIRY_NANOS;
+    assertThat(forwardPacket(ACCEPTOR_ID, DIALER)).isTrue();
+
+    nowNanos++;
+
+    assertThat(forwardPacket(ACCEPTOR_ID, DIALER)).isFalse();
+  }
+
+  @Test
+  void evictsOldestUnusedRelayWhenFull() {
+    relays.openRelay(DIALER_ID, DIALER, ACCEPTOR);
+    for (int nonce = 2; nonce <= RelayTable.MAX_RELAY_COUNT + 1; nonce++) {
+      nowNanos++;
+      assertThat(relays.openRelay(ConnectionIds.fromNonce(nonce), null, null)).isTrue();
+    }
+
+    assertThat(forwardPacket(ACCEPTOR_ID, DIALER)).isTrue();
+    assertThat(forwardPacket(ConnectionIds.fromNonce(2), ACCEPTOR)).isFalse();
+    assertThat(forwardPacket(ConnectionIds.fromNonce(3), ACCEPTOR)).isTrue();
+  }
+
+  @Test
   void refusesRelaysBeyondLimitUntilSilentOnesExpire() {
     for (int nonce = 1; nonce <= RelayTable.MAX_RELAY_COUNT; nonce++) {
-      assertThat(relays.openRelay(ConnectionIds.fromNonce(nonce), null, null)).isTrue();
+      assertThat(relays.openRelay(ConnectionIds.fromNonce(nonce), DIALER, ACCEPTOR)).isTrue();
     }
     assertThat(relays.openRelay(ConnectionIds.fromNonce(0), null, null)).isFalse();
 
