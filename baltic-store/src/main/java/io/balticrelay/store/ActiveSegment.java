@@ -46,6 +46,10 @@ final class ActiveSegment implements Closeable {
     return records.getSize();
   }
 
+  long getSyncedSize() {
+    return records.getSyncedSize();
+  }
+
   long getEndPosition() {
     return startPosition + records.getSize();
   }

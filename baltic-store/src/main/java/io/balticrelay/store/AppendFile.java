@@ -25,7 +25,7 @@ final class AppendFile implements Closeable {
   /** Whether the file may have bytes beyond {@link #size}, from a crash or a failed write. */
   private boolean hasStaleTail = true;
 
-  private long syncedSize;
+  private volatile long syncedSize;
   private boolean areDirectoriesSynced;
   private boolean isClosed;
 
@@ -47,6 +47,10 @@ final class AppendFile implements Closeable {
 
   long getSize() {
     return size;
+  }
+
+  long getSyncedSize() {
+    return syncedSize;
   }
 
   boolean hasSyncFailed() {

@@ -18,10 +18,18 @@ final class BlockScanner implements Closeable {
 
   private final @Nullable FileChannel channel;
   private final long fileBytes;
+  private final boolean isReplaceable;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long bufferPosition;
 
-  BlockScanner(Disk disk, Path path) throws IOException {
+  /**
+   * Opens {@code path}.
+   *
+   * @param isReplaceable whether the data can be rebuilt or fetched again, so that a read error
+   *     makes a block invalid instead of throwing
+   */
+  BlockScanner(Disk disk, Path path, boolean isReplaceable) throws IOException {
+    this.isReplaceable = isReplaceable;
     channel = Files.exists(path) ? disk.openFile(path, StandardOpenOption.READ) : null;
     fileBytes = channel == null ? 0 : channel.size();
   }
@@ -62,7 +70,11 @@ final class BlockScanner implements Closeable {
         buffer = ByteBuffer.allocate((int) Math.min(fileBytes, byteCount + BUFFER_BYTES));
       }
       ((Buffer) buffer).clear();
-      Disk.readFully(channel, buffer, position);
+      if (isReplaceable) {
+        Disk.readIntactPrefix(channel, buffer, position);
+      } else {
+        Disk.readFully(channel, buffer, position);
+      }
       bufferPosition = position;
     }
     int start = (int) (position - bufferPosition);

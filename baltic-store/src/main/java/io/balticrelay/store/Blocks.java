@@ -71,7 +71,8 @@ final class Blocks {
     return (((contentBytes + 1) * 0x9E3779B1) & ~MAX_CONTENT_BYTES) | contentBytes;
   }
 
-  private static int computeChecksum(ByteBuffer content) {
+  /** Returns the CRC-32C of {@code content}, which it consumes. */
+  static int computeChecksum(ByteBuffer content) {
     CRC32C checksum = new CRC32C();
     checksum.update(content);
     return (int) checksum.getValue();

@@ -76,7 +76,7 @@ final class CompactingLog implements Syncable, Closeable {
   }
 
   private long replayUpdates() throws IOException {
-    try (BlockScanner scanner = new BlockScanner(context.disk(), path)) {
+    try (BlockScanner scanner = new BlockScanner(context.disk(), path, false)) {
       long validEnd = 0;
       long position = 0;
       while (position < scanner.getFileBytes()) {

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -78,6 +79,20 @@ class Disk {
       byteCount = channel.read(target, position + target.position());
     }
     ((Buffer) target).flip();
+  }
+
+  /**
+   * Like {@link #readFully}, but an unreadable sector ends the read as the end of the file does.
+   */
+  static void readIntactPrefix(FileChannel channel, ByteBuffer target, long position)
+      throws ClosedChannelException {
+    try {
+      readFully(channel, target, position);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      ((Buffer) target).flip();
+    }
   }
 
   /** Describes a failed {@code operation} on a file in {@code directory}. */

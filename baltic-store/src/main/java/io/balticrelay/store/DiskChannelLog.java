@@ -130,8 +130,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   @Override
   public @Nullable FeedPosition findOwnPost(long postId) {
     Feed feed = index.getFeed(context.self());
-    FeedPosition position = feed == null ? null : feed.findPost(postId);
-    return position != null && contains(position) ? position : null;
+    return feed == null ? null : feed.findAvailablePost(postId);
   }
 
   @Override
@@ -213,6 +212,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private void checkSegment(long startPosition) {
     suspectSegments.remove(startPosition);
     MessageSlots slots = index.getSlots();
+    boolean hasDamage = false;
     // A new reader, because the cached descriptors may be of a file that has been deleted.
     try (RecordReader reader = new RecordReader(context.disk(), directory)) {
       RecordCursor cursor = new RecordCursor(reader);
@@ -222,10 +222,14 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
             && directory.findStartPosition(location.position()) == startPosition
             && cursor.readRecord(location) == null) {
           slots.setLocation(slot, location.toDamaged());
+          hasDamage = true;
         }
       }
     } catch (IOException expected) {
       // The next read of an unchecked damaged record schedules another check.
+    }
+    if (hasDamage) {
+      directory.markDamaged(context.disk(), startPosition);
     }
     long previousCount = index.getAvailableCount();
     index.rebuildVector();

@@ -24,8 +24,8 @@ final class Feed {
   private long availableCount;
   private @Nullable Credential credential;
 
-  /** The first message with each post id. Built only for the own feed and for forked feeds. */
-  private @Nullable Map<Long, FeedPosition> positionsByPostId;
+  /** Each post id's occurrences. Built only for the own feed and for forked feeds. */
+  private @Nullable Map<Long, Occurrence> occurrencesByPostId;
 
   Feed(MemberId author, byte[] encodedCredential, MessageSlots slots) {
     this.author = author;
@@ -55,18 +55,16 @@ final class Feed {
     return branch != null && sequence <= branch.getLastAvailableSequence() ? branch : null;
   }
 
-  /** Returns the first message with {@code postId}, which may be unavailable, or null. */
-  @Nullable FeedPosition findPost(long postId) {
-    if (positionsByPostId == null) {
-      positionsByPostId = new HashMap<>();
-      for (Branch branch : branches) {
-        for (long next = branch.getFirstSequence(); next <= branch.getLastSequence(); next++) {
-          positionsByPostId.putIfAbsent(
-              slots.getLocation(branch.getSlot(next)).postId(), getPosition(branch, next));
-        }
+  /** Returns the available message with {@code postId} and the highest sequence number, or null. */
+  @Nullable FeedPosition findAvailablePost(long postId) {
+    FeedPosition position = null;
+    for (Occurrence next = getOccurrences().get(postId); next != null; next = next.previous) {
+      if (next.sequence <= next.branch.getLastAvailableSequence()
+          && (position == null || next.sequence > position.sequence())) {
+        position = getPosition(next.branch, next.sequence);
       }
     }
-    return positionsByPostId.get(postId);
+    return position;
   }
 
   /**
@@ -90,6 +88,7 @@ final class Feed {
               index,
               index == count - 1,
               header.payloadSizes()[index],
+              header.payloadChecksums()[index],
               header.postIds()[index]);
       Branch owner = hasNewMessage ? null : findBranch(sequence, shortHash);
       if (owner == null) {
@@ -138,12 +137,43 @@ final class Feed {
       branch = new Branch(previous, sequence);
       branches.add(branch);
     }
-    boolean isRepeated = branches.size() > 1 && findPost(location.postId()) != null;
+    boolean isRepeated = branches.size() > 1 && hasEqualPost(location);
     branch.addMessage(shortHash, slots.addLocation(location, !isRepeated));
-    if (positionsByPostId != null) {
-      positionsByPostId.putIfAbsent(location.postId(), getPosition(branch, sequence));
+    if (occurrencesByPostId != null) {
+      addOccurrence(occurrencesByPostId, branch, sequence);
     }
     return branch;
+  }
+
+  /** A post id that an author has reused for another payload names a message of its own. */
+  private boolean hasEqualPost(MessageLocation post) {
+    for (Occurrence next = getOccurrences().get(post.postId());
+        next != null;
+        next = next.previous) {
+      MessageLocation other = slots.getLocation(next.branch.getSlot(next.sequence));
+      if (other.payloadBytes() == post.payloadBytes()
+          && other.payloadChecksum() == post.payloadChecksum()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Map<Long, Occurrence> getOccurrences() {
+    if (occurrencesByPostId == null) {
+      occurrencesByPostId = new HashMap<>();
+      for (Branch branch : branches) {
+        for (long next = branch.getFirstSequence(); next <= branch.getLastSequence(); next++) {
+          addOccurrence(occurrencesByPostId, branch, next);
+        }
+      }
+    }
+    return occurrencesByPostId;
+  }
+
+  private void addOccurrence(Map<Long, Occurrence> occurrences, Branch branch, long sequence) {
+    Long postId = slots.getLocation(branch.getSlot(sequence)).postId();
+    occurrences.put(postId, new Occurrence(branch, sequence, occurrences.get(postId)));
   }
 
   private @Nullable Branch findBranch(long sequence, int shortHash) {
@@ -158,4 +188,7 @@ final class Feed {
   private FeedPosition getPosition(Branch branch, long sequence) {
     return new FeedPosition(author, sequence, branch.getShortHash(sequence));
   }
+
+  /** A message, and another with the same post id. */
+  private record Occurrence(Branch branch, long sequence, @Nullable Occurrence previous) {}
 }

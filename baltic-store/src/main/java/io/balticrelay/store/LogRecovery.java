@@ -4,8 +4,10 @@ import io.balticrelay.store.ActiveSegment.IndexEntry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /** Replays a log's records from its index files, and from the segments where those end. */
 final class LogRecovery {
@@ -16,6 +18,7 @@ final class LogRecovery {
   private final RecordConsumer consumer;
   private long indexFileBytes;
   private long indexedBytes;
+  private long segmentFileBytes;
   private final List<IndexEntry> unindexedRecords = new ArrayList<>();
 
   private LogRecovery(
@@ -55,6 +58,11 @@ final class LogRecovery {
 
   private ActiveSegment replayLastSegment() throws IOException {
     replaySegment(false);
+    if (segmentFileBytes < indexedBytes) {
+      // An append would fill the missing end with zeros, and hide the loss from the next recovery.
+      directory.addSegment(startPosition + indexedBytes);
+      return new ActiveSegment(disk, directory, startPosition + indexedBytes, 0, 0, List.of());
+    }
     ActiveSegment segment =
         new ActiveSegment(
             disk, directory, startPosition, indexFileBytes, indexedBytes, unindexedRecords);
@@ -68,14 +76,17 @@ final class LogRecovery {
   }
 
   private void replaySegment(boolean isSealed) throws IOException {
-    try (BlockScanner index = new BlockScanner(disk, directory.getIndexPath(startPosition));
-        BlockScanner segment = new BlockScanner(disk, directory.getSegmentPath(startPosition))) {
-      replayIndex(index, segment.getFileBytes());
+    try (BlockScanner index = new BlockScanner(disk, directory.getIndexPath(startPosition), true);
+        BlockScanner segment =
+            new BlockScanner(disk, directory.getSegmentPath(startPosition), true)) {
+      segmentFileBytes = segment.getFileBytes();
+      replayIndex(index, segment);
       scanRecords(segment, isSealed);
     }
   }
 
-  private void replayIndex(BlockScanner index, long segmentFileBytes) throws IOException {
+  private void replayIndex(BlockScanner index, BlockScanner segment) throws IOException {
+    boolean hasDamage = directory.isMarkedDamaged(startPosition);
     while (indexedBytes < maxSegmentBytes) {
       int headerBytes = index.readBlockBytes(indexFileBytes);
       RecordHeader header = index.readBlock(indexFileBytes, headerBytes, RecordHeader::readFrom);
@@ -84,16 +95,21 @@ final class LogRecovery {
       }
       indexFileBytes += headerBytes;
       indexedBytes += headerBytes + header.bodyBytes();
-      consumer.addRecord(header, startPosition + indexedBytes, indexedBytes <= segmentFileBytes);
+      boolean isIntact =
+          hasDamage
+              ? isBodyIntact(segment, header, indexedBytes)
+              : indexedBytes <= segmentFileBytes;
+      consumer.addRecord(header, startPosition + indexedBytes, isIntact);
     }
   }
 
   /**
-   * Reads up to the first invalid header. Records with an invalid body are damaged if the segment
-   * is sealed or a valid record follows them; otherwise they are the torn tail.
+   * Reads up to the first invalid header. A record with an invalid body is damaged if a later
+   * header proves that it was synced. Otherwise it starts the torn tail, even if intact records
+   * follow: a power loss can keep any subset of the unsynced pages.
    */
   private void scanRecords(BlockScanner segment, boolean isSealed) throws IOException {
-    List<ScannedRecord> undecidedRecords = new ArrayList<>();
+    Queue<ScannedRecord> undecidedRecords = new ArrayDeque<>();
     long position = indexedBytes;
     while (position < maxSegmentBytes) {
       int headerBytes = segment.readBlockBytes(position);
@@ -101,20 +117,29 @@ final class LogRecovery {
       if (header == null) {
         return;
       }
-      boolean isIntact =
-          segment.readBlock(position + headerBytes, header.bodyBytes(), RecordBody::readFrom)
-              != null;
       position += headerBytes + header.bodyBytes();
-      undecidedRecords.add(new ScannedRecord(header, position, isIntact));
-      if (isIntact || isSealed) {
-        for (ScannedRecord record : undecidedRecords) {
-          consumer.addRecord(record.header, startPosition + record.end, record.isIntact);
-          unindexedRecords.add(
-              new IndexEntry(Blocks.encodeBlock(record.header::writeTo), record.end));
+      undecidedRecords.add(
+          new ScannedRecord(header, position, isBodyIntact(segment, header, position)));
+      long syncedBytes = isSealed ? position : header.syncedBytes();
+      while (!undecidedRecords.isEmpty()
+          && (undecidedRecords.element().isIntact
+              || undecidedRecords.element().end <= syncedBytes)) {
+        ScannedRecord record = undecidedRecords.remove();
+        consumer.addRecord(record.header, startPosition + record.end, record.isIntact);
+        unindexedRecords.add(
+            new IndexEntry(Blocks.encodeBlock(record.header::writeTo), record.end));
+        if (!record.isIntact) {
+          directory.markDamaged(disk, startPosition);
         }
-        undecidedRecords.clear();
       }
     }
+  }
+
+  private static boolean isBodyIntact(BlockScanner segment, RecordHeader header, long recordEnd)
+      throws IOException {
+    return segment.readBlock(
+            recordEnd - header.bodyBytes(), header.bodyBytes(), RecordBody::readFrom)
+        != null;
   }
 
   private void emitCompleteIndex(OutputStream output) throws IOException {

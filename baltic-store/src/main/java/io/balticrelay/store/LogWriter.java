@@ -11,8 +11,8 @@ import java.util.List;
 final class LogWriter implements Closeable {
   static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
 
-  /** Exceeds the largest header block: 15 bytes per message, and under 256 bytes more. */
-  private static final int MAX_HEADER_BYTES = 16 * 1024;
+  /** Exceeds the largest header block: 19 bytes per message, and under 256 bytes more. */
+  private static final int MAX_HEADER_BYTES = 20 * 1024;
 
   private static final ThreadLocal<ByteBuffer> RECORD_BUFFERS =
       ThreadLocal.withInitial(
@@ -43,7 +43,9 @@ final class LogWriter implements Closeable {
     ByteBuffer record = RECORD_BUFFERS.get();
     ((Buffer) record).clear().position(MAX_HEADER_BYTES);
     Blocks.writeBlock(record, writer -> RecordBody.writeRange(range, writer));
-    RecordHeader header = RecordHeader.fromRange(range, record.position() - MAX_HEADER_BYTES);
+    RecordHeader header =
+        RecordHeader.fromRange(
+            range, record.position() - MAX_HEADER_BYTES, segment.getSyncedSize());
     byte[] headerBlock = Blocks.encodeBlock(header::writeTo);
     int start = MAX_HEADER_BYTES - headerBlock.length;
     ((Buffer) record).flip().position(start);

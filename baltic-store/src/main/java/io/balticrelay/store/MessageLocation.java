@@ -8,7 +8,13 @@ package io.balticrelay.store;
  * @param isSigned whether it is the record's last message, whose signature the record holds
  */
 record MessageLocation(
-    long position, int bodyBytes, int index, boolean isSigned, int payloadBytes, long postId) {
+    long position,
+    int bodyBytes,
+    int index,
+    boolean isSigned,
+    int payloadBytes,
+    int payloadChecksum,
+    long postId) {
   static final long DAMAGED = -1;
 
   boolean isDamaged() {
@@ -16,6 +22,7 @@ record MessageLocation(
   }
 
   MessageLocation toDamaged() {
-    return new MessageLocation(DAMAGED, bodyBytes, index, isSigned, payloadBytes, postId);
+    return new MessageLocation(
+        DAMAGED, bodyBytes, index, isSigned, payloadBytes, payloadChecksum, postId);
   }
 }

@@ -2,7 +2,7 @@ package io.balticrelay.store;
 
 /**
  * The locations of a channel's messages. A delivered message's slot is its offset minus 1. A
- * message that repeats a post id of its forked feed is not delivered, and has a negative slot.
+ * message that repeats a post of its forked feed is not delivered, and has a negative slot.
  */
 final class MessageSlots {
   private final MessageTable delivered = new MessageTable();

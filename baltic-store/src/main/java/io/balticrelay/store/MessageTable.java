@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A list of message locations in 24 bytes each. A message keeps its slot when it is damaged and
+ * A list of message locations in 28 bytes each. A message keeps its slot when it is damaged and
  * supplied again. Thread-safe.
  */
 final class MessageTable {
@@ -14,6 +14,7 @@ final class MessageTable {
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
   private final List<long[]> chunks = new ArrayList<>();
+  private final List<int[]> checksumChunks = new ArrayList<>();
   private int size;
   private int damagedCount;
 
@@ -29,6 +30,7 @@ final class MessageTable {
   synchronized int addLocation(MessageLocation location) {
     if (size % CHUNK_SLOT_COUNT == 0) {
       chunks.add(new long[CHUNK_SLOT_COUNT * WORDS_PER_SLOT]);
+      checksumChunks.add(new int[CHUNK_SLOT_COUNT]);
     }
     setLocation(size, location);
     return size++;
@@ -46,6 +48,8 @@ final class MessageTable {
             | (long) location.bodyBytes() << (2 * FIELD_BITS)
             | (long) location.index() << FIELD_BITS
             | location.payloadBytes();
+    checksumChunks.get(slot / CHUNK_SLOT_COUNT)[slot % CHUNK_SLOT_COUNT] =
+        location.payloadChecksum();
   }
 
   synchronized MessageLocation getLocation(int slot) {
@@ -58,6 +62,7 @@ final class MessageTable {
         (int) (fields >>> FIELD_BITS) & FIELD_MASK,
         fields < 0,
         (int) fields & FIELD_MASK,
+        checksumChunks.get(slot / CHUNK_SLOT_COUNT)[slot % CHUNK_SLOT_COUNT],
         chunk[start + 1]);
   }
 }

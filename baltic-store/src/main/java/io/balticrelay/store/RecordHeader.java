@@ -16,6 +16,7 @@ import io.balticrelay.protocol.wire.WireWriter;
  *
  * @param credential the encoded credential if {@code firstSequence} is 1, else empty
  * @param bodyBytes the size of the record's second block
+ * @param syncedBytes the part of the segment that was durable when the record was written
  */
 @SuppressWarnings("ArrayRecordComponent") // Headers are never compared.
 record RecordHeader(
@@ -26,11 +27,13 @@ record RecordHeader(
     long[] postIds,
     int[] shortHashes,
     int[] payloadSizes,
+    int[] payloadChecksums,
     Hash lastHash,
-    int bodyBytes) {
+    int bodyBytes,
+    long syncedBytes) {
   private static final byte[] NO_CREDENTIAL = {};
 
-  static RecordHeader fromRange(VerifiedRange verified, int bodyBytes) {
+  static RecordHeader fromRange(VerifiedRange verified, int bodyBytes, long syncedBytes) {
     MessageRange range = verified.range();
     int count = range.posts().size();
     Credential credential = range.credential();
@@ -43,13 +46,16 @@ record RecordHeader(
             new long[count],
             new int[count],
             new int[count],
+            new int[count],
             verified.getLastHash(),
-            bodyBytes);
+            bodyBytes,
+            syncedBytes);
     for (int index = 0; index < count; index++) {
       Post post = range.posts().get(index);
       header.postIds[index] = post.id();
       header.shortHashes[index] = verified.hashes().get(index).getShortHash();
       header.payloadSizes[index] = post.payload().remaining();
+      header.payloadChecksums[index] = Blocks.computeChecksum(post.payload().duplicate());
     }
     return header;
   }
@@ -76,12 +82,15 @@ record RecordHeader(
             new long[count],
             new int[count],
             new int[count],
+            new int[count],
             Hash.readFrom(reader),
-            reader.readCount(RecordBody.MAX_BLOCK_BYTES));
+            reader.readCount(RecordBody.MAX_BLOCK_BYTES),
+            reader.readVarint());
     for (int index = 0; index < count; index++) {
       header.postIds[index] = reader.readLong();
       header.shortHashes[index] = reader.readInt();
       header.payloadSizes[index] = reader.readCount(Post.MAX_PAYLOAD_BYTES);
+      header.payloadChecksums[index] = reader.readInt();
     }
     return header;
   }
@@ -97,10 +106,12 @@ record RecordHeader(
     writer.writeVarint(postIds.length);
     lastHash.writeTo(writer);
     writer.writeVarint(bodyBytes);
+    writer.writeVarint(syncedBytes);
     for (int index = 0; index < postIds.length; index++) {
       writer.writeLong(postIds[index]);
       writer.writeInt(shortHashes[index]);
       writer.writeVarint(payloadSizes[index]);
+      writer.writeInt(payloadChecksums[index]);
     }
   }
 }

@@ -3,7 +3,6 @@ package io.balticrelay.store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.StandardOpenOption;
@@ -45,13 +44,7 @@ final class RecordReader implements Closeable {
       return null;
     }
     ByteBuffer block = ByteBuffer.allocate(location.bodyBytes());
-    try {
-      Disk.readFully(file, block, location.position() - startPosition);
-    } catch (ClosedChannelException e) {
-      throw e;
-    } catch (IOException e) {
-      return null; // An unreadable sector.
-    }
+    Disk.readIntactPrefix(file, block, location.position() - startPosition);
     return Blocks.decodeBlock(block, RecordBody::readFrom);
   }
 

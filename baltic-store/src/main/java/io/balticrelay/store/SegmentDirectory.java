@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 final class SegmentDirectory {
   private static final String SEGMENT_SUFFIX = ".segment";
   private static final String INDEX_SUFFIX = ".index";
+  private static final String DAMAGE_SUFFIX = ".damaged";
   private static final Pattern FILE_NAME = Pattern.compile("(00[0-9a-f]{14})\\.(segment|index)");
 
   private final Path path;
@@ -77,6 +78,26 @@ final class SegmentDirectory {
 
   Path getSegmentPath(long startPosition) {
     return path.resolve(Identifiers.formatHex(startPosition) + SEGMENT_SUFFIX);
+  }
+
+  /** Makes every later recovery check each record of the segment, whatever its index says. */
+  void markDamaged(Disk disk, long startPosition) {
+    try {
+      if (!isMarkedDamaged(startPosition)) {
+        Files.createFile(getDamageMarkerPath(startPosition));
+        disk.syncDirectory(path);
+      }
+    } catch (IOException expected) {
+      // On a full or failing disk, a read finds the damage again after a restart.
+    }
+  }
+
+  boolean isMarkedDamaged(long startPosition) {
+    return Files.exists(getDamageMarkerPath(startPosition));
+  }
+
+  private Path getDamageMarkerPath(long startPosition) {
+    return path.resolve(Identifiers.formatHex(startPosition) + DAMAGE_SUFFIX);
   }
 
   Path getIndexPath(long startPosition) {

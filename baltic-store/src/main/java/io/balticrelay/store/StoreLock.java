@@ -18,7 +18,7 @@ final class StoreLock implements Closeable {
   /** The version is the name of an empty file, which damage to file contents cannot change. */
   private static final String FORMAT_PREFIX = "format-";
 
-  private static final String FORMAT_VERSION = "1";
+  private static final String FORMAT_VERSION = "2";
 
   /** Checked before the lock file is opened: closing any descriptor of it releases a POSIX lock. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();

@@ -86,7 +86,7 @@ class ChannelLogModelTest {
     TestMessage last = index < 0 ? null : feed.get(index);
     int newCount = random.nextInt(4) + (last == null ? 1 : 0);
     for (int count = 0; count < newCount; count++) {
-      last = TestMessage.create(author, last, pickPostId(last), random.nextInt(60));
+      last = TestMessage.create(author, last, pickPostId(last), 30 * random.nextInt(3));
       created.add(last);
     }
     List<TestMessage> chain = last.getChain();
@@ -190,7 +190,12 @@ class ChannelLogModelTest {
       store.getLog().read(message.getPosition(), message.sequence(), message.sequence(), 0);
     }
     store.runTasks();
-    assertThat(store.getLog().getMessageCount()).isLessThan(held.size());
+    long availableCount = store.getLog().getMessageCount();
+    assertThat(availableCount).isLessThan(held.size());
+    if (random.nextBoolean()) {
+      store.restartStore();
+      assertThat(store.getLog().getMessageCount()).isEqualTo(availableCount);
+    }
     for (TestMessage message : held) {
       assertThat(store.appendChain(List.of(message)))
           .isNotEqualTo(AppendResult.MISSING_PREDECESSOR);
@@ -238,9 +243,9 @@ class ChannelLogModelTest {
   }
 
   private static List<TestMessage> selectDelivered(List<TestMessage> messages) {
-    Set<List<Long>> postKeys = new HashSet<>();
+    Set<List<Object>> postKeys = new HashSet<>();
     return messages.stream()
-        .filter(message -> postKeys.add(List.of(message.author().value(), message.post().id())))
+        .filter(message -> postKeys.add(List.of(message.author(), message.post())))
         .toList();
   }
 }

@@ -123,6 +123,15 @@ class DiskStoreTest {
   }
 
   @Test
+  void findsNewestOwnPostWithReusedId() {
+    TestMessage reused = TestMessage.create(ALICE, chain.get(0), 1, 7);
+    store.appendChain(List.of(chain.get(0), reused));
+    store.syncStore();
+    assertThat(store.getLog().findOwnPost(1)).isEqualTo(reused.getPosition());
+    store.assertDelivered(List.of(chain.get(0), reused));
+  }
+
+  @Test
   void storesLargestRange() throws IOException {
     List<TestMessage> largest = TestMessage.createChain(BOB, null, 1, 1024, 128);
     store.appendChain(largest);
@@ -196,7 +205,7 @@ class DiskStoreTest {
   @Test
   void refusesOtherFormatVersion() throws IOException {
     store.close();
-    Files.move(store.directory.resolve("format-1"), store.directory.resolve("format-2"));
-    assertThatThrownBy(store::openStore).hasMessageContaining("has format-2");
+    Files.move(store.directory.resolve("format-2"), store.directory.resolve("format-9"));
+    assertThatThrownBy(store::openStore).hasMessageContaining("has format-9");
   }
 }

@@ -20,6 +20,7 @@ final class FaultyDisk extends Disk {
 
   boolean isSyncFailing;
   boolean isOpenFailing;
+  Path unreadableFile;
 
   /** The size of each file at its last sync, and 0 for each synced directory. */
   final Map<Path, Long> syncedSizes = new HashMap<>();
@@ -80,6 +81,9 @@ final class FaultyDisk extends Disk {
 
     @Override
     public int read(ByteBuffer target, long position) throws IOException {
+      if (path.equals(unreadableFile)) {
+        throw new IOException("Input/output error");
+      }
       return file.read(target, position);
     }
 

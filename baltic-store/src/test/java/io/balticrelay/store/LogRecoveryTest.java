@@ -36,6 +36,9 @@ class LogRecoveryTest {
     for (List<TestMessage> record : records) {
       store.appendChain(record);
       recordEnds.add((int) Files.size(segment));
+      if (recordEnds.size() == 1) {
+        store.syncStore();
+      }
     }
     store.syncStore();
     segmentBytes = Files.readAllBytes(segment);
@@ -118,8 +121,48 @@ class LogRecoveryTest {
   @Test
   void keepsRecordsBehindDamagedBodyWithoutIndex() throws IOException {
     replaceFiles(flipByte(segmentBytes, recordEnds.get(0) - 1), new byte[0]);
+    store.getLog();
+    store.restartStore();
     assertThat(store.getLog().getHeads()).containsExactly(bob.get(1).getPosition());
     assertRepairRestoresOffsets();
+  }
+
+  @Test
+  void cutsUnsyncedRecordsBehindTornOne() throws IOException {
+    replaceFiles(flipByte(segmentBytes, recordEnds.get(1) - 1), new byte[0]);
+    assertThat(store.getReader().getMessageCount()).isEqualTo(2);
+    assertRepairRestoresOffsets();
+  }
+
+  @Test
+  void remembersDamageAfterAppendAndRestart() throws IOException {
+    int position = recordEnds.get(3) - 1;
+    for (byte[] broken :
+        List.of(Arrays.copyOf(segmentBytes, position), flipByte(segmentBytes, position))) {
+      replaceFiles(broken, indexBytes);
+      store.readMessages();
+      store.runTasks();
+      store.appendChain(TestMessage.createChain(ALICE, alice.get(3), 104, 1, 5));
+      store.restartStore();
+      assertThat(store.getLog().getHeads(BOB)).containsExactly(bob.get(0).getPosition());
+    }
+  }
+
+  @Test
+  void findsOwnPostOnIntactBranch() throws IOException {
+    replaceFiles(flipByte(segmentBytes, recordEnds.get(2) - 1), indexBytes);
+    store.readMessages();
+    store.runTasks();
+    TestMessage resigned = TestMessage.create(ALICE, alice.get(1), 103, 5);
+    store.appendChain(List.of(resigned));
+    assertThat(store.getLog().findOwnPost(103)).isEqualTo(resigned.getPosition());
+  }
+
+  @Test
+  void rebuildsUnreadableIndex() throws IOException {
+    store.disk.unreadableFile = index;
+    store.restartStore();
+    store.assertDelivered(getMessages(records.size()));
   }
 
   @Test
@@ -162,8 +205,8 @@ class LogRecoveryTest {
 
   private void replaceFiles(byte[] newSegment, byte[] newIndex) throws IOException {
     store.close();
-    Files.delete(segment);
-    Files.delete(index);
+    TestStore.deleteTree(segment.getParent());
+    Files.createDirectory(segment.getParent());
     Files.write(segment, newSegment);
     Files.write(index, newIndex);
     store.openStore();
