@@ -23,6 +23,7 @@ class FleetIT {
   private static final int EXIT_TIMEOUT_SECONDS = 240;
   private static final int HISTORY_MESSAGE_COUNT = 300;
   private static final int CREW_CHANNEL = 0;
+  private static final int SECOND_CONTACT = 1;
   private static final int RETURNING_DEVICE = 5;
 
   private static final String SET_UP =
@@ -133,7 +134,8 @@ class FleetIT {
     expectExit(2, startCommand("fleet report out0 --out merged"));
     expectExit(0, startCommand("fleet report out0 out1 --out merged"));
     assertThat(readReport("merged").path("save_ms").path("count").asInt()).isEqualTo(2);
-    assertThat(readLastOffset("out1/shard-1.trace.tsv", 1)).isEqualTo(HISTORY_MESSAGE_COUNT + 2);
+    assertThat(readLastOffset("out1/shard-1.trace.tsv", SECOND_CONTACT))
+        .isEqualTo(HISTORY_MESSAGE_COUNT + 2);
   }
 
   private Process startCommand(String arguments) throws IOException {

@@ -44,6 +44,8 @@ final class LiveViewServer implements AutoCloseable {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_FORBIDDEN, -1);
       } else if (name.equals("state.json")) {
         sendBody(exchange, "application/json", MAPPER.writeValueAsBytes(view.takeSnapshot()));
+      } else if (name.equals("favicon.ico")) {
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_NO_CONTENT, -1);
       } else if (contentType != null) {
         try (InputStream input =
             Objects.requireNonNull(LiveViewServer.class.getResourceAsStream(name))) {

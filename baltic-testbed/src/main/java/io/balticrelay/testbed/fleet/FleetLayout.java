@@ -11,10 +11,7 @@ import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,38 +32,29 @@ final class FleetLayout {
   private static final int MAX_SEARCH_ATTEMPT_COUNT = 50;
 
   private final List<InetAddress> hosts;
-  private final List<List<Integer>> devicesByShard = new ArrayList<>();
+  private final List<List<Integer>> devicesByShard;
   private final Map<Integer, PortBlock> blocksByDevice = new LinkedHashMap<>();
 
   /** Shards whose hosts have the same address get disjoint ports. */
   FleetLayout(Workload workload, List<InetAddress> hosts, int firstPort) {
     this.hosts = hosts;
-    hosts.forEach(host -> devicesByShard.add(new ArrayList<>()));
-    // Dealing in this order gives every shard the same mix of devices.
-    List<Device> devices = new ArrayList<>(workload.getDevices());
-    devices.sort(
-        Comparator.comparing(Device::deviceClass)
-            .thenComparing(Device::natType)
-            .thenComparing(Device::isOnline));
+    devicesByShard = ShardBalancer.assignDevices(workload, hosts.size());
     Map<InetAddress, Integer> nextPorts = new HashMap<>();
-    for (int position = 0; position < devices.size(); position++) {
-      Device device = devices.get(position);
-      InetAddress host = hosts.get(position % hosts.size());
-      devicesByShard.get(position % hosts.size()).add(device.index());
-      int portCount = countPorts(workload, device);
-      if (portCount > 0) {
-        int endPort = nextPorts.getOrDefault(host, firstPort) + portCount;
-        if (firstPort < 1 || endPort - 1 > MAX_PORT) {
+    for (int shard = 0; shard < hosts.size(); shard++) {
+      InetAddress host = hosts.get(shard);
+      for (int device : devicesByShard.get(shard)) {
+        int portCount = countPorts(workload, workload.getDevices().get(device));
+        int port = nextPorts.getOrDefault(host, firstPort);
+        if (port < 1 || port + portCount - 1 > MAX_PORT) {
           throw new IllegalArgumentException(
               "the devices of " + host + " do not fit from port " + firstPort + " to " + MAX_PORT);
         }
-        nextPorts.put(host, endPort);
-        blocksByDevice.put(
-            device.index(),
-            new PortBlock(new InetSocketAddress(host, endPort - portCount), portCount));
+        if (portCount > 0) {
+          blocksByDevice.put(device, new PortBlock(new InetSocketAddress(host, port), portCount));
+          nextPorts.put(host, port + portCount);
+        }
       }
     }
-    devicesByShard.forEach(Collections::sort);
   }
 
   /** Returns the start of a range of loopback ports that is free and holds all devices. */

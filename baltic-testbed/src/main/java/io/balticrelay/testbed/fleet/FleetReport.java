@@ -55,6 +55,9 @@ public final class FleetReport {
         result.loads().stream()
             .mapToLong(load -> load.counters().getOrDefault(RecordEvaluator.CRASH_COUNTER, 0L))
             .sum();
+    if (!result.outages().isEmpty()) {
+      log.println(result.outages().size() + " device outage(s) while shards were down or late");
+    }
     if (crashCount > 0) {
       log.println(crashCount + " process(es) crashed; see the shards' logs");
     }

@@ -113,6 +113,11 @@ public final class FleetRun {
             sharding == null
                 ? RunClock.readEpochMicros() + warmUpMicros
                 : sharding.startEpochMicros());
+    if (clock.getNowMicros() > plan.workload().getDurationMicros() && !Files.exists(recordFile)) {
+      throw new IllegalArgumentException(
+          "the start time is %.0f s ago, so the workload has already ended"
+              .formatted(Micros.toSeconds(clock.getNowMicros())));
+    }
     data.bindToRun(clock.getStartEpochMicros(), recordFile);
     if (monitor != null) {
       monitor.onScheduled(clock);
