@@ -95,7 +95,9 @@ public final class Answerer {
       return refuse(offer, Refusal.Reason.NO_ROUTE);
     }
     if (self.getId().compareTo(peer) < 0
-        && !pending.select(other -> other.isOfferer && isCompeting(other, offer)).isEmpty()) {
+        && !pending
+            .select(other -> other.isOfferer && other.broker != null && isCompeting(other, offer))
+            .isEmpty()) {
       return refuse(offer, Refusal.Reason.CROSSED);
     }
     Refusal refusal = admission.checkOffer(offer);

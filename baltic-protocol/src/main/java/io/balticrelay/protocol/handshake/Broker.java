@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.handshake;
 
+import io.balticrelay.protocol.wire.Lane;
 import java.util.List;
 
 /**
@@ -8,6 +9,7 @@ import java.util.List;
  */
 public final class Broker {
   private static final int OFFERS_PER_SECOND = 400;
+  private static final int MAX_QUEUED_BYTES = 256 * 1024;
   private static final int RETRY_MILLIS = 500;
 
   private final LocalMember self;
@@ -28,7 +30,8 @@ public final class Broker {
     Session target = sessions.find(offer.target());
     if (target == null || !sessions.isResponsive(target)) {
       refuse(source, offer, Refusal.Reason.NO_ROUTE);
-    } else if (!budget.tryAcquire(self.getTimeMillis(), offer.isPrivileged())) {
+    } else if (!canForward(source, target)
+        || !budget.tryAcquire(self.getTimeMillis(), offer.isPrivileged())) {
       refuse(source, offer, Refusal.Reason.BROKER_BUSY);
     } else {
       self.increment(Counter.OFFERS_BROKERED);
@@ -38,20 +41,24 @@ public final class Broker {
 
   public void forwardAnswer(Session source, Answer answer) {
     Session target = sessions.find(answer.target());
-    if (target != null && answer.answerer().id().equals(source.getPeer())) {
+    if (target != null
+        && answer.answerer().id().equals(source.getPeer())
+        && canForward(source, target)) {
       target.send(answer.withObservedAddress(source.getPeerAddress()));
     }
   }
 
-  public void forwardRefusal(Refusal refusal) {
+  public void forwardRefusal(Session source, Refusal refusal) {
     Session target = sessions.find(refusal.target());
-    if (target != null) {
+    if (target != null && canForward(source, target)) {
       target.send(refusal);
     }
   }
 
   public void openRelay(Session source, RelayRequest request) {
-    if (self.getDescriptor().isPublic() && self.getPorts().transport().openRelay(request.nonce())) {
+    if (self.getDescriptor().isPublic()
+        && source.tryAcquireRequest(self.getTimeMillis())
+        && self.getPorts().transport().openRelay(request.nonce())) {
       self.increment(Counter.RELAYS_OPENED);
     } else {
       source.send(
@@ -62,6 +69,12 @@ public final class Broker {
               self.addJitter(RETRY_MILLIS),
               List.of()));
     }
+  }
+
+  /** Keeps one member from overflowing the connection to another. */
+  private boolean canForward(Session source, Session target) {
+    return source.tryAcquireRequest(self.getTimeMillis())
+        && target.getConnection().getQueuedBytes(Lane.CONTROL) < MAX_QUEUED_BYTES;
   }
 
   private void refuse(Session source, Offer offer, Refusal.Reason reason) {

@@ -94,8 +94,7 @@ public final class Invites {
 
   /** Leaves the channels out of the text; the first {@link Hello} carries them. */
   private PeerDescriptor getShortDescriptor() {
-    PeerDescriptor full = self.getDescriptor();
-    return new PeerDescriptor(full.id(), full.deviceClass(), full.natType(), List.of());
+    return self.getDescriptor().withChannels(List.of());
   }
 
   private void requireOtherMember(MemberId peer) {

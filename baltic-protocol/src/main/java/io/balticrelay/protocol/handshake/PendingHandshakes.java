@@ -65,7 +65,10 @@ public final class PendingHandshakes {
   /** Returns whether a link to {@code peer} is being set up, by either end. */
   public boolean isLinkPending(MemberId peer) {
     for (Handshake handshake : handshakesByNonce.values()) {
-      if (handshake.getPurpose() != Offer.Purpose.TRANSIT && handshake.getPeerId().equals(peer)) {
+      // An invite may wait for minutes, and must not keep a broker from linking the two.
+      if (handshake.broker != null
+          && handshake.getPurpose() != Offer.Purpose.TRANSIT
+          && handshake.getPeerId().equals(peer)) {
         return true;
       }
     }

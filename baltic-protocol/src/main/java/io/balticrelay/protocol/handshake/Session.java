@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An established connection and what is known about its peer. */
 public final class Session {
-  private static final int MAX_VIEW_SIZE = 8192;
+  /** Bounds the memory of a peer's view: an entry counts 8, and each of its channels 1. */
+  private static final int MAX_VIEW_WEIGHT = 16_384;
+
+  private static final int ENTRY_WEIGHT = 8;
+  private static final int REQUESTS_PER_SECOND = 100;
   private static final int FRAMES_PER_SECOND = 500;
 
   /** What a connection may carry. */
@@ -35,6 +39,8 @@ public final class Session {
   private final List<PeerDescriptor> view = new ArrayList<>(0);
   private final TokenBucket frameBudget =
       new TokenBucket(FRAMES_PER_SECOND, 10 * FRAMES_PER_SECOND);
+  private final TokenBucket requestBudget =
+      new TokenBucket(REQUESTS_PER_SECOND, 2 * REQUESTS_PER_SECOND);
   private Role role;
   private @Nullable PeerDescriptor descriptor;
   private long receiveMillis;
@@ -143,7 +149,14 @@ public final class Session {
       }
       view.removeIf(entry -> outdated.contains(entry.id()));
     }
-    view.addAll(added.subList(0, Math.min(added.size(), MAX_VIEW_SIZE - view.size())));
+    view.addAll(added);
+    int weight = 0;
+    for (int index = 0; index < view.size(); index++) {
+      weight += ENTRY_WEIGHT + view.get(index).channels().size();
+      if (weight > MAX_VIEW_WEIGHT) {
+        view.subList(index, view.size()).clear();
+      }
+    }
   }
 
   /** Returns when the last frame arrived. */
@@ -159,6 +172,11 @@ public final class Session {
   /** Returns false if the peer has exceeded its rate of control frames. */
   public boolean tryAcquireFrame(long nowMillis) {
     return frameBudget.tryAcquire(nowMillis, true);
+  }
+
+  /** Returns false if the peer has exceeded its share of what this member does as a broker. */
+  boolean tryAcquireRequest(long nowMillis) {
+    return requestBudget.tryAcquire(nowMillis, true);
   }
 
   /** Keeps a signaling or transit connection open until at least {@code deadlineMillis}. */

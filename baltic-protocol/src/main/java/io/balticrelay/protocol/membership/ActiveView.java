@@ -129,6 +129,20 @@ final class ActiveView {
     }
   }
 
+  /** Returns the neighbor outside {@code path} that is closest to {@code leader}, or null. */
+  @Nullable Link findNextHop(MemberId leader, List<MemberId> path) {
+    Link best = null;
+    for (Link link : links.values()) {
+      if (leader.equals(link.leader)
+          && (best == null || link.leaderDistance < best.leaderDistance)
+          && sessions.isResponsive(link.session)
+          && !path.contains(link.getPeer())) {
+        best = link;
+      }
+    }
+    return best;
+  }
+
   /** Sends {@code reply} to the member that precedes this one on its path, if they are linked. */
   void sendTowardsOrigin(PathReply reply) {
     int index = reply.path().indexOf(self.getId());

@@ -18,6 +18,9 @@ final class Blocklist {
   private static final int REJECTION_MILLIS = 60_000;
   private static final int MAX_REJECTED_COUNT = 1024;
 
+  /** Fits a state value of 1 MiB. After a restart, peers supply the older ones again. */
+  private static final int MAX_STORED_COUNT = 14_000;
+
   private final LocalMember self;
   private final StateFile file;
   private final ExpiringSet<MemberId> rejectedMembers;
@@ -68,9 +71,11 @@ final class Blocklist {
   }
 
   void saveIfDirty() {
-    isDirty =
-        isDirty
-            && !file.write(writer -> writer.writeList(revocations.values(), Revocation::writeTo));
+    if (isDirty) {
+      List<Revocation> all = new ArrayList<>(revocations.values());
+      List<Revocation> newest = all.subList(Math.max(0, all.size() - MAX_STORED_COUNT), all.size());
+      isDirty = !file.write(writer -> writer.writeList(newest, Revocation::writeTo));
+    }
   }
 
   /** Lets a new peer compare sets. Two members without revocations exchange nothing. */

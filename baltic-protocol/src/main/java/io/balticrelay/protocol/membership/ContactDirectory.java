@@ -162,10 +162,14 @@ final class ContactDirectory {
     nextSaveMillis = self.getTimeMillis() + SAVE_INTERVAL_MILLIS;
     List<ContactRecord> records = new ArrayList<>();
     for (Entry entry : entries.values()) {
-      if (entry.descriptor != null && records.size() < CONTACT_CAPACITY) {
+      if (entry.descriptor != null) {
         records.add(new ContactRecord(entry.address, entry.descriptor, RESTORED_AGE_SECONDS));
       }
     }
-    isDirty = !file.write(writer -> writer.writeList(records, ContactRecord::writeTo));
+    isDirty =
+        !file.write(
+            writer ->
+                writer.writeList(
+                    JoinReply.truncate(records, ContactRecord::writeTo), ContactRecord::writeTo));
   }
 }

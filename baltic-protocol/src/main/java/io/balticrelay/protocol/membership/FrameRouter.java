@@ -49,7 +49,7 @@ final class FrameRouter implements Transport.Listener {
   private void acceptSignaling(Connection connection) {
     if (connection.getPeer().equals(parts.self.getId())
         || !parts.contactService.hasRoomForConnection()
-        || !parts.natDiscovery.onUnsolicitedConnection()) {
+        || !parts.natDiscovery.onUnsolicitedConnection(connection.getRemoteAddress())) {
       connection.close();
       return;
     }
@@ -150,7 +150,7 @@ final class FrameRouter implements Transport.Listener {
       if (refusal.target().equals(ownId)) {
         parts.offerer.onRefusal(refusal);
       } else {
-        parts.broker.forwardRefusal(refusal);
+        parts.broker.forwardRefusal(session, refusal);
       }
     } else if (frame instanceof LinkOpen open) {
       if (session.getRole() != Session.Role.LINK
@@ -205,10 +205,7 @@ final class FrameRouter implements Transport.Listener {
 
   private void onPathReply(Session session, PathReply reply) {
     int ownIndex = reply.path().indexOf(parts.self.getId());
-    if (ownIndex < 0
-        || reply.path().indexOf(session.getPeer()) != ownIndex + 1
-        || reply.entries().isEmpty()
-        || (reply.request() == PathReply.Request.SEARCH && !parts.search.admitReply(reply))) {
+    if (ownIndex < 0 || reply.path().indexOf(session.getPeer()) != ownIndex + 1) {
       return;
     }
     if (ownIndex > 0) {
@@ -217,8 +214,9 @@ final class FrameRouter implements Transport.Listener {
     }
     List<Route> routes = reply.getRoutesFromOrigin();
     switch (reply.request()) {
-      case FORWARD_JOIN -> parts.randomWalks.onForwardJoinReply(reply.scope(), routes.get(0));
-      case SEARCH -> parts.search.onReply(reply, routes.get(0));
+      case FORWARD_JOIN ->
+          routes.forEach(route -> parts.randomWalks.onForwardJoinReply(reply.scope(), route));
+      case SEARCH -> parts.search.onReply(reply);
       case SHUFFLE -> routes.forEach(parts.passiveView::add);
     }
   }

@@ -6,12 +6,21 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.List;
 
-/** Renews the lease of a connection, and carries the beacons of the scopes that both ends share. */
-record Heartbeat(List<Beacon> beacons) implements ControlFrame {
+/**
+ * Renews the lease of a connection, and carries the beacons of the scopes that both ends share.
+ *
+ * @param leaderDistance the cost of the sender's route to the membership's leader
+ */
+record Heartbeat(List<Beacon> beacons, int leaderDistance) implements ControlFrame {
   static final int TYPE = 16;
 
+  /** The distance of a member that has no route. */
+  static final int MAX_DISTANCE = 127;
+
   static Heartbeat readFrom(WireReader reader) {
-    return new Heartbeat(reader.readList(PeerDescriptor.MAX_CHANNEL_COUNT + 1, Beacon::readFrom));
+    return new Heartbeat(
+        reader.readList(PeerDescriptor.MAX_CHANNEL_COUNT + 1, Beacon::readFrom),
+        reader.readCount(MAX_DISTANCE));
   }
 
   @Override
@@ -22,5 +31,6 @@ record Heartbeat(List<Beacon> beacons) implements ControlFrame {
   @Override
   public void writeTo(WireWriter writer) {
     writer.writeList(beacons, Beacon::writeTo);
+    writer.writeVarint(leaderDistance);
   }
 }

@@ -15,6 +15,10 @@ final class Heartbeats {
   /** Batches the extra heartbeats that spread a change of leader. */
   private static final int TRIGGER_DELAY_MILLIS = 50;
 
+  // Routes to the leader avoid the members that leave often or that a walk reaches only by relay.
+  private static final int PHONE_DISTANCE = 4;
+  private static final int SYMMETRIC_DISTANCE = 8;
+
   private final Components parts;
   private boolean isTriggered;
 
@@ -23,8 +27,9 @@ final class Heartbeats {
   }
 
   void sendToAll() {
+    int distance = getLeaderDistance();
     for (Session session : parts.sessions.getAll()) {
-      send(session);
+      send(session, distance);
     }
   }
 
@@ -42,32 +47,56 @@ final class Heartbeats {
             TRIGGER_DELAY_MILLIS,
             () -> {
               isTriggered = false;
+              int distance = getLeaderDistance();
               for (Link link : parts.activeView.getLinks()) {
-                send(link.session);
+                send(link.session, distance);
               }
             });
   }
 
   void send(Session session) {
+    send(session, getLeaderDistance());
+  }
+
+  private int getLeaderDistance() {
+    if (parts.election.isLeader(Scopes.MEMBERSHIP)) {
+      return 0;
+    }
+    Link next =
+        parts.activeView.findNextHop(parts.election.getLeader(Scopes.MEMBERSHIP), List.of());
+    PeerDescriptor own = parts.self.getDescriptor();
+    int ownDistance =
+        (own.isLaptop() ? 1 : PHONE_DISTANCE) + (own.isSymmetric() ? SYMMETRIC_DISTANCE : 0);
+    return next == null
+        ? Heartbeat.MAX_DISTANCE
+        : Math.min(Heartbeat.MAX_DISTANCE, next.leaderDistance + ownDistance);
+  }
+
+  private void send(Session session, int leaderDistance) {
     PeerDescriptor peer = session.getDescriptor();
     if (peer != null && session.getRole() == Session.Role.LINK) {
-      session.send(new Heartbeat(parts.election.getBeacons(peer)));
+      session.send(new Heartbeat(parts.election.getBeacons(peer), leaderDistance));
       return;
     }
     Beacon beacon =
         session.getRole() == Session.Role.SIGNALING && !session.isInitiator()
             ? getStableBeacon()
             : null;
-    session.send(new Heartbeat(beacon == null ? List.of() : List.of(beacon)));
+    session.send(
+        new Heartbeat(beacon == null ? List.of() : List.of(beacon), Heartbeat.MAX_DISTANCE));
   }
 
   void onHeartbeat(Session session, PeerDescriptor peer, Heartbeat heartbeat) {
+    Link link = session.getRole() == Session.Role.LINK ? parts.activeView.get(peer.id()) : null;
     for (Beacon beacon : heartbeat.beacons()) {
-      if (session.getRole() == Session.Role.LINK) {
+      boolean isMembership = beacon.scope().equals(Scopes.MEMBERSHIP);
+      if (link != null) {
+        if (isMembership) {
+          link.leader = beacon.leader();
+          link.leaderDistance = heartbeat.leaderDistance();
+        }
         parts.election.onBeacon(beacon);
-      } else if (session.isInitiator()
-          && !parts.activeView.isEmpty()
-          && beacon.scope().equals(Scopes.MEMBERSHIP)) {
+      } else if (isMembership && session.isInitiator() && !parts.activeView.isEmpty()) {
         mergeIfSeparate(peer, beacon);
       }
     }

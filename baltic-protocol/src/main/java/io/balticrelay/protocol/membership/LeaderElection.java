@@ -2,18 +2,20 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Elects one leader in each component of each scope, from the beacons that heartbeats carry. The
- * leader has no authority: two leaders of one scope reveal a split.
+ * Elects one leader in each component of each scope, from the beacons that heartbeats carry. A
+ * leader has no authority: it only speaks for its component, so that splits are noticed.
  */
 final class LeaderElection {
   /** A leader whose counter has not advanced for this long is dead, or in another component. */
@@ -145,8 +147,11 @@ final class LeaderElection {
         : null;
   }
 
+  MemberId getLeader(ChannelId scope) {
+    return Objects.requireNonNull(states.get(scope)).current.leader();
+  }
+
   boolean isLeader(ChannelId scope) {
-    State state = states.get(scope);
-    return state != null && state.isLeader();
+    return getLeader(scope).equals(self.getId());
   }
 }

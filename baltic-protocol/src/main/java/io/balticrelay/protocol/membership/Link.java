@@ -7,6 +7,7 @@ import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the active view. */
 final class Link implements Neighbor {
@@ -32,6 +33,13 @@ final class Link implements Neighbor {
 
   /** Until then, the link may be the only one between two former islands, and is not evicted. */
   long pinnedUntilMillis;
+
+  /**
+   * The membership's leader according to the peer's last heartbeat, and the cost of reaching it.
+   */
+  @Nullable MemberId leader;
+
+  int leaderDistance;
 
   Link(Session session, String brokerName, long openMillis) {
     this.session = session;

@@ -18,6 +18,8 @@ final class LinkPlanner {
   /** How long a scope with a link waits for the best kind of peer before it takes others. */
   private static final int PREFERENCE_MILLIS = 700;
 
+  private static final int MIN_SCAN_INTERVAL_MILLIS = 100;
+  private static final int MAX_SCAN_INTERVAL_MILLIS = 5000;
   private static final int REQUEST_LIFETIME_MILLIS = 3000;
   private static final int MAX_REQUESTED_COUNT = 10;
   private static final int MIN_LINK_AGE_MILLIS = 10_000;
@@ -32,6 +34,18 @@ final class LinkPlanner {
     RELAYED_PHONE
   }
 
+  /** A scope below its target. One with few carriers stays there, so its scans back off. */
+  private static final class Deficit {
+    final long startMillis;
+    long nextScanMillis;
+    int scanIntervalMillis = MIN_SCAN_INTERVAL_MILLIS;
+    int scannedLinkCount;
+
+    Deficit(long startMillis) {
+      this.startMillis = startMillis;
+    }
+  }
+
   private record Request(int linkCount, long expiryMillis) {}
 
   private final LocalMember self;
@@ -40,7 +54,7 @@ final class LinkPlanner {
   private final PassiveView passiveView;
   private final Walker walker;
   private final ContactDialer dialer;
-  private final Map<ChannelId, Long> deficitStartMillis = new HashMap<>();
+  private final Map<ChannelId, Deficit> deficits = new HashMap<>();
   private final Map<ChannelId, Request> requests = new HashMap<>();
 
   LinkPlanner(
@@ -66,6 +80,10 @@ final class LinkPlanner {
         new Request(
             Math.min(MAX_REQUESTED_COUNT, linkCount + 1),
             self.getTimeMillis() + REQUEST_LIFETIME_MILLIS));
+    Deficit deficit = deficits.get(channel);
+    if (deficit != null) {
+      deficit.nextScanMillis = 0;
+    }
   }
 
   /** Starts the attempts that are missing. Returns whether to call again before the next tick. */
@@ -87,13 +105,19 @@ final class LinkPlanner {
     LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
     if (sessions.getAll().isEmpty()
         || (coverage.backboneCount() >= target && coverage.totalCount() >= totalTarget)) {
-      deficitStartMillis.remove(scope);
+      deficits.remove(scope);
       return false;
     }
     long nowMillis = self.getTimeMillis();
-    boolean isWaiting =
-        nowMillis - deficitStartMillis.computeIfAbsent(scope, unused -> nowMillis)
-            < PREFERENCE_MILLIS;
+    Deficit deficit = deficits.computeIfAbsent(scope, unused -> new Deficit(nowMillis));
+    boolean isWaiting = nowMillis - deficit.startMillis < PREFERENCE_MILLIS;
+    if (isWaiting || coverage.totalCount() < Math.max(1, deficit.scannedLinkCount)) {
+      deficit.scanIntervalMillis = MIN_SCAN_INTERVAL_MILLIS;
+    } else if (nowMillis < deficit.nextScanMillis && !own.isSymmetric()) {
+      return false;
+    }
+    deficit.nextScanMillis = nowMillis + deficit.scanIntervalMillis;
+    deficit.scanIntervalMillis = Math.min(MAX_SCAN_INTERVAL_MILLIS, 2 * deficit.scanIntervalMillis);
     boolean needsHighPriority = !activeView.hasLink(scope);
     List<Route> candidates = findCandidates(scope);
     int dialCount = 0;
@@ -126,6 +150,7 @@ final class LinkPlanner {
         dialCount = dialer.dialCarriers(scope, missingCount, walker::isEligible);
       }
     }
+    deficit.scannedLinkCount = coverage.totalCount();
     return isWaiting || dialCount > 0;
   }
 

@@ -167,7 +167,7 @@ public final class MembershipService implements Membership, Overlay, Components.
     Link link = new Link(session, handshake.getBrokerName(), scheduler.getTimeMillis());
     if (parts.activeView.isEmpty()) {
       parts.randomWalks.onJoined();
-      parts.search.restart(Scopes.MEMBERSHIP);
+      parts.search.restart();
     }
 
     parts.activeView.add(link);
@@ -213,7 +213,10 @@ public final class MembershipService implements Membership, Overlay, Components.
 
   @Override
   public void onLeaderChanged(ChannelId scope) {
-    parts.search.restart(scope);
+    if (scope.equals(Scopes.MEMBERSHIP)) {
+      parts.search.restart();
+      requestMaintenance();
+    }
     heartbeats.trigger();
   }
 
@@ -252,7 +255,7 @@ public final class MembershipService implements Membership, Overlay, Components.
     updateDescriptor(sorted);
     for (ChannelId channel : previous.channels()) {
       if (!getDescriptor().carries(channel)) {
-        parts.search.restart(channel);
+        parts.search.withdraw(channel);
       }
     }
     for (Link link : parts.activeView.getLinks()) {

@@ -56,8 +56,18 @@ final class NatDiscovery {
   /** Compares the port that the peer of {@code observer} sees with the previous observer's. */
   void onObservation(Session observer, InetSocketAddress address) {
     InetSocketAddress earlierAddress = observer.replaceObservedAddress(address);
-    if (address.equals(earlierAddress)) {
+    // A peer on the same private network sees nothing of the NAT.
+    if (address.equals(earlierAddress)
+        || (isPrivate(address) && last != null && !isPrivate(last.address()))) {
       return;
+    }
+    if (natType == NatType.PUBLIC
+        && reachability == MembershipConfig.Reachability.UNKNOWN
+        && last != null
+        && !last.address().equals(address)
+        && !isLocal(address)) {
+      // The device has moved behind a NAT, or only its private network has reached it.
+      natType = NatType.CONE;
     }
     self.setExternalAddress(address);
     Observation previous = last;
@@ -104,9 +114,14 @@ final class NatDiscovery {
     }
   }
 
-  /** Takes an unsolicited connection as proof of being public. Returns whether to accept it. */
-  boolean onUnsolicitedConnection() {
-    if (reachability == MembershipConfig.Reachability.FIREWALLED) {
+  /**
+   * Takes an unsolicited connection as proof of being public, unless it comes from a private
+   * network while other peers are outside it. Returns whether to accept it.
+   */
+  boolean onUnsolicitedConnection(InetSocketAddress source) {
+    if (natType != NatType.PUBLIC
+        && (reachability == MembershipConfig.Reachability.FIREWALLED
+            || (isPrivate(source) && last != null && !isPrivate(last.address())))) {
       return false;
     }
     natType = NatType.PUBLIC;
@@ -119,10 +134,14 @@ final class NatDiscovery {
         reachability == MembershipConfig.Reachability.UNKNOWN
             && natType == NatType.CONE
             && self.getDescriptor().isLaptop();
-    return isCandidate
-            && last != null
-            && self.getPorts().transport().getLocalAddresses().contains(last.address())
-        ? last.address()
-        : null;
+    return isCandidate && last != null && isLocal(last.address()) ? last.address() : null;
+  }
+
+  private boolean isLocal(InetSocketAddress address) {
+    return self.getPorts().transport().getLocalAddresses().contains(address);
+  }
+
+  private static boolean isPrivate(InetSocketAddress address) {
+    return address.getAddress().isSiteLocalAddress() || address.getAddress().isLinkLocalAddress();
   }
 }

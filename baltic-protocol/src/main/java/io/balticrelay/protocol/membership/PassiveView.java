@@ -29,9 +29,9 @@ final class PassiveView {
   }
 
   /** Adds {@code route}, and evicts the oldest entry if the view is full. */
-  void add(Route route) {
+  void add(Route received) {
+    Route route = received.removeHolder(self.getId());
     List<MemberId> brokers = route.brokers();
-    brokers = brokers.subList(brokers.lastIndexOf(self.getId()) + 1, brokers.size());
     MemberId member = route.member().id();
     if (member.equals(self.getId()) || brokers.isEmpty() || brokers.size() > MAX_BROKER_COUNT) {
       return;
@@ -40,8 +40,7 @@ final class PassiveView {
     if (entries.size() == CAPACITY) {
       entries.remove(entries.keySet().iterator().next());
     }
-    entries.put(
-        member, new Entry(new Route(route.member(), List.copyOf(brokers)), self.getTimeMillis()));
+    entries.put(member, new Entry(route, self.getTimeMillis()));
   }
 
   void remove(MemberId member) {

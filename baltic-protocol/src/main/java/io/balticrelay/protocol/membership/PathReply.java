@@ -12,12 +12,16 @@ import java.util.List;
  * The reply to a {@link ForwardJoin}, a {@link Shuffle} (HyParView's SHUFFLEREPLY) or a {@link
  * Search}, which returns along the request's path.
  *
- * @param searchId the id of the search; 0 for the other requests
+ * @param isConclusive for a search: whether the rendezvous knows of all components
  * @param path from the request's origin to the replier, both included
- * @param entries routes from the replier; the first one is the replier itself
+ * @param entries routes from the replier; for a walk, the first one is the replier itself
  */
 record PathReply(
-    Request request, ChannelId scope, long searchId, List<MemberId> path, List<Route> entries)
+    Request request,
+    ChannelId scope,
+    boolean isConclusive,
+    List<MemberId> path,
+    List<Route> entries)
     implements ControlFrame {
   static final int TYPE = 24;
 
@@ -32,7 +36,7 @@ record PathReply(
     return new PathReply(
         reader.readEnum(Request.values()),
         ChannelId.readFrom(reader),
-        reader.readLong(),
+        reader.readBoolean(),
         Route.readPath(reader),
         reader.readList(Shuffle.MAX_ENTRY_COUNT, Route::readFrom));
   }
@@ -41,7 +45,7 @@ record PathReply(
   List<Route> getRoutesFromOrigin() {
     List<Route> routes = new ArrayList<>();
     for (Route entry : entries) {
-      routes.add(entry.prepend(path.subList(1, path.size())));
+      routes.add(entry.prepend(path).removeHolder(path.get(0)));
     }
     return routes;
   }
@@ -55,7 +59,7 @@ record PathReply(
   public void writeTo(WireWriter writer) {
     writer.writeEnum(request);
     scope.writeTo(writer);
-    writer.writeLong(searchId);
+    writer.writeBoolean(isConclusive);
     writer.writeList(path, MemberId::writeTo);
     writer.writeList(entries, Route::writeTo);
   }

@@ -7,7 +7,6 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -129,13 +128,14 @@ final class RandomWalks {
                           && Scopes.getSharedChannels(own, link.getDescriptor()).isEmpty())
               .isEmpty();
     }
-    return randomCount < (own.isLaptop() || isOnlyScope ? LAPTOP_RANDOM_LINK_TARGET : 1)
+    // What contacts propose to a phone is a random sample already.
+    return ((own.isLaptop() || isOnlyScope) && randomCount < LAPTOP_RANDOM_LINK_TARGET)
         || (hasLocalLink && randomCount < LinkTargets.getTarget(own, scope));
   }
 
   void onForwardJoin(ForwardJoin request) {
     if (request.path().size() == PASSIVE_WALK_LENGTH) {
-      passiveView.add(new Route(request.joiner(), List.of()).prepend(reversePath(request.path())));
+      passiveView.add(new Route(request.joiner(), List.of()).prependReversed(request.path()));
     }
     List<MemberId> path = Route.extendPath(request.path(), self.getId());
     Link next =
@@ -145,7 +145,11 @@ final class RandomWalks {
     } else {
       activeView.sendTowardsOrigin(
           new PathReply(
-              PathReply.Request.FORWARD_JOIN, request.scope(), 0, path, List.of(getOwnEntry())));
+              PathReply.Request.FORWARD_JOIN,
+              request.scope(),
+              false,
+              path,
+              List.of(getOwnEntry())));
     }
   }
 
@@ -174,9 +178,9 @@ final class RandomWalks {
       return;
     }
     activeView.sendTowardsOrigin(
-        new PathReply(PathReply.Request.SHUFFLE, Scopes.MEMBERSHIP, 0, path, sampleEntries()));
+        new PathReply(PathReply.Request.SHUFFLE, Scopes.MEMBERSHIP, false, path, sampleEntries()));
     for (Route entry : request.entries()) {
-      passiveView.add(entry.prepend(reversePath(request.path())));
+      passiveView.add(entry.prependReversed(request.path()));
     }
     // Packets from a neighbor would pass the origin's firewall, and so would prove nothing.
     if (request.probeAddress() != null && activeView.get(path.get(0)) == null) {
@@ -210,11 +214,5 @@ final class RandomWalks {
     List<Link> laptops = new ArrayList<>(hops);
     laptops.removeIf(link -> !link.getDescriptor().isLaptop());
     return self.pickRandom(laptops.isEmpty() ? hops : laptops);
-  }
-
-  private static List<MemberId> reversePath(List<MemberId> path) {
-    List<MemberId> reversed = new ArrayList<>(path);
-    Collections.reverse(reversed);
-    return reversed;
   }
 }

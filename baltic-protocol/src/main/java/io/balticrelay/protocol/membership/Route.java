@@ -5,6 +5,7 @@ import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -37,12 +38,32 @@ record Route(PeerDescriptor member, List<MemberId> brokers) {
     writer.writeList(brokers, MemberId::writeTo);
   }
 
-  /** Returns this entry for a holder that reaches the present holder through {@code prefix}. */
+  /**
+   * Returns this entry for a holder that reaches the present holder through {@code prefix}. Loops
+   * are cut out.
+   */
   Route prepend(List<MemberId> prefix) {
     List<MemberId> joined = new ArrayList<>(prefix);
     joined.addAll(brokers);
-    int memberIndex = joined.indexOf(member.id());
+    List<MemberId> direct = new ArrayList<>();
+    for (int index = 0;
+        index < joined.size() && !joined.get(index).equals(member.id());
+        index = joined.lastIndexOf(joined.get(index)) + 1) {
+      direct.add(joined.get(index));
+    }
+    return new Route(member, direct);
+  }
+
+  /** Returns this entry for the receiver of a frame that its holder has sent along {@code path}. */
+  Route prependReversed(List<MemberId> path) {
+    List<MemberId> reversed = new ArrayList<>(path);
+    Collections.reverse(reversed);
+    return prepend(reversed);
+  }
+
+  /** Returns the part of this route that lies beyond {@code holder}, if it passes through it. */
+  Route removeHolder(MemberId holder) {
     return new Route(
-        member, memberIndex < 0 ? joined : List.copyOf(joined.subList(0, memberIndex)));
+        member, List.copyOf(brokers.subList(brokers.lastIndexOf(holder) + 1, brokers.size())));
   }
 }

@@ -3,28 +3,35 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.handshake.ControlFrame;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Floods the membership for carriers of {@code channel} that are outside the origin's component.
+ * Travels to the membership's leader, which introduces the components of a channel to each other.
  *
- * @param leader the leader of the origin's component, or null if the origin has no link in it
  * @param path the members that have sent the frame, from the origin on
  */
-record Search(
-    long id, ChannelId channel, @Nullable MemberId leader, int maxHopCount, List<MemberId> path)
+record Search(ChannelId channel, Purpose purpose, PeerDescriptor origin, List<MemberId> path)
     implements ControlFrame {
   static final int TYPE = 23;
 
+  /** What the origin is to its channel. */
+  enum Purpose {
+    /** It has no link in the channel, so any carrier will do. */
+    ENTER,
+    /** It leads a component, and looks for the others. */
+    LEAD,
+    /** It is neither any longer. */
+    WITHDRAW
+  }
+
   static Search readFrom(WireReader reader) {
     return new Search(
-        reader.readLong(),
         ChannelId.readFrom(reader),
-        reader.readOptional(MemberId::readFrom),
-        reader.readCount(Route.MAX_LENGTH),
+        reader.readEnum(Purpose.values()),
+        PeerDescriptor.readFrom(reader),
         Route.readPath(reader));
   }
 
@@ -35,10 +42,9 @@ record Search(
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeLong(id);
     channel.writeTo(writer);
-    writer.writeOptional(leader, MemberId::writeTo);
-    writer.writeVarint(maxHopCount);
+    writer.writeEnum(purpose);
+    origin.writeTo(writer);
     writer.writeList(path, MemberId::writeTo);
   }
 }

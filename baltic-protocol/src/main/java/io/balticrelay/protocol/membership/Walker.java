@@ -66,10 +66,9 @@ final class Walker {
   boolean isEligible(MemberId member) {
     return !member.equals(self.getId())
         && activeView.get(member) == null
-        && !attempts.containsKey(member)
         && !avoidedMembers.contains(member)
         && !blocklist.isBlocked(member)
-        && !pending.isLinkPending(member);
+        && !isLinking(member);
   }
 
   /** Makes no offer to {@code member} for {@code durationMillis}. */
@@ -92,6 +91,11 @@ final class Walker {
     int doublingCount =
         Math.min(MAX_RETRY_DOUBLING_COUNT, failureCounts.merge(member, 1, Integer::sum) - 1);
     return self.addJitter(FAILURE_RETRY_MILLIS << doublingCount);
+  }
+
+  /** Returns whether either end is setting up a link to {@code member}. */
+  boolean isLinking(MemberId member) {
+    return attempts.containsKey(member) || pending.isLinkPending(member);
   }
 
   boolean isBusy() {

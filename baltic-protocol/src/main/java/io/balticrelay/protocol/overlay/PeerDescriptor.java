@@ -33,6 +33,11 @@ public record PeerDescriptor(
     writer.writeList(channels, ChannelId::writeTo);
   }
 
+  /** Returns this descriptor with only {@code subset}, where the other channels do not matter. */
+  public PeerDescriptor withChannels(List<ChannelId> subset) {
+    return new PeerDescriptor(id, deviceClass, natType, subset);
+  }
+
   public boolean carries(ChannelId channel) {
     return Collections.binarySearch(channels, channel) >= 0;
   }
