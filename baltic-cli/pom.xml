@@ -12,6 +12,8 @@
 
   <properties>
     <release.skip>false</release.skip>
+    <skipTests>false</skipTests>
+    <skipITs>${skipTests}</skipITs>
   </properties>
 
   <dependencies>

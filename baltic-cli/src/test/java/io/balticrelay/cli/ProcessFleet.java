@@ -59,6 +59,16 @@ final class ProcessFleet implements AutoCloseable {
     return result.output().strip();
   }
 
+  /** Enrolls the device {@code name} unless it exists, and returns its data directory. */
+  Path enrollDevice(String name) throws IOException, InterruptedException {
+    if (Files.notExists(directory.resolve(name))) {
+      String deviceClass = name.startsWith("phone") ? "phone" : "laptop";
+      runSuccessfully(
+          "device", "enroll", "--deployment", "authority", "--data", name, "--class", deviceClass);
+    }
+    return directory.resolve(name);
+  }
+
   /** Starts the device {@code name}, which is enrolled at the first call, and waits for its API. */
   Node startNode(String name, String... options) throws IOException, InterruptedException {
     return startWrappedNode(List.of(), name, options);
@@ -67,11 +77,7 @@ final class ProcessFleet implements AutoCloseable {
   /** Like {@link #startNode}, with {@code wrapper} in front of the launcher's command line. */
   Node startWrappedNode(List<String> wrapper, String name, String... options)
       throws IOException, InterruptedException {
-    if (Files.notExists(directory.resolve(name))) {
-      String deviceClass = name.startsWith("phone") ? "phone" : "laptop";
-      runSuccessfully(
-          "device", "enroll", "--deployment", "authority", "--data", name, "--class", deviceClass);
-    }
+    enrollDevice(name);
     List<String> arguments =
         new ArrayList<>(List.of("node", "run", "--data", name, "--listen", "127.0.0.1:0"));
     arguments.addAll(List.of(options));
@@ -118,13 +124,13 @@ final class ProcessFleet implements AutoCloseable {
     return builder;
   }
 
-  private Process startProcess(ProcessBuilder builder) throws IOException {
+  Process startProcess(ProcessBuilder builder) throws IOException {
     Process process = builder.start();
     processes.add(process);
     return process;
   }
 
-  private static String readText(Path file) {
+  static String readText(Path file) {
     try {
       return Files.readString(file);
     } catch (IOException e) {

@@ -36,13 +36,17 @@ final class AccessPolicy {
         throw new ApiException(403, "foreign_origin", "cross-origin requests are refused");
       }
     }
-    // The router matches the same undecoded text, so no other spelling reaches a /v1 route.
-    if (request.uri().startsWith("/v1") && !hasToken(request)) {
+    if (requiresToken(request) && !hasToken(request)) {
       throw new ApiException(
           401,
           "unauthorized",
           "expected 'Authorization: Bearer TOKEN' with the token in DATA_DIR/identity/api-token");
     }
+  }
+
+  /** The router matches the same undecoded text, so no other spelling reaches a /v1 route. */
+  static boolean requiresToken(HttpRequest request) {
+    return request.uri().startsWith("/v1");
   }
 
   /** Ignores the port, which differs behind a tunnel. Never resolves a name. */

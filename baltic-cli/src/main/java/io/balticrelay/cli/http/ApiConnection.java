@@ -22,9 +22,11 @@ final class ApiConnection extends ChannelInboundHandlerAdapter {
   /** The time for a refused client to finish sending, so that no reset discards the response. */
   private static final int LINGER_SECONDS = 2;
 
+  private static final int MAX_QUEUED_REQUEST_COUNT = 128;
+
   private final Router router;
 
-  /** Bounded by one socket read, because reading stops while it is not empty. */
+  /** Reading stops while it is not empty, except to complete a request. */
   private final Deque<Runnable> queuedRequests = new ArrayDeque<>();
 
   private boolean isServing;
@@ -56,7 +58,11 @@ final class ApiConnection extends ChannelInboundHandlerAdapter {
     } else {
       queuedRequests.add(() -> sendRefusal(context, (ApiException) message));
     }
-    serveNextRequest(context);
+    if (queuedRequests.size() > MAX_QUEUED_REQUEST_COUNT) {
+      context.close();
+    } else {
+      serveNextRequest(context);
+    }
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 final class RequestFilter extends ChannelInboundHandlerAdapter {
   private final AccessPolicy accessPolicy;
   private final boolean isOverConnectionLimit;
+  private int maxBodyBytes;
   private long bodyByteCount;
   private boolean hasRefused;
 
@@ -61,6 +62,8 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
     }
     if (message instanceof HttpRequest request) {
       accessPolicy.checkRequest(request, localAddress.getAddress());
+      // A client without the token cannot make the node buffer a body.
+      maxBodyBytes = AccessPolicy.requiresToken(request) ? Post.MAX_PAYLOAD_BYTES : 0;
       checkBodySize(HttpUtil.getContentLength(request, 0L));
       bodyByteCount = 0;
     }
@@ -70,12 +73,12 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private static void checkBodySize(long byteCount) {
-    if (byteCount > Post.MAX_PAYLOAD_BYTES) {
+  private void checkBodySize(long byteCount) {
+    if (byteCount > maxBodyBytes) {
       throw new ApiException(
           413,
           "payload_too_large",
-          "the body must have at most " + Post.MAX_PAYLOAD_BYTES + " bytes, got " + byteCount);
+          "the body must have at most " + maxBodyBytes + " bytes, got " + byteCount);
     }
   }
 }

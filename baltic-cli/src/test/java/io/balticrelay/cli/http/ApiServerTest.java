@@ -144,6 +144,9 @@ class ApiServerTest {
                 postHead + "Transfer-Encoding: chunked\r\n\r\nFFFFFF\r\n" + "x".repeat(70_000)))
         .contains("413");
     assertThat(readStatusLine(postHead + "Cookie: " + "x".repeat(20_000))).contains("431");
+    assertThat(
+            readStatusLine("GET /healthz HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n"))
+        .contains("413");
     assertThat(readStatusLine("GET /" + "x".repeat(5_000))).contains("414");
   }
 
@@ -229,6 +232,28 @@ class ApiServerTest {
       assertThat(createReader(socket).lines().filter(line -> line.startsWith("HTTP/")))
           .containsExactly(
               "HTTP/1.1 200 OK", "HTTP/1.1 404 Not Found", "HTTP/1.1 401 Unauthorized");
+    }
+  }
+
+  @Test
+  void answers503AboveTheConnectionLimit() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try (ApiServer fullServer =
+        ApiServer.start(nodes.get(0), Addresses.parse("127.0.0.1:0"), TOKEN)) {
+      InetSocketAddress address = fullServer.getAddress();
+      for (int index = 0; index < ApiServer.MAX_CONNECTION_COUNT; index++) {
+        sockets.add(new Socket(address.getAddress(), address.getPort()));
+      }
+
+      HttpResponse<String> response =
+          new TestClient(Addresses.format(address), TOKEN).sendRequest("GET", "/healthz");
+
+      assertThat(response.statusCode()).isEqualTo(503);
+      assertThat(response.headers().firstValue("Retry-After")).contains("1");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 

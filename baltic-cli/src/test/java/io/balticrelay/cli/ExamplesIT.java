@@ -1,0 +1,80 @@
+package io.balticrelay.cli;
+
+import static io.balticrelay.cli.ProcessFleet.CHANNEL;
+import static io.balticrelay.cli.ProcessFleet.readText;
+import static io.balticrelay.cli.TestClient.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.cli.ProcessFleet.Node;
+import io.balticrelay.testbed.jvm.NodeJvm;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compiles the sources in examples/ against this build, and runs them beside real nodes. */
+class ExamplesIT {
+  @TempDir Path directory;
+
+  @Test
+  void chatPostsAndGaugesConverge() throws Exception {
+    compileExamples();
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      Node contact = fleet.startCrew();
+      Path chatOutput =
+          startExample(fleet, "Chat", "phone1", "hello\n", contact.udpAddress(), CHANNEL);
+      Path firstOutput = startExample(fleet, "Gauges", "phone2", "7 120\n", contact.udpAddress());
+      Path secondOutput =
+          startExample(fleet, "Gauges", "phone3", "7 90\n8 5\n", contact.udpAddress());
+
+      waitUntil("the post is saved", () -> readText(chatOutput).contains("saved by"));
+      waitUntil("the post is printed", () -> readText(chatOutput).contains(": hello"));
+      for (Path output : List.of(firstOutput, secondOutput)) {
+        waitUntil(output + " has all peaks", () -> readText(output).contains("{7=120, 8=5}"));
+      }
+      assertThat(contact.client().awaitMessages(CHANNEL, 1).get(0).path("payload").binaryValue())
+          .asString()
+          .isEqualTo("hello");
+    }
+  }
+
+  private void compileExamples() throws IOException {
+    List<String> arguments =
+        new ArrayList<>(List.of("-d", directory.resolve("classes").toString()));
+    try (Stream<Path> files = Files.walk(Path.of("../examples/src/main/java"))) {
+      files.filter(Files::isRegularFile).forEach(file -> arguments.add(file.toString()));
+    }
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, arguments.toArray(String[]::new)))
+        .isZero();
+  }
+
+  /** Returns the file of the example's output. Its input stays open, so that it keeps running. */
+  private Path startExample(
+      ProcessFleet fleet, String className, String device, String input, String... options)
+      throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>(List.of(fleet.enrollDevice(device).toString()));
+    arguments.addAll(List.of(options));
+    List<String> command =
+        NodeJvm.createCommand("io.balticrelay.examples." + className, List.of(), arguments);
+    int classPathIndex = command.indexOf("-cp") + 1;
+    command.set(
+        classPathIndex,
+        command.get(classPathIndex) + File.pathSeparator + directory.resolve("classes"));
+    Path output = directory.resolve(device + ".txt");
+    Process process =
+        fleet.startProcess(
+            new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile()));
+    process.getOutputStream().write(input.getBytes(StandardCharsets.UTF_8));
+    process.getOutputStream().flush();
+    return output;
+  }
+}
