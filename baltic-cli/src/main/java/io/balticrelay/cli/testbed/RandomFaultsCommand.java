@@ -2,6 +2,7 @@ package io.balticrelay.cli.testbed;
 
 import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.testbed.simulator.faults.RandomFaultRun;
+import io.balticrelay.testbed.workload.Event;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -65,6 +66,9 @@ final class RandomFaultsCommand implements Callable<Integer> {
       problems = run.findProblems();
     } else {
       run.getWorkload().getDevices().forEach(output::println);
+      run.getWorkload().getEvents().stream()
+          .filter(event -> !(event instanceof Event.Post))
+          .forEach(output::println);
       problems =
           run.findProblems(
               SimulateCommand.resolveDevices(run.getWorkload(), tracedIds), output::println);

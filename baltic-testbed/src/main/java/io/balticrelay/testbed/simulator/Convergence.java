@@ -20,8 +20,8 @@ public final class Convergence {
   /** No handshake or walk lasts this long. */
   private static final long LEAK_AGE_MICROS = 30_000_000;
 
-  /** A laptop keeps one signaling connection to a contact. */
-  private static final int STANDBY_CONNECTION_COUNT = 1;
+  /** A member may stand by at one contact, and keep another as its relay. */
+  private static final int MAX_SIGNALING_COUNT = 2;
 
   private final Simulation simulation;
   private final Workload workload;
@@ -60,7 +60,7 @@ public final class Convergence {
     if (membership.getCounters().getOrDefault("peers_rejected", 0L) > 0) {
       problems.add(device.id() + " has rejected an honest peer");
     }
-    if (!device.isPublic() && auxiliaryCount > STANDBY_CONNECTION_COUNT) {
+    if (!device.isPublic() && auxiliaryCount > MAX_SIGNALING_COUNT) {
       problems.add(device.id() + " has " + auxiliaryCount + " old connections that are not links");
     }
   }

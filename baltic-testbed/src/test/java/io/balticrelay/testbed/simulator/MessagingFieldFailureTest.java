@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,32 @@ class MessagingFieldFailureTest {
       assertThat(simulation.getDevice(0).getDisk().getLog(ChannelId.fromName(CREW)).getHeads())
           .extracting(FeedPosition::sequence)
           .containsExactly(101L);
+    }
+  }
+
+  /** The same kind of fault without a restart: the author posts as its log loses its own feed. */
+  @Test
+  void authorWithADamagedLogDoesNotForkItsFeed() {
+    Scenario scenario = new Scenario("damage", 1, 40);
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    int author = addLaptops(scenario, 5, CREW).get(0);
+    scenario.addPosts(0, 10, 50, List.of(author), CREW);
+    try (Simulation simulation = createSimulation(scenario)) {
+      Random random = new Random(1);
+      for (int seconds = 1; seconds < 10; seconds++) {
+        runUntil(simulation, seconds);
+        simulation
+            .getDevice(author)
+            .getStore()
+            .damageLog(ChannelId.fromName(CREW), member -> true, random);
+      }
+
+      finishCleanly(simulation);
+
+      assertThat(getCounter(simulation, author, "fetched_messages")).isPositive();
+      assertThat(simulation.getDevice(0).getDisk().getLog(ChannelId.fromName(CREW)).getHeads())
+          .extracting(FeedPosition::sequence)
+          .containsExactly(500L);
     }
   }
 

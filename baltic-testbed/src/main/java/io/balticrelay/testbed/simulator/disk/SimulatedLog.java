@@ -11,10 +11,12 @@ import io.balticrelay.protocol.port.ChannelLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One device's log of a channel: its heads in the shared archive, and a bit for each message. */
@@ -57,9 +59,10 @@ final class SimulatedLog implements ChannelLog {
     heads = archive.computeHistoryHeads(messageCount);
   }
 
-  /** Loses a random suffix of a random feed. The log must have no unsynced writes. */
-  boolean damage(Random random) {
+  /** Loses a random suffix of an eligible feed. The log must have no unsynced writes. */
+  boolean damage(Predicate<MemberId> isEligibleAuthor, Random random) {
     List<StoredMessage> allHeads = heads.getAllHeads();
+    allHeads.removeIf(head -> !isEligibleAuthor.test(head.position.author()));
     if (allHeads.isEmpty()) {
       return false;
     }
@@ -175,13 +178,12 @@ final class SimulatedLog implements ChannelLog {
 
   @Override
   public @Nullable FeedPosition findOwnPost(long postId) {
-    for (StoredMessage head : getFeedHeads(owner)) {
-      StoredMessage message = findPost(head, 1, postId);
-      if (message != null) {
-        return message.position;
-      }
-    }
-    return null;
+    return getFeedHeads(owner).stream()
+        .map(head -> findPost(head, 1, post -> post.id() == postId))
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingInt(message -> message.sequence))
+        .map(StoredMessage::getPosition)
+        .orElse(null);
   }
 
   @Override
@@ -244,9 +246,10 @@ final class SimulatedLog implements ChannelLog {
     return null;
   }
 
-  private static @Nullable StoredMessage findPost(StoredMessage head, int firstSequence, long id) {
+  private static @Nullable StoredMessage findPost(
+      StoredMessage head, int firstSequence, Predicate<Post> isMatch) {
     for (int sequence = head.sequence; sequence >= firstSequence; sequence--) {
-      if (head.getAncestor(sequence).post.id() == id) {
+      if (isMatch.test(head.getAncestor(sequence).post)) {
         return head.getAncestor(sequence);
       }
     }
@@ -306,7 +309,7 @@ final class SimulatedLog implements ChannelLog {
       for (StoredMessage head : previousHeads) {
         if (!last.includes(head)) {
           int forkSequence = getNextSequence(HeadTable.findLastHeld(List.of(head), last));
-          if (findPost(head, forkSequence, message.post.id()) != null) {
+          if (findPost(head, forkSequence, message.post::equals) != null) {
             return true;
           }
         }

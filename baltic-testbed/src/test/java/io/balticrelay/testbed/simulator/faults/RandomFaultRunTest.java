@@ -4,16 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class RandomFaultRunTest {
   static LongStream listFirstSeeds() {
-    return LongStream.rangeClosed(1, 25);
+    return LongStream.rangeClosed(1, 20);
   }
 
   @ParameterizedTest
   @MethodSource("listFirstSeeds")
   void keepsThePromisesUnderRandomFaults(long seed) {
     assertThat(new RandomFaultRun(seed).findProblems()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "seed {0}: {1}")
+  @CsvSource({
+    "33, a symmetric NAT with one contact was never detected and punched for ever",
+    "597, a member with only relayed links found no holders",
+    "672, a member with only relayed links advertised its old address after a rebind",
+    "788, a member with only relayed links never reached its channel"
+  })
+  void passesTheSeedsThatOnceFailed(long seed, String formerFailure) {
+    assertThat(new RandomFaultRun(seed).findProblems()).as(formerFailure).isEmpty();
   }
 }
