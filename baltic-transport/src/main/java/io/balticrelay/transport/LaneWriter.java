@@ -10,6 +10,7 @@ import io.netty.channel.ChannelFutureListener;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The send queue of one lane. Frames are encoded, each after a varint of its length, only when the
@@ -67,8 +68,8 @@ final class LaneWriter implements ChannelFutureListener {
   /** Hands batches to the stream until it is full. Continues by itself once there is room. */
   void writeFrames() {
     while (stream != null && pendingBatch == null && !queue.isEmpty()) {
-      ByteBuf batch = encodeBatch(stream);
-      ChannelFuture result = stream.write(batch);
+      ByteBuf batch = stream.alloc().directBuffer(getBatchBytes());
+      ChannelFuture result = writeBatch(stream, batch);
       if (!result.isDone()) {
         pendingBatch = batch;
         result.addListener(this);
@@ -90,7 +91,7 @@ final class LaneWriter implements ChannelFutureListener {
     }
   }
 
-  private ByteBuf encodeBatch(Channel target) {
+  private int getBatchBytes() {
     int batchBytes = 0;
     for (QueuedFrame queued : queue) {
       batchBytes += queued.getWireBytes();
@@ -98,16 +99,27 @@ final class LaneWriter implements ChannelFutureListener {
         break;
       }
     }
-    ByteBuf batch = target.alloc().directBuffer(batchBytes);
+    return batchBytes;
+  }
+
+  /** Fills the whole capacity of {@code batch} with frames, and writes it. */
+  private ChannelFuture writeBatch(Channel target, ByteBuf batch) {
+    int batchBytes = batch.capacity();
     ByteBuffer view = batch.nioBuffer(0, batchBytes);
     WireWriter writer = WireWriter.wrap(view);
-    while (view.hasRemaining()) {
-      QueuedFrame queued = queue.remove();
-      writer.writeVarint(queued.frameBytes());
-      FrameCodec.encode(queued.frame(), view);
+    try {
+      while (view.hasRemaining()) {
+        QueuedFrame queued = queue.remove();
+        writer.writeVarint(queued.frameBytes());
+        FrameCodec.encode(queued.frame(), view);
+      }
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(LaneWriter.class).error("A frame changed after it was queued", e);
+      batch.release();
+      return target.newFailedFuture(e);
     }
     unencodedBytes -= batchBytes;
-    return batch.writerIndex(batchBytes);
+    return target.write(batch.writerIndex(batchBytes));
   }
 
   private record QueuedFrame(Frame frame, int frameBytes) {

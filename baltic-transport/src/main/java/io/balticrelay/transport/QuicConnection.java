@@ -316,6 +316,12 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     requestFlush();
   }
 
+  /** After a new stream, Netty looks at the other streams only now. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    requestFlush();
+  }
+
   private void onFrameBytes(ByteBuffer frame) {
     if (state == State.ESTABLISHED) {
       owner.onFrameBytes(this, frame);

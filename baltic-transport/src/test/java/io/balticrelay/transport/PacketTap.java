@@ -26,6 +26,11 @@ final class PacketTap extends ChannelDuplexHandler {
   }
 
   @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    heldPackets.forEach(DatagramPacket::release);
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     sources.add(((DatagramPacket) message).sender());
     context.fireChannelRead(message);

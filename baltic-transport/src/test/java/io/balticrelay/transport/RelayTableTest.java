@@ -23,6 +23,7 @@ class RelayTableTest implements PacketSender {
   @Override
   public void sendPacket(ByteBuf packet, InetSocketAddress recipient) {
     recipients.add(recipient);
+    packet.release();
   }
 
   @Override

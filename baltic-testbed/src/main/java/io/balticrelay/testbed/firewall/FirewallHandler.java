@@ -137,6 +137,11 @@ final class FirewallHandler extends ChannelDuplexHandler {
           public void channelReadComplete(ChannelHandlerContext ignored) {
             completeDelivery();
           }
+
+          @Override
+          public void exceptionCaught(ChannelHandlerContext ignored, Throwable cause) {
+            context.fireExceptionCaught(cause);
+          }
         });
   }
 

@@ -12,9 +12,12 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -25,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *   <li>{@code transfer SENDER_COUNT MEGABYTES REPEAT_COUNT}: laptops send to a phone
  *   <li>{@code loopback MEGABYTES REPEAT_COUNT}: one sender, no emulated link
  *   <li>{@code live LINK_COUNT MESSAGES_PER_SECOND MESSAGE_BYTES}: CPU and bytes per message
+ *   <li>{@code connect LINK_COUNT LOSS_PERCENT}: time from a ticket to the first frame
  * </ul>
  */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -71,6 +75,9 @@ final class TransportBenchmark {
       }
       case "live" ->
           new TransportBenchmark(values[0], LAPTOP, LAPTOP).measureLive(values[1], values[2]);
+      case "connect" ->
+          new TransportBenchmark(1, LAPTOP, new AccessLink(50, 10, 25, values[1]))
+              .measureConnect(values[0]);
       default -> throw new IllegalArgumentException("unknown benchmark " + arguments[0]);
     }
   }
@@ -83,8 +90,7 @@ final class TransportBenchmark {
     receiver.frameListener =
         (connection, frame) -> {
           if (frame.lane() == Lane.LIVE) {
-            long sendNanos = new WireReader(frame.payload()).readBuffer(Long.BYTES).getLong();
-            liveMillis.add((System.nanoTime() - sendNanos) / 1_000_000);
+            liveMillis.add(readAgeMillis(frame));
           } else if (receivedBytes.addAndGet(FRAME_BYTES) >= totalBytes) {
             end.complete(System.nanoTime());
           }
@@ -100,13 +106,7 @@ final class TransportBenchmark {
             }
           }
         };
-    Runnable sendLive =
-        () ->
-            connections
-                .get(0)
-                .send(
-                    new OpaqueFrame(
-                        Lane.LIVE, ByteBuffer.allocate(Long.BYTES).putLong(0, System.nanoTime())));
+    Runnable sendLive = () -> connections.get(0).send(createTimestampFrame());
     long start = System.nanoTime();
     senderLoop.scheduleWithFixedDelay(refill, 0, 2, TimeUnit.MILLISECONDS);
     senderLoop.scheduleAtFixedRate(sendLive, 0, 20, TimeUnit.MILLISECONDS);
@@ -126,6 +126,48 @@ final class TransportBenchmark {
         getCpuNanos(senders.get(0)) / 1_000_000,
         getCpuNanos(receiver) / 1_000_000);
     close();
+  }
+
+  /** The phone dials a new link every 20 ms. The minimum is one and a half round trips, 105 ms. */
+  private void measureConnect(int linkCount) throws InterruptedException {
+    FirewalledEndpoint laptop = senders.get(0);
+    BlockingQueue<Long> delayMillis = new LinkedBlockingQueue<>();
+    laptop.frameListener =
+        (connection, frame) -> {
+          delayMillis.add(readAgeMillis(frame));
+          connection.close();
+        };
+    for (int nonce = 2; nonce < 2 + linkCount; nonce++) {
+      laptop.openLink(nonce, receiver, null, false);
+      Frame first = createTimestampFrame();
+      Connection connection = receiver.openLink(nonce, laptop, null, true);
+      receiver.run(() -> connection.send(first));
+      TimeUnit.MILLISECONDS.sleep(20);
+    }
+    List<Long> delays = new ArrayList<>();
+    while (delays.size() < linkCount) {
+      delays.add(delayMillis.take());
+    }
+    Collections.sort(delays);
+    System.out.printf(
+        Locale.ROOT,
+        "first frame ms: p50 %d, p90 %d, p99 %d; CPU us per link: accept %d, dial %d%n",
+        delays.get(linkCount / 2),
+        delays.get(linkCount * 9 / 10),
+        delays.get(linkCount * 99 / 100),
+        getCpuNanos(laptop) / linkCount / 1000,
+        getCpuNanos(receiver) / linkCount / 1000);
+    close();
+  }
+
+  private static Frame createTimestampFrame() {
+    return new OpaqueFrame(
+        Lane.LIVE, ByteBuffer.allocate(Long.BYTES).putLong(0, System.nanoTime()));
+  }
+
+  private static long readAgeMillis(OpaqueFrame frame) {
+    long sendNanos = new WireReader(frame.payload()).readBuffer(Long.BYTES).getLong();
+    return (System.nanoTime() - sendNanos) / 1_000_000;
   }
 
   /** The first of two rounds warms the JVM up. */
