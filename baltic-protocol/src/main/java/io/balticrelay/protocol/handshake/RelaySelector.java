@@ -3,8 +3,6 @@ package io.balticrelay.protocol.handshake;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which links need a relay, and allocates one at a connected public member. */
@@ -60,17 +58,7 @@ public final class RelaySelector {
 
   /** Asks a random public member to relay {@code nonce}. Returns its address, or null. */
   @Nullable InetSocketAddress allocateRelay(long nonce) {
-    List<Session> candidates = new ArrayList<>();
-    for (Session session : sessions.getAll()) {
-      PeerDescriptor peer = session.getDescriptor();
-      if (peer != null
-          && peer.isPublic()
-          && !session.isRelayed()
-          && sessions.isResponsive(session)) {
-        candidates.add(session);
-      }
-    }
-    Session relay = self.pickRandom(candidates);
+    Session relay = self.pickRandom(sessions.getPublicSessions());
     if (relay == null) {
       return null;
     }

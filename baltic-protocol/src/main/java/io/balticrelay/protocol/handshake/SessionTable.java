@@ -1,12 +1,14 @@
 package io.balticrelay.protocol.handshake;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -113,6 +115,18 @@ public final class SessionTable {
   /** Returns a live view, which closing a session modifies. */
   public Collection<Session> getAuxiliaries() {
     return auxiliaries.values();
+  }
+
+  /** Returns the direct, responsive connections to public members. */
+  public List<Session> getPublicSessions() {
+    List<Session> selected = new ArrayList<>();
+    for (Session session : getAll()) {
+      PeerDescriptor peer = session.getDescriptor();
+      if (peer != null && peer.isPublic() && !session.isRelayed() && isResponsive(session)) {
+        selected.add(session);
+      }
+    }
+    return selected;
   }
 
   /** Returns whether {@code session} has not missed two heartbeats. */

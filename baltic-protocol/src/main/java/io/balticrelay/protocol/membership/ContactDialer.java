@@ -190,17 +190,13 @@ final class ContactDialer {
 
   /** Stays connected to one public member, which can relay and sees this member's address. */
   private void keepPublicPeer() {
-    for (Session session : sessions.getAll()) {
-      PeerDescriptor peer = session.getDescriptor();
-      if (peer != null
-          && peer.isPublic()
-          && !session.isRelayed()
-          && sessions.isResponsive(session)) {
-        sessions.keepOpen(session);
-        return;
-      }
+    List<Session> peers = sessions.getPublicSessions();
+    if (peers.isEmpty()) {
+      dialLeastRecent(2);
+    } else if (!peers.contains(standby)
+        && peers.stream().noneMatch(peer -> peer.getRole() == Session.Role.LINK)) {
+      sessions.keepOpen(peers.get(0));
     }
-    dialLeastRecent(2);
   }
 
   private void dialLeastRecent(int limit) {

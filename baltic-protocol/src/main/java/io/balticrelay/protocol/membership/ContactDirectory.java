@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.net.InetSocketAddress;
@@ -79,6 +80,15 @@ final class ContactDirectory {
     entries.remove(address);
   }
 
+  /** Adds or refreshes the peer of {@code session} at its present address, if it is a contact. */
+  void addPeer(Session session) {
+    InetSocketAddress address = session.getPeerAddress();
+    PeerDescriptor peer = session.getDescriptor();
+    if (address != null && peer != null) {
+      add(new ContactRecord(address, peer, 0));
+    }
+  }
+
   /** Adds or refreshes a contact, unless the directory knows something newer about its address. */
   void add(ContactRecord contact) {
     if (contact.descriptor().id().equals(self.getId()) || !contact.descriptor().isPublic()) {
@@ -153,9 +163,13 @@ final class ContactDirectory {
         : 2;
   }
 
-  /** Persists the directory if it has new contacts, at most once a minute. */
+  /**
+   * Persists the directory if it has new contacts, at most once a minute unless it is small and
+   * each one counts.
+   */
   void saveIfDue() {
-    if (!isDirty || self.getTimeMillis() < nextSaveMillis) {
+    if (!isDirty
+        || (self.getTimeMillis() < nextSaveMillis && entries.size() > SHARED_RANDOM_COUNT)) {
       return;
     }
     trim();

@@ -14,7 +14,6 @@ import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
-import java.net.InetSocketAddress;
 import java.util.List;
 
 /** Passes the transport's events to the parts of the membership, and data frames to messaging. */
@@ -114,10 +113,7 @@ final class FrameRouter implements Transport.Listener {
     }
     PeerDescriptor previous = session.getDescriptor();
     session.setDescriptor(peer);
-    InetSocketAddress peerAddress = session.getPeerAddress();
-    if (peerAddress != null) {
-      parts.directory.add(new ContactRecord(peerAddress, peer, 0));
-    }
+    parts.directory.addPeer(session);
     if (hello.observedAddress() != null) {
       parts.natDiscovery.onObservation(session, hello.observedAddress());
       service.applyNatType();

@@ -102,7 +102,9 @@ public final class MembershipService implements Membership, Overlay, Components.
     parts.sessions.expireSessions(
         stallMillis,
         session -> parts.pending.isInUse(session) || parts.dialer.isAwaitingReply(session));
-    parts.natDiscovery.updateSuspicion(parts.relays.isPunchingFailing(), parts.sessions.getAll());
+    List<Session> publicSessions = parts.sessions.getPublicSessions();
+    publicSessions.forEach(parts.directory::addPeer);
+    parts.natDiscovery.updateSuspicion(parts.relays.isPunchingFailing(), !publicSessions.isEmpty());
     applyNatType();
     parts.election.onTick(stallMillis);
     parts.activeView.publishChanges();

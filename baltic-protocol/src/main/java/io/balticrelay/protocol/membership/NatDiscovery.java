@@ -3,10 +3,8 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.overlay.NatType;
-import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
 import java.net.InetSocketAddress;
-import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -98,14 +96,9 @@ final class NatDiscovery {
    * Covers the member that only one contact observes: it acts as symmetric while its punches fail,
    * but only as long as there is a public member to relay for it.
    */
-  void updateSuspicion(boolean isPunchingFailing, Collection<Session> sessions) {
+  void updateSuspicion(boolean isPunchingFailing, boolean hasRelay) {
     if (isConfirmed || (!isPunchingFailing && suspectedUntilMillis == 0)) {
       return;
-    }
-    boolean hasRelay = false;
-    for (Session session : sessions) {
-      PeerDescriptor peer = session.getDescriptor();
-      hasRelay |= peer != null && peer.isPublic();
     }
     if (!hasRelay) {
       suspectedUntilMillis = 0;
