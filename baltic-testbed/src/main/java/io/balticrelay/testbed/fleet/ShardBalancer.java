@@ -23,6 +23,7 @@ final class ShardBalancer {
   private static final int CONTACT_LOAD = 6;
   private static final int RETURN_LOAD = 6;
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or exposed.
   private record DeviceLoad(int device, int[] loadByPeriod, int totalLoad) {}
 
   private ShardBalancer() {}
