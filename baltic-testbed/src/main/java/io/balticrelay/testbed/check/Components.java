@@ -1,18 +1,31 @@
 package io.balticrelay.testbed.check;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * The connected components of the membership and of each channel, as one disjoint-set forest. Node
  * {@code d} is device {@code d} in the membership; each channel that a device carries adds a node.
  */
-final class Components implements LinkGraph.Visitor {
+final class Components {
   private final int[][] channelsByDevice;
   private final int[] firstNodeByDevice;
   private final int[] parents;
 
-  Components(MergedRecord run) {
+  private final Deque<LinkGraph.Edge> futureEdges;
+
+  /** The working edges as pairs of nodes, in flat arrays because every update reads them all. */
+  private int[] firstNodes = new int[1];
+
+  private int[] secondNodes = new int[1];
+  private long[] endTimes = new long[1];
+  private int pairCount;
+
+  Components(MergedRecord run, List<LinkGraph.Edge> edges) {
+    futureEdges = new ArrayDeque<>(edges);
     int deviceCount = run.getDevices().size();
     channelsByDevice = new int[deviceCount][];
     firstNodeByDevice = new int[deviceCount];
@@ -38,16 +51,25 @@ final class Components implements LinkGraph.Visitor {
     return parents.length;
   }
 
-  void clear() {
+  /** Recomputes the components at {@code timeMicros}, which must not decrease between calls. */
+  void updateComponents(long timeMicros) {
+    while (!futureEdges.isEmpty()
+        && futureEdges.getFirst().interval().startMicros() <= timeMicros) {
+      LinkGraph.Edge edge = futureEdges.removeFirst();
+      long end = edge.interval().endMicros();
+      addPair(edge.first(), edge.second(), end);
+      edge.channels()
+          .forEach(
+              channel ->
+                  addPair(getNode(edge.first(), channel), getNode(edge.second(), channel), end));
+    }
     Arrays.setAll(parents, node -> node);
-  }
-
-  @Override
-  public void visitLink(int first, int second, int[] firstChannels, int[] secondChannels) {
-    mergeSets(first, second);
-    for (int channel : firstChannels) {
-      if (Arrays.binarySearch(secondChannels, channel) >= 0) {
-        mergeSets(getNode(first, channel), getNode(second, channel));
+    int previousCount = pairCount;
+    pairCount = 0;
+    for (int index = 0; index < previousCount; index++) {
+      if (endTimes[index] > timeMicros) {
+        mergeSets(firstNodes[index], secondNodes[index]);
+        addPair(firstNodes[index], secondNodes[index], endTimes[index]);
       }
     }
   }
@@ -55,6 +77,17 @@ final class Components implements LinkGraph.Visitor {
   /** Returns the lowest node of a device's component of a channel, or of the membership. */
   int findComponent(int device, int channel) {
     return findRoot(channel == Findings.NO_CHANNEL ? device : getNode(device, channel));
+  }
+
+  private void addPair(int firstNode, int secondNode, long endMicros) {
+    if (pairCount == endTimes.length) {
+      firstNodes = Arrays.copyOf(firstNodes, 2 * pairCount);
+      secondNodes = Arrays.copyOf(secondNodes, 2 * pairCount);
+      endTimes = Arrays.copyOf(endTimes, 2 * pairCount);
+    }
+    firstNodes[pairCount] = firstNode;
+    secondNodes[pairCount] = secondNode;
+    endTimes[pairCount++] = endMicros;
   }
 
   private int getNode(int device, int channel) {

@@ -35,7 +35,7 @@ final class IsolationChecker {
   final List<RunResult.OverlaySample> overlaySamples = new ArrayList<>();
 
   private final MergedRecord run;
-  private final LinkGraph links;
+  private final List<LinkGraph.Edge> edges;
   private final Components components;
   private final Routes routes;
   private final DeviceState[] states;
@@ -48,8 +48,8 @@ final class IsolationChecker {
 
   IsolationChecker(MergedRecord run) {
     this.run = run;
-    links = new LinkGraph(run);
-    components = new Components(run);
+    edges = LinkGraph.findEdges(run);
+    components = new Components(run, edges);
     routes = new Routes(run, components);
     int deviceCount = run.getDevices().size();
     states = new DeviceState[deviceCount];
@@ -91,16 +91,18 @@ final class IsolationChecker {
     Arrays.setAll(groups, device -> run.workload.getPartitions().getGroup(device, time));
     int[] activeDevices =
         IntStream.range(0, states.length).filter(device -> states[device].isActive()).toArray();
-    components.clear();
-    links.visitLinks(time, states, groups, components);
+    components.updateComponents(time);
     routes.updateRegions(time, activeDevices, states, groups);
     findMainComponents(activeDevices);
     for (int device = 0; device < states.length; device++) {
       updatePeriods(device, time);
     }
     if (isSampled) {
-      OverlayMeter meter = new OverlayMeter(activeDevices, states.length);
-      links.visitLinks(time, states, groups, meter);
+      OverlayMeter meter =
+          new OverlayMeter(
+              activeDevices,
+              states.length,
+              edges.stream().filter(edge -> edge.interval().contains(time)));
       overlaySamples.add(
           meter.measure(time, (int) Stream.of(isolations).filter(Objects::nonNull).count()));
     }

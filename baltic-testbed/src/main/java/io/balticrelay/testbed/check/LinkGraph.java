@@ -1,138 +1,153 @@
 package io.balticrelay.testbed.check;
 
 import io.balticrelay.testbed.check.DeviceRecord.Link;
-import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.DeviceTimeline;
 import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.PartitionTimeline;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Replays the reported links in time order. A link works while both ends report it, are active and
- * are in one partition group. One that does not work for 30 s and is still reported is half done.
+ * Finds when the reported links worked: while both ends report one, are active and are in one
+ * partition group. One that does not work for 30 s and is still reported is half done.
  */
 final class LinkGraph {
   /** A link that ends this soon after a rebind is taken to have failed at the rebind. */
   private static final long REBIND_MICROS = 10 * Micros.SECOND;
 
-  /** Receives a working link once, with the channels that each end reports. */
-  interface Visitor {
-    void visitLink(int first, int second, int[] firstChannels, int[] secondChannels);
-  }
-
-  /** One end's report, cut off at the end of its process. */
-  private static final class End {
-    final int device;
-    final int peer;
-    final int[] channels;
-    final long upMicros;
-    final long downMicros;
-    final List<End> counterparts = new ArrayList<>(1);
-    long lastWorkingMicros;
-
-    End(int device, Link link, long downMicros) {
-      this.device = device;
-      this.downMicros = downMicros;
-      peer = link.peer();
-      channels = link.channels().stream().mapToInt(Integer::intValue).toArray();
-      upMicros = link.upMicros();
-      lastWorkingMicros = Math.max(0, upMicros);
-    }
-
-    @Nullable End findCounterpart(long timeMicros) {
-      for (End other : counterparts) {
-        if (other.upMicros <= timeMicros && timeMicros < other.downMicros) {
-          return other;
-        }
-      }
-      return null;
-    }
-  }
+  /** A link during an interval in which it worked, with the channels that both ends report. */
+  record Edge(int first, int second, Interval interval, List<Integer> channels) {}
 
   private final MergedRecord run;
-  private final List<End> ends = new ArrayList<>();
-  private final List<End> openEnds = new ArrayList<>();
-  private int nextEndIndex;
+  private final List<Map<Integer, List<Link>>> linksByDeviceAndPeer = new ArrayList<>();
 
-  LinkGraph(MergedRecord run) {
+  private LinkGraph(MergedRecord run) {
     this.run = run;
-    List<Map<Integer, List<End>>> endsByPeer = new ArrayList<>();
     for (DeviceRecord device : run.getDevices()) {
-      List<End> deviceEnds = createEnds(device);
-      ends.addAll(deviceEnds);
-      endsByPeer.add(deviceEnds.stream().collect(Collectors.groupingBy(end -> end.peer)));
+      linksByDeviceAndPeer.add(clipLinks(device).collect(Collectors.groupingBy(Link::peer)));
     }
-    for (End end : ends) {
-      endsByPeer.get(end.peer).getOrDefault(end.device, List.of()).stream()
-          .filter(other -> other.upMicros < end.downMicros && end.upMicros < other.downMicros)
-          .forEach(end.counterparts::add);
-    }
-    ends.sort(Comparator.comparingLong(end -> end.upMicros));
   }
 
-  /** Visits the working links at {@code timeMicros}, which must not decrease between calls. */
-  void visitLinks(long timeMicros, DeviceState[] states, int[] groups, Visitor visitor) {
-    while (nextEndIndex < ends.size() && ends.get(nextEndIndex).upMicros <= timeMicros) {
-      openEnds.add(ends.get(nextEndIndex++));
-    }
-    openEnds.removeIf(end -> end.downMicros <= timeMicros);
-    for (End end : openEnds) {
-      End other = end.findCounterpart(timeMicros);
-      if (other != null
-          && states[end.device].isActive()
-          && states[end.peer].isActive()
-          && groups[end.device] == groups[end.peer]) {
-        end.lastWorkingMicros = timeMicros;
-        if (end.device < end.peer) {
-          visitor.visitLink(end.device, end.peer, end.channels, other.channels);
+  /** Reports the half-done links, and returns the edges in order of their start. */
+  static List<Edge> findEdges(MergedRecord run) {
+    LinkGraph graph = new LinkGraph(run);
+    List<Edge> edges = new ArrayList<>();
+    for (int device = 0; device < run.getDevices().size(); device++) {
+      for (List<Link> links : graph.linksByDeviceAndPeer.get(device).values()) {
+        for (Link link : links) {
+          graph.addEdges(device, link, edges);
         }
-      } else if (states[end.device].isPaused()) {
-        end.lastWorkingMicros = timeMicros;
-      } else if (timeMicros - end.lastWorkingMicros > Limits.ISOLATION_MICROS) {
+      }
+    }
+    edges.sort(Comparator.comparingLong(edge -> edge.interval().startMicros()));
+    return edges;
+  }
+
+  /** Checks one end's report. The end with the lower index adds the edges. */
+  private void addEdges(int device, Link link, List<Edge> edges) {
+    long lastWorkingMicros = link.upMicros();
+    for (Link other : linksByDeviceAndPeer.get(link.peer()).getOrDefault(device, List.of())) {
+      Interval overlap =
+          new Interval(
+              Math.max(link.upMicros(), other.upMicros()),
+              Math.min(link.downMicros(), other.downMicros()));
+      for (Interval working : findWorkingIntervals(device, link.peer(), overlap)) {
+        checkOneSided(device, link, lastWorkingMicros, working.startMicros());
+        lastWorkingMicros = working.endMicros();
+        if (device < link.peer()) {
+          edges.add(
+              new Edge(
+                  device,
+                  link.peer(),
+                  working,
+                  link.channels().stream().filter(other.channels()::contains).toList()));
+        }
+      }
+    }
+    checkOneSided(device, link, lastWorkingMicros, link.downMicros());
+  }
+
+  private List<Interval> findWorkingIntervals(int first, int second, Interval reported) {
+    DeviceTimeline firstTimeline = run.getTimeline(first);
+    DeviceTimeline secondTimeline = run.getTimeline(second);
+    PartitionTimeline partitions = run.workload.getPartitions();
+    List<Interval> intervals = new ArrayList<>();
+    long time = reported.startMicros();
+    while (time < reported.endMicros()) {
+      long next =
+          Math.min(
+              Math.min(reported.endMicros(), partitions.findNextChange(time)),
+              Math.min(firstTimeline.findNextChange(time), secondTimeline.findNextChange(time)));
+      if (firstTimeline.getState(time).isActive()
+          && secondTimeline.getState(time).isActive()
+          && !partitions.areSeparated(first, second, time, time)) {
+        intervals.add(new Interval(time, next));
+      }
+      time = next;
+    }
+    return intervals;
+  }
+
+  /** A paused process cannot drop a link, so its time starts again when it resumes. */
+  private void checkOneSided(int device, Link link, long fromMicros, long toMicros) {
+    if (toMicros - fromMicros <= Limits.ISOLATION_MICROS) {
+      return;
+    }
+    for (Interval unpaused :
+        run.getTimeline(device).findIntervals(toMicros, state -> !state.isPaused())) {
+      long start = Math.max(fromMicros, unpaused.startMicros());
+      if (unpaused.endMicros() - start > Limits.ISOLATION_MICROS) {
         run.getFindings()
             .add(
                 Finding.HALF_DONE,
-                timeMicros,
-                end.device,
+                start,
+                device,
                 Findings.NO_CHANNEL,
                 "the link to "
-                    + run.getDeviceId(end.peer)
-                    + " has had no working other end since "
-                    + Micros.toSeconds(end.lastWorkingMicros)
+                    + run.getDeviceId(link.peer())
+                    + " had no working other end until "
+                    + Micros.toSeconds(unpaused.endMicros())
                     + " s");
-        end.lastWorkingMicros = Micros.NEVER;
       }
     }
   }
 
-  private List<End> createEnds(DeviceRecord device) {
+  /**
+   * Cuts each report off at the end of the run or of its process, and at a rebind that broke it.
+   */
+  private Stream<Link> clipLinks(DeviceRecord device) {
     DeviceTimeline timeline = run.getTimeline(device.device());
     List<Long> rebindTimes =
         run.workload.getEvents(device.device()).stream()
             .filter(Event.Rebind.class::isInstance)
             .map(Event::timeMicros)
             .toList();
-    List<End> deviceEnds = new ArrayList<>();
-    for (Link link : device.links()) {
-      long down =
-          Math.min(
-              link.downMicros(), timeline.findTime(link.upMicros(), state -> !state.isRunning()));
-      for (long rebind : rebindTimes) {
-        if (link.upMicros() < rebind
-            && rebind < down
-            && link.downMicros() <= rebind + REBIND_MICROS) {
-          down = rebind;
-        }
-      }
-      if (link.peer() >= 0) {
-        deviceEnds.add(new End(device.device(), link, down));
-      }
-    }
-    return deviceEnds;
+    return device.links().stream()
+        .filter(link -> link.peer() >= 0)
+        .map(
+            link -> {
+              long down =
+                  Math.min(
+                      link.downMicros(),
+                      timeline.findTime(link.upMicros(), state -> !state.isRunning()));
+              for (long rebind : rebindTimes) {
+                if (link.upMicros() < rebind
+                    && rebind < down
+                    && link.downMicros() <= rebind + REBIND_MICROS) {
+                  down = rebind;
+                }
+              }
+              return new Link(
+                  link.peer(),
+                  Math.max(0, link.upMicros()),
+                  Math.min(down, run.workload.getDurationMicros()),
+                  link.channels());
+            });
   }
 }

@@ -9,23 +9,22 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Collects the working links at one time and measures the graph on evenly spaced members. */
-final class OverlayMeter implements LinkGraph.Visitor {
+/** Measures the graph of the links that work at one time, on evenly spaced members. */
+final class OverlayMeter {
   private static final int CLUSTERING_SAMPLE_COUNT = 1_000;
   private static final int PATH_SOURCE_COUNT = 16;
 
   private final int[] activeDevices;
   private final List<List<Integer>> neighbors;
 
-  OverlayMeter(int[] activeDevices, int deviceCount) {
+  OverlayMeter(int[] activeDevices, int deviceCount, Stream<LinkGraph.Edge> edges) {
     this.activeDevices = activeDevices;
     neighbors = Stream.<List<Integer>>generate(ArrayList::new).limit(deviceCount).toList();
-  }
-
-  @Override
-  public void visitLink(int first, int second, int[] firstChannels, int[] secondChannels) {
-    neighbors.get(first).add(second);
-    neighbors.get(second).add(first);
+    edges.forEach(
+        edge -> {
+          neighbors.get(edge.first()).add(edge.second());
+          neighbors.get(edge.second()).add(edge.first());
+        });
   }
 
   RunResult.OverlaySample measure(long timeMicros, int isolatedCount) {

@@ -1,8 +1,10 @@
 package io.balticrelay.testbed.check;
 
+import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.Interval;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.Objects;
 final class Routes {
   private final MergedRecord run;
   private final Components components;
+  private final MovedContacts movedContacts;
   private final int[] regionByDevice;
 
   /** By device: the intervals in which its store holds the contacts that it learned over a link. */
@@ -27,6 +30,7 @@ final class Routes {
   Routes(MergedRecord run, Components components) {
     this.run = run;
     this.components = components;
+    movedContacts = new MovedContacts(run);
     regionByDevice = new int[run.getDevices().size()];
     for (DeviceRecord device : run.getDevices()) {
       List<Interval> intervals = new ArrayList<>();
@@ -44,9 +48,32 @@ final class Routes {
 
   /** Recomputes the regions from the current components. */
   void updateRegions(long timeMicros, int[] activeDevices, DeviceState[] states, int[] groups) {
+    movedContacts.updateKnowledge(timeMicros, activeDevices, components);
+    assignRegions(timeMicros, activeDevices, states, groups);
+    movedContacts.visitInformedMembers(
+        (contact, device) -> {
+          if (states[contact].isActive()
+              && states[device].isActive()
+              && groups[contact] == groups[device]) {
+            mergeRegions(regionByDevice[contact], regionByDevice[device]);
+          }
+        });
+    findLargestRegions(activeDevices, groups);
+  }
+
+  private void mergeRegions(int first, int second) {
+    if (first != second) {
+      Arrays.setAll(
+          regionByDevice,
+          device -> regionByDevice[device] == second ? first : regionByDevice[device]);
+    }
+  }
+
+  private void assignRegions(
+      long timeMicros, int[] activeDevices, DeviceState[] states, int[] groups) {
     BitSet groupsWithContact = new BitSet();
     run.workload.getPublicDevices().stream()
-        .filter(contact -> states[contact.index()].isActive())
+        .filter(contact -> isAtKnownAddress(contact, states))
         .forEach(contact -> groupsWithContact.set(groups[contact.index()]));
     BitSet componentsWithContact = new BitSet();
     for (int device : activeDevices) {
@@ -57,13 +84,25 @@ final class Routes {
         componentsWithContact.set(component);
       }
     }
+    for (int device : activeDevices) {
+      int component = components.findComponent(device, Findings.NO_CHANNEL);
+      regionByDevice[device] =
+          componentsWithContact.get(component) ? -1 - groups[device] : component;
+    }
+  }
+
+  private boolean isAtKnownAddress(Device contact, DeviceState[] states) {
+    return contact.isPublic()
+        && states[contact.index()].isActive()
+        && !movedContacts.contains(contact.index());
+  }
+
+  private void findLargestRegions(int[] activeDevices, int[] groups) {
     Map<Integer, int[]> sizes = new HashMap<>();
     largestRegionByGroup.clear();
     int largestSize = 0;
     for (int device : activeDevices) {
-      int component = components.findComponent(device, Findings.NO_CHANNEL);
-      int region = componentsWithContact.get(component) ? -1 - groups[device] : component;
-      regionByDevice[device] = region;
+      int region = regionByDevice[device];
       int size = ++sizes.computeIfAbsent(region, unused -> new int[1])[0];
       int leading = largestRegionByGroup.computeIfAbsent(groups[device], unused -> region);
       if (leading != region && size > Objects.requireNonNull(sizes.get(leading))[0]) {
@@ -91,13 +130,12 @@ final class Routes {
 
   /** A member that has had a link is expected to know every contact; others know the configured. */
   private boolean knowsContact(int device, long timeMicros, DeviceState[] states, int[] groups) {
-    return run.workload.getDevices().get(device).isPublic()
+    return isAtKnownAddress(run.workload.getDevices().get(device), states)
         || informedIntervals.get(device).stream()
             .anyMatch(interval -> interval.contains(timeMicros))
         || run.workload.getContacts(device).stream()
             .anyMatch(
                 contact ->
-                    states[contact.index()].isActive()
-                        && groups[contact.index()] == groups[device]);
+                    isAtKnownAddress(contact, states) && groups[contact.index()] == groups[device]);
   }
 }

@@ -43,6 +43,11 @@ public final class DeviceTimeline {
     return findTime(fromMicros, state -> state.diskGeneration() != generation);
   }
 
+  /** Returns the time of the first change after {@code timeMicros}, or {@code NEVER}. */
+  public long findNextChange(long timeMicros) {
+    return TimeSearch.findNextTime(startTimes, timeMicros);
+  }
+
   public boolean hasDiskLoss() {
     return states[states.length - 1].diskGeneration() > 0;
   }

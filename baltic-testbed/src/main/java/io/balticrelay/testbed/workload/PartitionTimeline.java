@@ -29,6 +29,11 @@ public final class PartitionTimeline {
     return groupsByDevice.get(TimeSearch.findFloorIndex(startTimes, timeMicros))[device];
   }
 
+  /** Returns the time of the first change after {@code timeMicros}, or {@code NEVER}. */
+  public long findNextChange(long timeMicros) {
+    return TimeSearch.findNextTime(startTimes, timeMicros);
+  }
+
   /** Returns whether a partition separates two devices at any time in the closed interval. */
   public boolean areSeparated(int first, int second, long fromMicros, long toMicros) {
     for (int index = TimeSearch.findFloorIndex(startTimes, fromMicros);

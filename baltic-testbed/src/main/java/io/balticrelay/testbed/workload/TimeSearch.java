@@ -19,6 +19,11 @@ public final class TimeSearch {
     return low;
   }
 
+  static long findNextTime(long[] times, long time) {
+    int index = countBefore(times, time + 1);
+    return index < times.length ? times[index] : Micros.NEVER;
+  }
+
   /** Returns the index of the last of {@code times} at or before {@code time}, or -1. */
   public static int findFloorIndex(long[] times, long time) {
     return countBefore(times, time + 1) - 1;

@@ -84,6 +84,13 @@ class LinkCheckTest {
   }
 
   @Test
+  void exemptsAnIslandThatCannotKnowTheContactsNewAddress() {
+    builder.addEvent(new Event.Rebind(toMicros(20), 0));
+    assertFindings(createRunWithIsland(10, 200).createReport(), "no_route");
+    assertFindings(createRunWithIsland(50, 200).createReport(), "isolated_over_30_s");
+  }
+
+  @Test
   void doesNotCountAPausedMemberAsIsolated() {
     builder.addEvent(new Event.Pause(toMicros(10), 4)).addEvent(new Event.Resume(toMicros(100), 4));
     JsonNode report = new ScriptedRun(builder.build()).createReport();

@@ -1,0 +1,73 @@
+# Checking the promises without a coordinator
+
+## The problem
+
+One checker has to serve the simulator (100,000 devices in one process, on many threads) and 1,000 shards that never
+talk to each other and may hand back 50 KB each. Three of the promises depend on facts that no shard has: when another
+machine's post was saved, who else holds a message, and whether the other end of a link agrees.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Log every delivery and check at the end | One return is 36,000 deliveries, and 4,000 devices made 11.6 million live deliveries in 720 s. Not built. |
+| A central checker for the simulator and another for shards | Two readings of each promise, and the simulator would not test the code that judges the real runs. Not built. |
+| Shards keep only exceptions; the merge judges them | Chosen. The simulator is a fleet whose shards stay in memory. |
+
+Every shard knows every post from the workload, and a post id decodes to (channel, index). So a stream's state is one bit
+per message, and order is checked against the workload's own order with no table per author.
+
+What a shard cannot decide, and what it hands over instead:
+
+- Catch-up ends with the last message that was *saved* before the return. The shard keeps the last 32 backlog deliveries
+  and the time of the one before; the merge drops the unsaved ones. With more than 32 unsaved, the time is too long,
+  never too short. Violations do not use it: they use the exact set that was missing at 60 s.
+- A skipped post is a gap only if its author had stored it.
+- Links go over as intervals, and the merge intersects the two ends.
+
+Measured on a simulated `phases` run of 4,000 devices, 720 s, cut into 250 shards of up to 20 devices: summaries of
+5,026 to 19,997 bytes, median 10,689. The report from the files had the same findings and counts as the one from
+memory; times differed by the files' 1 ms rounding (save p50 80.4 against 79.4 ms, one histogram bucket).
+
+## Does it catch real bugs?
+
+Six one-line bugs were put into the protocol, one at a time, and simulated: 60 devices, 40 posts/s, 200 s, with 600
+kills drawn at random in the first 100 s. The unchanged code had no violation.
+
+| Bug | Found as |
+| --- | --- |
+| Saved after two holders | 8,097 `lost` |
+| A holder acknowledges before its sync | 1 `lost` |
+| The outbox is drained newest first | 4,571 `order`, 2,805 `gap` |
+| The outbox is forgotten at a restart | 551 `gap` |
+| A handshake's timeout does not free it | 5 `half_done` |
+| Leases last 400 s | 158 `half_done` |
+
+The first version had no check that could find the second bug unless all four copies were lost at once. Now a holder that
+fetches, after a kill, a post that lists it is a violation. One hit in a run with hundreds of kills shows how narrow the
+window is: a clean run of this size is weak evidence for that bug, and the power-loss runs matter more.
+
+## Readings that had to be chosen
+
+- A holder that was reachable for 59 of the 60 s must not give an exemption, and one that appeared for the last second
+  cannot be blamed. The line is 30 s, which is what promise 4 allows for a link.
+- `hubs` must need no exemption, yet it pauses five laptops and puts five on 0.5 Mbit/s under 1.6 Mbit/s of live
+  traffic. Both are warnings: a paused member is not online, and promise 2 covers only what was saved before a join.
+- `caughtUp` from the node can only start the live-latency samples earlier. A node that never claims it would
+  otherwise have no samples.
+- Live traffic is not deducted from capacity, because the promise does not. Near the limit the checker therefore reports
+  violations that no design could avoid without delaying live messages.
+
+## Wrong guesses
+
+- A public device was taken to be reachable whenever it was online. Random-fault seed 1736 rebinds one inside a partition,
+  and the checker blamed members for not dialing an address that nobody could have told them. `MovedContacts` fixed it.
+- An isolation was labelled with its first cause, which for every return is the membership. Five crews that could not
+  find each other looked like membership failures. The label is now the last cause.
+
+## Speed of the merge
+
+Components are recomputed every 0.25 s. The first version walked each end's link object and looked up its counterpart on
+every tick: 18.9 s of CPU for the run above, four fifths of it in that walk. Computing each link's working intervals once,
+and keeping the open ones as flat arrays of node pairs, took 5.5 s and gave the same report. Each figure is one run on a
+loaded machine.
