@@ -4,6 +4,7 @@ import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RootedTree implements TreePolicy {
   private static final int HOP_COST = 2;
+  private static final int SCARCE_COST = 40;
   private static final int PHONE_COST = 150;
   private static final int CATCHING_UP_COST = 300;
   private static final int CONGESTED_COST = 1_000;
@@ -264,11 +266,11 @@ final class RootedTree implements TreePolicy {
     return false;
   }
 
-  /** Ranks healthy laptops that can punch first, in an order that differs between channels. */
+  /** Ranks healthy laptops behind cone NATs first, in an order that differs between channels. */
   private long computeOwnRank() {
     PeerDescriptor self = context.getOverlay().getDescriptor();
     long rankClass = self.isLaptop() ? 0 : 2;
-    rankClass += self.natType() == NatType.SYMMETRIC ? 1 : 0;
+    rankClass += self.natType() == NatType.CONE ? 0 : 1;
     rankClass += context.getAccessLink().wasCongestedWithin(ROOT_DEMOTION_MILLIS) ? 4 : 0;
     long order = (self.id().value() ^ channel.getId().value()) * 0x9E3779B97F4A7C15L;
     return (rankClass << RANK_CLASS_SHIFT) | (order >>> (Long.SIZE - RANK_CLASS_SHIFT));
@@ -283,7 +285,8 @@ final class RootedTree implements TreePolicy {
   }
 
   private static int getLinkCost(Edge edge) {
-    return HOP_COST + edge.peer.getLink().getBaseRoundTripMillis() / 2;
+    Link link = edge.peer.getLink();
+    return HOP_COST + link.getBaseRoundTripMillis() / 2 + (link.isScarce() ? SCARCE_COST : 0);
   }
 
   private void refuseChild(Edge edge) {

@@ -23,14 +23,17 @@ public final class Channel {
   private SyncState syncState = SyncState.COMPARING;
   private boolean isOverQuota;
   private long writeRetryMillis;
+  private boolean hasWriteFailed;
 
-  /** Why a device carries a channel. The order is part of the stored state. */
+  /** Why a device carries a channel. */
   public enum Role {
     FOLLOWER,
     /** Recruited to hold the messages of a channel that has too few followers. */
     REPLICA,
     /** A former follower whose copy others may still depend on. */
-    FORMER_FOLLOWER
+    FORMER_FOLLOWER,
+    /** Handed over earlier. It fetches nothing, and only checks that others hold its log. */
+    RETIRED
   }
 
   public Channel(NodeContext context, ChannelId id, Role role) {
@@ -113,9 +116,16 @@ public final class Channel {
     peer.close();
   }
 
-  /** Returns false while the replica quota is used up, and for a moment after a failed write. */
+  /** Returns whether the channel accepts messages, and its last write has succeeded. */
+  public boolean hasRoom() {
+    return isWritable() && !hasWriteFailed;
+  }
+
+  /** Returns false if retired, while the quota is used up, and briefly after a failed write. */
   public boolean isWritable() {
-    return (!isOverQuota || role != Role.REPLICA) && context.getTimeMillis() >= writeRetryMillis;
+    return role != Role.RETIRED
+        && (!isOverQuota || role != Role.REPLICA)
+        && context.getTimeMillis() >= writeRetryMillis;
   }
 
   public void setOverQuota(boolean isOverQuota) {
@@ -128,9 +138,11 @@ public final class Channel {
       long previousCount = log.getMessageCount();
       ChannelLog.AppendResult result = log.append(range);
       context.addToCounter(Counter.STORED_MESSAGES, log.getMessageCount() - previousCount);
+      hasWriteFailed &= result != ChannelLog.AppendResult.APPENDED;
       return result;
     } catch (StoreException e) {
       context.incrementCounter(Counter.STORE_FAILURES);
+      hasWriteFailed = true;
       writeRetryMillis = context.getTimeMillis() + WRITE_RETRY_MILLIS;
       return null;
     }

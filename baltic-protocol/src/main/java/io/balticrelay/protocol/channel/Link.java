@@ -2,6 +2,8 @@ package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.overlay.Overlay;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 
@@ -14,10 +16,12 @@ public final class Link {
   private static final int BASE_DRIFT_SAMPLE_COUNT = 32;
 
   private final Neighbor neighbor;
+  private final Overlay overlay;
   private final MemberId id;
   private int baseRoundTripMillis;
 
-  Link(Neighbor neighbor) {
+  Link(Neighbor neighbor, Overlay overlay) {
+    this.overlay = overlay;
     this.neighbor = neighbor;
     this.id = neighbor.getDescriptor().id();
     this.baseRoundTripMillis = neighbor.getRoundTripMillis();
@@ -33,6 +37,23 @@ public final class Link {
 
   public boolean isLaptop() {
     return neighbor.getDescriptor().isLaptop();
+  }
+
+  /**
+   * Returns whether the neighbor's uplink should be left to others: it is public, and so one of the
+   * few that members behind symmetric NATs can reach, and this device is not one of those.
+   */
+  public boolean isScarce() {
+    return isSpared(neighbor.getDescriptor(), overlay.getDescriptor());
+  }
+
+  /** Returns whether this device is scarce from the neighbor's point of view. */
+  public boolean isOwnUplinkScarce() {
+    return isSpared(overlay.getDescriptor(), neighbor.getDescriptor());
+  }
+
+  private static boolean isSpared(PeerDescriptor supplier, PeerDescriptor client) {
+    return supplier.isPublic() && !client.isSymmetric();
   }
 
   public void send(Frame frame) {

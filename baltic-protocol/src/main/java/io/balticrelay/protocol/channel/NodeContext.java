@@ -79,7 +79,7 @@ public final class NodeContext {
   }
 
   public Link addLink(Neighbor neighbor) {
-    Link link = new Link(neighbor);
+    Link link = new Link(neighbor, overlay);
     links.put(neighbor, link);
     return link;
   }
@@ -117,6 +117,11 @@ public final class NodeContext {
 
   public void addToCounter(Counter counter, long amount) {
     counters.computeIfAbsent(counter, unused -> new long[1])[0] += amount;
+  }
+
+  public void raiseCounter(Counter counter, long value) {
+    long[] maximum = counters.computeIfAbsent(counter, unused -> new long[1]);
+    maximum[0] = Math.max(maximum[0], value);
   }
 
   /** Returns every counter by its snake_case name. */

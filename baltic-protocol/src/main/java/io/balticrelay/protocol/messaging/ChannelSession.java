@@ -73,7 +73,7 @@ final class ChannelSession implements Publisher.Host {
     tracker = new CatchUpTracker(channel, missingFeeds, this::onSyncStateChanged);
     publisher = new Publisher(channel, this);
     recruiter = new Recruiter(channel, publisher);
-    handover = new Handover(channel, publisher);
+    handover = new Handover(channel, publisher, shared.carriedChannels());
     holdResponder = new HoldResponder(channel, shared.carriedChannels(), handover::isRunning);
     shared
         .downloader()
@@ -200,6 +200,7 @@ final class ChannelSession implements Publisher.Host {
     boolean isDuplicate = channel.getLog().contains(end);
     context.incrementCounter(Counter.GOSSIP_RECEIVED);
     tree.onGossip(peer, gossip, isDuplicate);
+    missingFeeds.recordPush(end);
     if (isDuplicate) {
       context.incrementCounter(Counter.GOSSIP_DUPLICATES);
       broadcaster.cancelAnnouncement(peer, end);

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A device's data plane: broadcast, catch-up and saving for each channel that it carries. */
@@ -146,6 +147,9 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
 
   @Override
   public void onNeighborUp(Neighbor neighbor) {
+    if (context.getLinks().isEmpty()) {
+      shared.carriedChannels().getRetiredChannels().onConnected();
+    }
     openSharedChannels(context.addLink(neighbor));
   }
 
@@ -184,19 +188,35 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   }
 
   private void onRecruit(Link link, RecruitFrame recruit, @Nullable ChannelSession session) {
+    boolean hasRoom = shared.carriedChannels().hasRoomForReplica(recruit.payloadBytes());
     if (session != null) {
-      session.openPeer(link);
-    } else if (shared.carriedChannels().hasRoomForReplica(recruit.payloadBytes())) {
-      ChannelSession replica;
-      try {
-        replica = addSession(recruit.channel(), Channel.Role.REPLICA);
-      } catch (StoreException e) {
-        context.incrementCounter(Counter.STORE_FAILURES);
-        return;
+      if (hasRoom && session.getChannel().getRole() == Channel.Role.RETIRED) {
+        shared.carriedChannels().changeRole(session.getChannel(), Channel.Role.REPLICA);
       }
+      session.openPeer(link);
+    } else if (hasRoom && tryCarryChannel(recruit.channel(), Channel.Role.REPLICA)) {
       context.incrementCounter(Counter.REPLICAS_ACCEPTED);
-      replica.openPeer(link);
-      publishChannels();
+      Objects.requireNonNull(sessions.get(recruit.channel())).openPeer(link);
+    }
+  }
+
+  private boolean tryCarryChannel(ChannelId channel, Channel.Role role) {
+    try {
+      addSession(channel, role);
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+      return false;
+    }
+    publishChannels();
+    return true;
+  }
+
+  private void checkRetiredChannel() {
+    ChannelId channel = shared.carriedChannels().getRetiredChannels().findDueChannel();
+    if (channel != null
+        && !context.getLinks().isEmpty()
+        && sessions.size() < PeerDescriptor.MAX_CHANNEL_COUNT) {
+      tryCarryChannel(channel, Channel.Role.RETIRED);
     }
   }
 
@@ -215,12 +235,10 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     return session;
   }
 
-  private ChannelSession addSession(ChannelId id, Channel.Role role) {
+  private void addSession(ChannelId id, Channel.Role role) {
     Channel channel = new Channel(context, id, role);
-    ChannelSession session = new ChannelSession(channel, shared);
-    sessions.put(id, session);
+    sessions.put(id, new ChannelSession(channel, shared));
     shared.carriedChannels().addChannel(channel);
-    return session;
   }
 
   private void publishChannels() {
@@ -247,10 +265,11 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
         context.incrementCounter(Counter.REPLICAS_RETIRED);
         session.close();
         sessions.remove(session.getChannel().getId());
-        shared.carriedChannels().removeChannel(session.getChannel());
+        shared.carriedChannels().retireChannel(session.getChannel());
         publishChannels();
       }
     }
+    checkRetiredChannel();
     shared.carriedChannels().writeState();
     if (context.getTimeMillis() >= nextAntiEntropyMillis) {
       nextAntiEntropyMillis = context.getTimeMillis() + ANTI_ENTROPY_INTERVAL_MILLIS;

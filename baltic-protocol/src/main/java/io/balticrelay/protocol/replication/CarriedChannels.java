@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CarriedChannels {
   private static final String STATE_KEY = "carried-channels";
+
+  /** By their index in the stored state. A follower is stored as a former one. */
+  private static final Channel.Role[] STORED_ROLES = {
+    Channel.Role.FORMER_FOLLOWER, Channel.Role.REPLICA, Channel.Role.RETIRED
+  };
+
   private static final int MAX_LAPTOP_REPLICA_COUNT = 64;
   private static final int MAX_PHONE_REPLICA_COUNT = 16;
   private static final long LAPTOP_QUOTA_BYTES = 4L << 30;
@@ -27,11 +33,17 @@ public final class CarriedChannels {
 
   private final NodeContext context;
   private final Map<ChannelId, Channel> channels = new TreeMap<>();
+  private final RetiredChannels retiredChannels;
   private byte @Nullable [] storedState;
   private boolean isStored;
 
   public CarriedChannels(NodeContext context) {
     this.context = context;
+    this.retiredChannels = new RetiredChannels(context);
+  }
+
+  public RetiredChannels getRetiredChannels() {
+    return retiredChannels;
   }
 
   /** Returns the channels of the previous run, and those with unsaved posts. None is followed. */
@@ -45,9 +57,13 @@ public final class CarriedChannels {
       ByteBuffer state = ByteBuffer.wrap(storedState);
       WireReader reader = new WireReader(state);
       while (state.hasRemaining()) {
-        roles.put(
-            ChannelId.readFrom(reader),
-            reader.readBoolean() ? Channel.Role.REPLICA : Channel.Role.FORMER_FOLLOWER);
+        ChannelId id = ChannelId.readFrom(reader);
+        Channel.Role role = reader.readEnum(STORED_ROLES);
+        if (role == Channel.Role.RETIRED && !roles.containsKey(id)) {
+          retiredChannels.addChannel(id);
+        } else {
+          roles.putIfAbsent(id, role);
+        }
       }
     }
     return roles;
@@ -55,11 +71,15 @@ public final class CarriedChannels {
 
   public void addChannel(Channel channel) {
     channels.put(channel.getId(), channel);
+    retiredChannels.removeChannel(channel.getId());
     isStored = false;
   }
 
-  public void removeChannel(Channel channel) {
+  public void retireChannel(Channel channel) {
     channels.remove(channel.getId());
+    if (channel.getLog().getMessageCount() > 0) {
+      retiredChannels.addChannel(channel.getId());
+    }
     isStored = false;
   }
 
@@ -71,14 +91,7 @@ public final class CarriedChannels {
   /** Writes the set if it has changed. Returns whether the next sync makes it durable. */
   public boolean writeState() {
     if (!isStored) {
-      byte[] state =
-          WireWriter.encode(
-              writer -> {
-                for (Channel channel : channels.values()) {
-                  channel.getId().writeTo(writer);
-                  writer.writeBoolean(channel.getRole() == Channel.Role.REPLICA);
-                }
-              });
+      byte[] state = encodeState();
       try {
         if (!Arrays.equals(state, storedState)) {
           context.getStore().writeState(STATE_KEY, state);
@@ -90,6 +103,19 @@ public final class CarriedChannels {
       }
     }
     return isStored;
+  }
+
+  private byte[] encodeState() {
+    Map<ChannelId, Channel.Role> roles = new TreeMap<>();
+    retiredChannels.getIds().forEach(id -> roles.put(id, Channel.Role.RETIRED));
+    channels.forEach((id, channel) -> roles.put(id, channel.getRole()));
+    return WireWriter.encode(
+        writer ->
+            roles.forEach(
+                (id, role) -> {
+                  id.writeTo(writer);
+                  writer.writeByte(Math.max(0, Arrays.asList(STORED_ROLES).indexOf(role)));
+                }));
   }
 
   /** Makes the next {@link #writeState} write again, after a sync has failed. */

@@ -15,20 +15,28 @@ import java.util.Set;
 /**
  * Ends the carrying of a channel that is not followed, once three other members have acknowledged
  * the whole log. Meanwhile the device acknowledges nothing itself, so two members that both retire
- * cannot rely on each other. The log stays on disk.
+ * cannot rely on each other. The log stays on disk; see {@link RetiredChannels}.
  */
 public final class Handover {
   private static final int FORMER_FOLLOWER_DELAY_MILLIS = 10_000;
   private static final int REPLICA_DELAY_MILLIS = 60_000;
+  private static final int RETIRED_DELAY_MILLIS = 1_000;
+
+  /** A retired device that fails this many attempts is needed again, and becomes a replica. */
+  private static final int MAX_FAILED_CHECK_COUNT = 15;
+
   private static final int ATTEMPT_MILLIS = 3_000;
 
   private final Channel channel;
   private final NodeContext context;
   private final Publisher publisher;
+  private final CarriedChannels carriedChannels;
   private final Map<ChannelPeer, Set<FeedPosition>> unacknowledgedHeads = new LinkedHashMap<>();
   private long deadlineMillis;
+  private int failedCheckCount;
 
-  public Handover(Channel channel, Publisher publisher) {
+  public Handover(Channel channel, Publisher publisher, CarriedChannels carriedChannels) {
+    this.carriedChannels = carriedChannels;
     this.channel = channel;
     this.context = channel.getContext();
     this.publisher = publisher;
@@ -59,6 +67,10 @@ public final class Handover {
       return true;
     }
     if (isRunning() || channel.countPeers(this::isSuccessor) < Publisher.HOLDER_COUNT) {
+      if (channel.getRole() == Channel.Role.RETIRED
+          && ++failedCheckCount >= MAX_FAILED_CHECK_COUNT) {
+        carriedChannels.changeRole(channel, Channel.Role.REPLICA);
+      }
       postponeAttempt();
     } else {
       startAttempt();
@@ -80,14 +92,13 @@ public final class Handover {
   private void postponeAttempt() {
     unacknowledgedHeads.clear();
     int delayMillis =
-        channel.getRole() == Channel.Role.REPLICA
-            ? REPLICA_DELAY_MILLIS
-            : FORMER_FOLLOWER_DELAY_MILLIS;
-    deadlineMillis =
-        context.getTimeMillis()
-            + (channel.getRole() == Channel.Role.FOLLOWER
-                ? delayMillis
-                : context.addJitter(delayMillis));
+        switch (channel.getRole()) {
+          case FOLLOWER -> FORMER_FOLLOWER_DELAY_MILLIS;
+          case FORMER_FOLLOWER -> context.addJitter(FORMER_FOLLOWER_DELAY_MILLIS);
+          case REPLICA -> context.addJitter(REPLICA_DELAY_MILLIS);
+          case RETIRED -> context.addJitter(RETIRED_DELAY_MILLIS);
+        };
+    deadlineMillis = context.getTimeMillis() + delayMillis;
   }
 
   /** A replica was recruited for lack of followers that stay, so only those can relieve it. */

@@ -28,6 +28,11 @@ final class OwnFeed {
     this.context = channel.getContext();
   }
 
+  long getLength() {
+    FeedPosition head = channel.findLongestHead(context.getSelf());
+    return head == null ? 0 : head.sequence();
+  }
+
   /**
    * Gives the first posts of {@code waitingPosts} a position. New ones are appended as one range,
    * which costs each receiver one signature check, and passed to {@code listener}.
@@ -40,6 +45,14 @@ final class OwnFeed {
     int payloadBytes = 0;
     for (Post post : waitingPosts) {
       FeedPosition known = channel.getLog().findOwnPost(post.id());
+      if (known != null) {
+        MessageRange stored = channel.getLog().read(known, known.sequence(), known.sequence(), 0);
+        if (stored == null) {
+          break;
+        }
+        // An id that is reused after a restore must not pass another payload off as saved.
+        known = stored.posts().get(0).payload().equals(post.payload()) ? known : null;
+      }
       payloadBytes += post.payload().remaining();
       if (newPosts.size() + positions.size() == MAX_BATCH_COUNT) {
         break;

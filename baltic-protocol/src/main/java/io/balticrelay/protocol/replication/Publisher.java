@@ -35,8 +35,13 @@ public final class Publisher {
   /** With a link but no conclusive comparison, posts get their sequence numbers after this time. */
   private static final int OWN_FEED_TIMEOUT_MILLIS = 10_000;
 
+  /** How long posts wait for own messages that the log has lost, before the feed forks. */
+  private static final int REPAIR_TIMEOUT_MILLIS = 300_000;
+
   private static final int HEDGE_MARGIN_MILLIS = 90;
   private static final int RETRY_MILLIS = 1_000;
+  private static final int LARGE_BACKLOG_COUNT = 64;
+  private static final int BACKLOG_RETRY_MILLIS = 4_000;
 
   private final Channel channel;
   private final NodeContext context;
@@ -48,6 +53,10 @@ public final class Publisher {
   private final Map<FeedPosition, UnsavedPost> unsavedPosts = new LinkedHashMap<>();
   private boolean isOwnFeedCompared;
   private long linkedSinceMillis = -1;
+  private long lastSavedMillis;
+
+  /** The length of the own feed that other members are known to hold. */
+  private long replicatedLength;
 
   /** What the publisher needs from the rest of the channel. */
   public interface Host {
@@ -81,17 +90,20 @@ public final class Publisher {
     this.sequenceAlarm = context.createAlarm(this::sequencePosts);
     this.retryAlarm = context.createAlarm(this::retryPosts);
     unsequencedPosts.addAll(getOutbox().getPendingPosts(channel.getId()));
+    recordReplicatedLength();
   }
 
   public boolean hasPendingPosts() {
     return !unsequencedPosts.isEmpty() || !unsavedPosts.isEmpty();
   }
 
-  /** Returns how long the oldest sequenced post has been waiting for holders, or -1. */
+  /** Returns how long sequenced posts have been waiting without any being saved, or -1. */
   long getUnsavedMillis() {
-    return unsavedPosts.isEmpty()
-        ? -1
-        : context.getTimeMillis() - unsavedPosts.values().iterator().next().sequencedMillis;
+    if (unsavedPosts.isEmpty()) {
+      return -1;
+    }
+    long sequencedMillis = unsavedPosts.values().iterator().next().sequencedMillis;
+    return context.getTimeMillis() - Math.max(sequencedMillis, lastSavedMillis);
   }
 
   /**
@@ -122,6 +134,7 @@ public final class Publisher {
 
   /** Gives waiting posts their sequence numbers, if the own feed is known to be complete. */
   public void sequencePosts() {
+    recordReplicatedLength();
     if (!checkOwnFeed() || unsequencedPosts.isEmpty() || !channel.isWritable()) {
       return;
     }
@@ -146,6 +159,12 @@ public final class Publisher {
     }
   }
 
+  private void recordReplicatedLength() {
+    if (!hasPendingPosts()) {
+      replicatedLength = Math.max(replicatedLength, ownFeed.getLength());
+    }
+  }
+
   private boolean checkOwnFeed() {
     if (context.getLinks().isEmpty()) {
       linkedSinceMillis = -1;
@@ -160,7 +179,10 @@ public final class Publisher {
             || channel.isCaughtUp()
             || (channel.isSettled() && channel.getPeers().isEmpty())
             || context.getTimeMillis() - linkedSinceMillis > OWN_FEED_TIMEOUT_MILLIS;
-    return isOwnFeedCompared && !host.isOwnFeedMissing();
+    boolean isAwaitingRepair =
+        ownFeed.getLength() < replicatedLength
+            && context.getTimeMillis() - linkedSinceMillis < REPAIR_TIMEOUT_MILLIS;
+    return isOwnFeedCompared && !isAwaitingRepair && !host.isOwnFeedMissing();
   }
 
   /** Prefers caught-up laptops, and among them tree neighbors, which get the push anyway. */
@@ -174,6 +196,7 @@ public final class Publisher {
     Link link = peer.getLink();
     return link.getNeighbor().getRoundTripMillis()
         + (peer.isEager() ? 0 : 20)
+        + (link.isScarce() ? 50 : 0)
         + (link.isLaptop() ? 0 : 200)
         + (peer.isCaughtUp() ? 0 : 400);
   }
@@ -205,11 +228,16 @@ public final class Publisher {
   private void retryPosts() {
     long nowMillis = context.getTimeMillis();
     long nextMillis = nowMillis + RETRY_MILLIS;
+    int maxDelayMillis =
+        unsavedPosts.size() > LARGE_BACKLOG_COUNT ? BACKLOG_RETRY_MILLIS : RETRY_MILLIS;
     List<FeedPosition> positions = new ArrayList<>();
     for (FeedPosition position : getOldestPositions()) {
       UnsavedPost unsaved = Objects.requireNonNull(unsavedPosts.get(position));
       if (unsaved.retryMillis <= nowMillis) {
-        unsaved.retryMillis = nowMillis + RETRY_MILLIS;
+        // Holders remember requests, so a repetition matters only after a failure at their end.
+        unsaved.retryMillis =
+            nowMillis
+                + Math.min(maxDelayMillis, RETRY_MILLIS + nowMillis - unsaved.sequencedMillis);
         positions.add(position);
       }
       nextMillis = Math.min(nextMillis, unsaved.retryMillis);
@@ -268,6 +296,8 @@ public final class Publisher {
       return;
     }
     unsavedPosts.remove(position);
+    replicatedLength = Math.max(replicatedLength, position.sequence());
+    lastSavedMillis = context.getTimeMillis();
     context.incrementCounter(Counter.POSTS_SAVED);
     context.requestSync();
     host.onSaved(unsaved.post.id(), holders);

@@ -20,6 +20,9 @@ public final class Recruiter {
   /** How long the membership may search for an existing carrier before a neighbor is recruited. */
   private static final int SEARCH_MILLIS = 1_500;
 
+  /** A replica of a channel with many carriers is a last resort: it fetches a long history. */
+  private static final int LARGE_CHANNEL_SEARCH_MILLIS = 15_000;
+
   /** How long a post may wait although there are enough carriers, which may have full disks. */
   private static final int STUCK_POST_MILLIS = 5_000;
 
@@ -56,12 +59,15 @@ public final class Recruiter {
     long unsavedMillis = publisher.getUnsavedMillis();
     if (unsavedMillis >= 0 && shortage > 0) {
       context.getOverlay().requestLink(channel.getId());
-      if (unsavedMillis > SEARCH_MILLIS || (peerCount == 0 && channel.isSettled())) {
+      if (unsavedMillis > (isWellReplicated() ? LARGE_CHANNEL_SEARCH_MILLIS : SEARCH_MILLIS)
+          || (peerCount == 0 && channel.isSettled())) {
         askNeighbors(shortage, false);
       }
     } else if (unsavedMillis > STUCK_POST_MILLIS && peerCount < MAX_CARRIER_COUNT) {
       context.getOverlay().requestLink(channel.getId());
-      askNeighbors(1, false);
+      if (unsavedMillis > STUCK_POST_MILLIS + LARGE_CHANNEL_SEARCH_MILLIS) {
+        askNeighbors(1, false);
+      }
       nextAttemptMillis = nowMillis + STUCK_POST_MILLIS;
     } else if (nowMillis - lastWellReplicatedMillis > LAPTOP_SHORTAGE_MILLIS) {
       askNeighbors(1, true);

@@ -50,17 +50,28 @@ public final class CatchUpTracker {
   }
 
   public void updateState() {
-    boolean isFarBehind = missingFeeds.getDueCount() > MAX_DUE_COUNT;
+
     if (channel.isCaughtUp()) {
-      if (isFarBehind || (!channel.isWritable() && missingFeeds.getDueCount() > 0)) {
-        setState(SyncState.FETCHING);
+      if (isFarBehind() || (!channel.isWritable() && missingFeeds.getDueCount() > 0)) {
+        setState(getIncompleteState());
       }
     } else if (!isComplete()) {
-      setState(isFarBehind || missingFeeds.hasBacklog() ? SyncState.FETCHING : SyncState.COMPARING);
+      setState(getIncompleteState());
     } else if (!isSyncRunning) {
       isSyncRunning = true;
       context.getStore().sync(this::onSynced);
     }
+  }
+
+  /** Peers wait for a member that is fetching, so one that cannot write must not say that it is. */
+  private SyncState getIncompleteState() {
+    return channel.hasRoom() && (isFarBehind() || missingFeeds.hasBacklog())
+        ? SyncState.FETCHING
+        : SyncState.COMPARING;
+  }
+
+  private boolean isFarBehind() {
+    return missingFeeds.getDueCount() > MAX_DUE_COUNT;
   }
 
   /** Asks for a further source if a large backlog has few. Called once a second. */

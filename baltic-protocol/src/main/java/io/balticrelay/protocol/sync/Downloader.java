@@ -24,14 +24,12 @@ public final class Downloader {
   /** The limit on bytes that are requested or in verification, over all links. */
   private static final int MAX_REQUESTED_BYTES = 8 * 1024 * 1024;
 
-  /** A message's share of a range's framing and signature, roughly. */
-  private static final int MESSAGE_OVERHEAD_BYTES = 24;
-
   private static final int REPAIR_MAX_BYTES = 128 * 1024;
   private static final int SMALL_BACKLOG_COUNT = 256;
   private static final int CHECK_INTERVAL_MILLIS = 50;
-  private static final int ABANDON_TIMEOUT_MILLIS = 60_000;
-  private static final int INITIAL_LATENCY_MILLIS = 300;
+  private static final int ABANDON_TIMEOUT_MILLIS = 30_000;
+  private static final int SCARCE_COST_MILLIS = 100;
+  private static final int MIN_DIRECT_SOURCE_COUNT = 2;
 
   private final NodeContext context;
   private final Map<Channel, Download> downloads = new LinkedHashMap<>();
@@ -40,7 +38,6 @@ public final class Downloader {
   private final Alarm alarm;
   private long nextRequestId;
   private int requestedBytes;
-  private long meanLatencyMillis = INITIAL_LATENCY_MILLIS;
 
   /**
    * One channel's side of the downloader.
@@ -49,25 +46,6 @@ public final class Downloader {
    */
   public record Download(
       Channel channel, MissingFeeds missingFeeds, RangeReceiver receiver, Runnable onProgress) {}
-
-  private static final class Source {
-    final SourceWindow window;
-    final List<OpenRequest> requests = new ArrayList<>();
-    long retryMillis;
-
-    Source(Link link) {
-      this.window = new SourceWindow(link);
-    }
-
-    boolean isAvailable(long nowMillis) {
-      for (OpenRequest request : requests) {
-        if (request.isOverdue) {
-          return false;
-        }
-      }
-      return nowMillis >= retryMillis && requests.size() < RequestFrame.MAX_OPEN_COUNT;
-    }
-  }
 
   public Downloader(NodeContext context) {
     this.context = context;
@@ -142,7 +120,8 @@ public final class Downloader {
   }
 
   private static int getSourceCost(ChannelPeer peer) {
-    return peer.getLink().getNeighbor().getRoundTripMillis();
+    Link link = peer.getLink();
+    return link.getNeighbor().getRoundTripMillis() + (link.isScarce() ? SCARCE_COST_MILLIS : 0);
   }
 
   private boolean sendRequest(Download download, ChannelPeer peer) {
@@ -151,11 +130,15 @@ public final class Downloader {
       return false;
     }
     Source source = sources.computeIfAbsent(peer.getLink(), Source::new);
+    long nowMillis = context.getTimeMillis();
     boolean isBulk =
-        !download.channel().isCaughtUp()
-            || missingFeeds.getDueCount() > RequestFrame.MAX_REPAIR_MESSAGE_COUNT;
-    if (!source.isAvailable(context.getTimeMillis())
-        || (isBulk && (!source.window.hasRoom() || requestedBytes >= MAX_REQUESTED_BYTES))) {
+        missingFeeds.getDueCount() > RequestFrame.MAX_REPAIR_MESSAGE_COUNT
+            || !(download.channel().isCaughtUp() || source.isRefusingBulk(nowMillis));
+    if (!source.isAvailable(isBulk, nowMillis)
+        || (isBulk && requestedBytes >= MAX_REQUESTED_BYTES)) {
+      return false;
+    }
+    if (isBulk && isAvoidableRelay(download, peer)) {
       return false;
     }
     int messageBytes = estimateMessageBytes(peer);
@@ -172,9 +155,17 @@ public final class Downloader {
     int estimatedBytes = 0;
     for (Piece piece : pieces) {
       spans.add(piece.span);
+      if (!isBulk) {
+        missingFeeds.recordRepair(piece.span.head());
+      }
       estimatedBytes += (int) piece.span.getMessageCount() * messageBytes;
     }
-    int maxBytes = isBulk ? 2 * source.window.getRequestBytes() : REPAIR_MAX_BYTES;
+    int maxBytes =
+        isBulk
+            ? Math.min(
+                2 * Math.max(estimatedBytes, source.window.getRequestBytes()),
+                RequestFrame.MAX_BYTES_LIMIT)
+            : REPAIR_MAX_BYTES;
     RequestFrame frame =
         new RequestFrame(download.channel().getId(), nextRequestId++, isBulk, maxBytes, spans);
     source.requests.add(
@@ -189,37 +180,38 @@ public final class Downloader {
     return true;
   }
 
+  /** A relayed byte costs two uplinks, of which one is often that of a direct source. */
+  private static boolean isAvoidableRelay(Download download, ChannelPeer peer) {
+    return peer.getLink().getNeighbor().isRelayed()
+        && download
+                .channel()
+                .countPeers(
+                    other ->
+                        other.getLink().isLaptop()
+                            && !other.getLink().getNeighbor().isRelayed()
+                            && download.missingFeeds().hasOffers(other))
+            >= MIN_DIRECT_SOURCE_COUNT;
+  }
+
   private static int estimateMessageBytes(ChannelPeer peer) {
     StatusFrame status = peer.getStatus();
     long meanBytes =
         status == null || status.messageCount() == 0
             ? 1024
             : status.payloadBytes() / status.messageCount();
-    return (int) Math.min(meanBytes, Post.MAX_PAYLOAD_BYTES) + MESSAGE_OVERHEAD_BYTES;
+    return (int) Math.min(meanBytes, Post.MAX_PAYLOAD_BYTES) + SourceWindow.MESSAGE_OVERHEAD_BYTES;
   }
 
-  /**
-   * Compares each request's age with the mean over all sources, so that a slow downlink of the
-   * device itself does not cause duplicate requests.
-   */
   private void releaseOverdueRequests(Source source) {
-    for (OpenRequest request : source.requests) {
-      long ageMillis = context.getTimeMillis() - request.sentMillis;
-      long usualMillis =
-          Math.max(
-              source.window.getTargetLatencyMillis(),
-              request.peer.getLink().getNeighbor().getRoundTripMillis());
-      if (request.frame.isBulk()) {
-        usualMillis = Math.max(usualMillis, meanLatencyMillis);
-      }
-      if (request.isAnswered) {
-        continue;
-      }
-      if (ageMillis > ABANDON_TIMEOUT_MILLIS) {
-        context.rejectPeer(request.peer.getLink(), "no answer within " + ageMillis + " ms");
-        return;
-      }
-      if (!request.isOverdue && ageMillis > 2 * usualMillis + CHECK_INTERVAL_MILLIS) {
+    for (OpenRequest request : new ArrayList<>(source.requests)) {
+      long silenceMillis =
+          request.isAnswered ? 0 : source.getSilenceMillis(request, context.getTimeMillis());
+      if (silenceMillis > ABANDON_TIMEOUT_MILLIS) {
+        // The source's offers of these spans are dropped until the next comparison.
+        request.isAnswered = true;
+        request.attemptedSpanCount = request.pieces.size();
+        completeIfProcessed(source, request);
+      } else if (!request.isOverdue && silenceMillis > source.getTimeoutMillis(request)) {
         context.incrementCounter(Counter.REQUESTS_OVERDUE);
         request.isOverdue = true;
         request.releasePieces();
@@ -231,12 +223,10 @@ public final class Downloader {
     Source source = sources.get(peer.getLink());
     OpenRequest request = source == null ? null : findRequest(source, peer, response.requestId());
     if (source == null || request == null) {
-      return; // The channel was closed and reopened on this link.
+      return; // The request was abandoned, or the channel was reopened on this link.
     }
-    int messageCount = response.getPayloadCount();
-    context.addToCounter(Counter.FETCHED_MESSAGES, messageCount);
-    source.window.addDeliveredBytes(
-        response.getPayloadBytes() + messageCount * MESSAGE_OVERHEAD_BYTES);
+    context.addToCounter(Counter.FETCHED_MESSAGES, response.getPayloadCount());
+    source.recordResponse(request, response, context.getTimeMillis());
     IncomingRange.Origin origin =
         request.frame.isBulk() ? IncomingRange.Origin.CATCH_UP : IncomingRange.Origin.REPAIR;
     for (MessageRange range : response.ranges()) {
@@ -258,21 +248,9 @@ public final class Downloader {
     }
     if (response.isLast()) {
       request.isAnswered = true;
-      if (response.retryMillis() > 0) {
-        source.retryMillis = context.getTimeMillis() + response.retryMillis();
-      } else {
-        request.attemptedSpanCount = Math.max(1, response.attemptedSpanCount());
-        recordLatency(source, request);
-      }
+      request.attemptedSpanCount =
+          response.retryMillis() > 0 ? 0 : Math.max(1, response.attemptedSpanCount());
       completeIfProcessed(source, request);
-    }
-  }
-
-  private void recordLatency(Source source, OpenRequest request) {
-    if (request.frame.isBulk()) {
-      long latencyMillis = context.getTimeMillis() - request.sentMillis;
-      source.window.addSample(request.deliveredBytesAtStart, latencyMillis);
-      meanLatencyMillis += (latencyMillis - meanLatencyMillis) / 8;
     }
   }
 

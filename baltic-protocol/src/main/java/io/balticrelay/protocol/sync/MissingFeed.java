@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** One author's messages that peers have and the log lacks, and which of them are under way. */
 final class MissingFeed {
 
+  private static final int SPLIT_OVERRUN_FACTOR = 4;
+
   final MemberId author;
 
   /** The heads that peers have announced and the log lacks. */
@@ -44,6 +46,9 @@ final class MissingFeed {
 
   @Nullable BranchSearch branchSearch;
 
+  /** The most messages by which an answer has passed its span, to reach a stored signature. */
+  private long maxOverrunCount;
+
   /** A head that {@code peer} has announced. Compared by identity. */
   static final class Offer {
     final ChannelPeer peer;
@@ -57,6 +62,15 @@ final class MissingFeed {
 
   MissingFeed(MemberId author) {
     this.author = author;
+  }
+
+  void recordOverrun(long messageCount) {
+    maxOverrunCount = Math.max(maxOverrunCount, messageCount);
+  }
+
+  /** Returns the length of a span after which the overlap with the next one is a small share. */
+  long getMinSplitCount() {
+    return SPLIT_OVERRUN_FACTOR * maxOverrunCount;
   }
 
   long getOfferedSequence() {
@@ -75,6 +89,14 @@ final class MissingFeed {
       }
     }
     return false;
+  }
+
+  int countOffers(ChannelPeer peer) {
+    int offerCount = 0;
+    for (Offer offer : offers) {
+      offerCount += offer.peer == peer ? 1 : 0;
+    }
+    return offerCount;
   }
 
   @Nullable Offer findOffer(ChannelPeer peer) {

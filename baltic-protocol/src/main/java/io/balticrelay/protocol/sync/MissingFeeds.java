@@ -21,11 +21,6 @@ import org.jspecify.annotations.Nullable;
  * waits for an eager push until it is due, and is then ready to be claimed by a request.
  */
 public final class MissingFeeds {
-  /** How long an announced message may take to arrive by push, beyond the link's round trip. */
-  private static final int PUSH_TIMEOUT_MILLIS = 250;
-
-  /** On a congested access link, an early request would only add a second copy to the queue. */
-  private static final int CONGESTED_PUSH_TIMEOUT_MILLIS = 3_000;
 
   /** How long a message that a peer asks this device to hold may take to arrive by push. */
   private static final int HOLD_TIMEOUT_MILLIS = 100;
@@ -37,12 +32,14 @@ public final class MissingFeeds {
   private static final int LIVE_GAP_COUNT = 16;
 
   private static final int MAX_FEED_COUNT = 65_536;
+  private static final int MAX_OFFERS_PER_PEER = MAX_FEED_COUNT / 2;
   private static final int MAX_BRANCHES_PER_PEER = 16;
   private static final long MAX_MISSING_COUNT = 1L << 40;
 
   private final Channel channel;
   private final NodeContext context;
   private final Downloader downloader;
+  private final PushTimeout pushTimeout;
   private final Map<MemberId, MissingFeed> feeds = new LinkedHashMap<>();
   private final Set<MissingFeed> waitingFeeds = new LinkedHashSet<>();
   private final TreeSet<MissingFeed> readyFeeds = new TreeSet<>(MissingFeeds::comparePriority);
@@ -56,6 +53,7 @@ public final class MissingFeeds {
     this.channel = channel;
     this.context = channel.getContext();
     this.downloader = downloader;
+    this.pushTimeout = new PushTimeout(context.getAccessLink());
   }
 
   public long getMissingCount() {
@@ -99,7 +97,7 @@ public final class MissingFeeds {
     int timeoutMillis =
         peer.isEager() && !isDigest
             ? GAP_TIMEOUT_MILLIS
-            : getPushTimeoutMillis() + peer.getLink().getNeighbor().getRoundTripMillis();
+            : pushTimeout.getMillis() + peer.getLink().getNeighbor().getRoundTripMillis();
     for (FeedPosition head : heads) {
       if (!channel.getLog().contains(head)) {
         addOffer(peer, head, !head.author().equals(replacedAuthor), isDigest, timeoutMillis);
@@ -108,10 +106,13 @@ public final class MissingFeeds {
     }
   }
 
-  private int getPushTimeoutMillis() {
-    return context.getAccessLink().wasCongestedWithin(CONGESTED_PUSH_TIMEOUT_MILLIS)
-        ? CONGESTED_PUSH_TIMEOUT_MILLIS
-        : PUSH_TIMEOUT_MILLIS;
+  void recordRepair(FeedPosition head) {
+    pushTimeout.recordRequest(head);
+  }
+
+  /** Reports an eager push that ends at {@code end}, whether or not it is new. */
+  public void recordPush(FeedPosition end) {
+    pushTimeout.recordPush(end);
   }
 
   /** Records that {@code peer} has {@code position}, whose predecessors no push will bring. */
@@ -154,7 +155,8 @@ public final class MissingFeeds {
       detachFeed(feed);
     }
     removeOffers(feed, offer -> offer.peer == peer && (isReplacing || offer.head.equals(head)));
-    if (feed.offers.size() < MAX_BRANCHES_PER_PEER * channel.getPeers().size()) {
+    if (feed.countOffers(peer) < MAX_BRANCHES_PER_PEER
+        && offerCounts.getOrDefault(peer, 0) < MAX_OFFERS_PER_PEER) {
       feed.offers.add(new MissingFeed.Offer(peer, head));
       offerCounts.merge(peer, 1, Integer::sum);
     }
@@ -184,7 +186,7 @@ public final class MissingFeeds {
       feed.isBacklog = false;
       feed.targetSequence = feed.getOfferedSequence();
       feed.isDue &= feed.targetSequence - feed.storedSequence > LIVE_GAP_COUNT;
-      feed.dueMillis = context.getTimeMillis() + getPushTimeoutMillis();
+      feed.dueMillis = context.getTimeMillis() + pushTimeout.getMillis();
     }
     attachFeed(feed);
   }
@@ -239,7 +241,14 @@ public final class MissingFeeds {
     remaining -= selectPieces(readyFeeds, peer, remaining - remaining / 4, pieces);
     remaining -= selectPieces(readyFeeds.descendingSet(), peer, remaining, pieces);
     if (pieces.isEmpty() && isSplitAllowed) {
-      selectPieces(claimedFeeds, peer, remaining, pieces);
+      for (MissingFeed feed : claimedFeeds) {
+        FeedSpan span = feed.findSpan(peer, Math.max(maxMessageCount, feed.getMinSplitCount()));
+        if (span != null) {
+          Piece piece = new Piece(feed, span);
+          feed.pieces.add(piece);
+          return List.of(piece);
+        }
+      }
     }
     return pieces;
   }

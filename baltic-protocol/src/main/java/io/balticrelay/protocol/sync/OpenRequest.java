@@ -52,6 +52,7 @@ final class OpenRequest {
       return null;
     }
     piece.nextSequence = range.getLastSequence() + 1;
+    piece.feed.recordOverrun(range.getLastSequence() - piece.span.lastSequence());
     receivedBytes += range.getPayloadBytes();
     return piece;
   }

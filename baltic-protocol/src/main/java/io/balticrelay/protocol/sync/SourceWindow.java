@@ -8,6 +8,9 @@ import io.balticrelay.protocol.channel.Link;
  * finish their last requests at about the same time.
  */
 final class SourceWindow {
+  /** A message's share of a range's framing and signature, roughly. */
+  static final int MESSAGE_OVERHEAD_BYTES = 24;
+
   private static final int MIN_BYTES = 16 * 1024;
   private static final int INITIAL_BYTES = 128 * 1024;
   private static final int MAX_BYTES = 4 * 1024 * 1024;

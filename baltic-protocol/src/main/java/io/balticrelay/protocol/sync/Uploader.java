@@ -27,10 +27,10 @@ public final class Uploader {
   private static final int FRAME_TARGET_BYTES = 32 * 1024;
 
   private static final int MAX_LAPTOP_CLIENT_COUNT = 12;
-  private static final int MAX_PHONE_CLIENT_COUNT = 4;
+  private static final int MAX_PHONE_CLIENT_COUNT = 3;
   private static final int RETRY_MILLIS = 400;
 
-  /** A neighbor is admitted after this many refusals in a row, so that none starves. */
+  /** After this many refusals in a row one request is served, so that no neighbor starves. */
   private static final int MAX_REFUSAL_COUNT = 3;
 
   private static final int MAX_POLL_MILLIS = 20;
@@ -43,6 +43,7 @@ public final class Uploader {
     final Link link;
     final ArrayDeque<Job> jobs = new ArrayDeque<>();
     int refusalCount;
+    boolean hasSlot;
 
     Client(Link link) {
       this.link = link;
@@ -125,17 +126,26 @@ public final class Uploader {
     if (client.jobs.size() >= RequestFrame.MAX_OPEN_COUNT) {
       return false;
     }
-    int activeCount = 0;
+    // A client that the uplink keeps up with has no queue, and so uses no slot.
+    int usedSlotCount = 0;
     for (Client other : clients.values()) {
-      activeCount += other.isActive() ? 1 : 0;
+      other.hasSlot &= other.isActive();
+      usedSlotCount += other.hasSlot ? 1 : 0;
     }
-    int limit = context.isLaptop() ? MAX_LAPTOP_CLIENT_COUNT : MAX_PHONE_CLIENT_COUNT;
-    boolean isAdmitted =
-        client.isActive()
-            || activeCount < (context.getAccessLink().isCongested() ? 1 : limit)
-            || client.refusalCount >= MAX_REFUSAL_COUNT;
+    client.hasSlot |= usedSlotCount < getSlotCount(client);
+    boolean isAdmitted = client.hasSlot || client.refusalCount >= MAX_REFUSAL_COUNT;
     client.refusalCount = isAdmitted ? 0 : client.refusalCount + 1;
     return isAdmitted;
+  }
+
+  private int getSlotCount(Client client) {
+    if (context.getAccessLink().isCongested()) {
+      return 1;
+    }
+
+    return context.isLaptop() && !client.link.isOwnUplinkScarce()
+        ? MAX_LAPTOP_CLIENT_COUNT
+        : MAX_PHONE_CLIENT_COUNT;
   }
 
   private void refuseRequest(Link link, RequestFrame request) {

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.sync.RequestFrame;
+import io.balticrelay.protocol.sync.ResponseFrame;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -188,6 +189,33 @@ class CatchUpTest {
 
     assertThat(laptops.get(0).getCounter("requests_refused")).isPositive();
     crowd.forEach(device -> assertCaughtUp(device, laptops.get(0)));
+  }
+
+  @Test
+  void doesNotWaitForPeerWhoseDiskIsFull() {
+    FakeDevice full = fleet.addFollower(DeviceClass.LAPTOP);
+    full.store.isDiskFull = true;
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(500, 10));
+
+    fleet.linkDevices(phone, full);
+    fleet.advanceTime(5_000);
+
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+    assertThat(full.getStatus().isCaughtUp()).isFalse();
+  }
+
+  @Test
+  void asksOnlySourceAgainAfterLongSilenceWithoutRejectingIt() {
+    storeHistory(5, 100, 100);
+    fleet.linkDevices(phone, laptops.get(0));
+    FakeLink link = laptops.get(0).findLink(phone);
+    link.filter = frame -> frame instanceof ResponseFrame ? null : frame;
+    fleet.advanceTime(70_000);
+
+    link.filter = frame -> frame;
+    fleet.advanceTime(40_000);
+
+    assertCaughtUp(phone, laptops.get(0));
   }
 
   @Test

@@ -161,7 +161,16 @@ final class FakeLog implements ChannelLog {
       end = message.signature != null ? message : end;
     }
     if (end == null) {
-      return null;
+      // The head is inside an appended range, whose end has the next signature.
+      return ranges.stream()
+          .filter(
+              range ->
+                  !chain.isEmpty()
+                      && range.hashes().contains(chain.getLast().hash)
+                      && !range.getEnd().equals(head))
+          .findFirst()
+          .map(range -> read(range.getEnd(), firstSequence, lastSequence, maxPayloadBytes))
+          .orElse(null);
     }
     return new MessageRange(
         head.author(),
@@ -177,7 +186,7 @@ final class FakeLog implements ChannelLog {
     return messages.values().stream()
         .filter(message -> message.post.id() == postId && message.position.author().equals(self))
         .map(message -> message.position)
-        .findFirst()
+        .reduce((earlier, later) -> later)
         .orElse(null);
   }
 

@@ -13,6 +13,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomFaultTest {
   private static final int DEVICE_COUNT = 8;
 
+  private final Set<FakeStore> damagedStores = new HashSet<>();
+
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("baltic.seedCount", 20));
   }
@@ -37,6 +39,16 @@ class RandomFaultTest {
       fleet.linkToAll(device, fleet.devices);
     }
     fleet.advanceTime(20_000);
+    for (FakeDevice device : fleet.devices) {
+      assertThat(device.getLog().getVectorHash())
+          .isEqualTo(fleet.devices.get(0).getLog().getVectorHash());
+      assertThat(device.getStatus().isCaughtUp()).isTrue();
+      assertThat(
+              device.store.getPendingChannels().isEmpty() || damagedStores.contains(device.store))
+          .isTrue();
+    }
+    // After damage, an author waits 5 minutes for own messages that every holder has lost too.
+    fleet.advanceTime(300_000);
 
     for (FakeDevice device : fleet.devices) {
       assertThat(device.getLog().getPostIds()).containsAll(survivingPostIds);
@@ -51,7 +63,7 @@ class RandomFaultTest {
         .isEqualTo(2 * (DEVICE_COUNT - 1));
   }
 
-  private static void applyRandomEvent(FakeFleet fleet) {
+  private void applyRandomEvent(FakeFleet fleet) {
     FakeDevice device = fleet.devices.get(fleet.random.nextInt(DEVICE_COUNT));
     FakeDevice other = fleet.devices.get(fleet.random.nextInt(DEVICE_COUNT));
     int kind = fleet.random.nextInt(100);
@@ -71,6 +83,7 @@ class RandomFaultTest {
     } else if (kind < 92) {
       device.store.isDiskFull = false;
       device.getLog().truncateRanges(fleet.random.nextInt(device.getLog().getRanges().size() + 1));
+      damagedStores.add(device.store);
       device.store.damageListener.accept(FakeFleet.CHANNEL);
     } else if (kind < 96) {
       device.store.isDiskFull = kind == 92;

@@ -9,6 +9,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.replication.RecruitFrame;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,81 @@ class SavingTest {
 
     assertThat(results).hasSize(6).containsOnlyNulls();
     assertThat(laptops.get(0).getLog().getPostIds()).containsExactly(post.id());
+  }
+
+  @Test
+  void publishesOtherPayloadWhoseIdIsReusedAfterLossOfDisk() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    for (int payloadBytes = 1; payloadBytes <= 2; payloadBytes++) {
+      author.restartWithEmptyDisk();
+      author.service.follow(CHANNEL);
+      author.service.post(CHANNEL, new Post(7, ByteBuffer.allocate(payloadBytes)), failure -> {});
+      fleet.linkToAll(author, laptops);
+      fleet.advanceTime(1_000);
+    }
+
+    assertThat(author.getHolders(7)).hasSize(3);
+    assertThat(laptops.get(0).getLog().getPayloadBytes()).isEqualTo(1 + 2);
+  }
+
+  @Test
+  void retiredHolderFetchesNothingButRestoresItsMessagesWhenSuccessorsLoseThem() {
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    fleet.linkToAll(author, laptops);
+    long postId = laptops.get(0).postMessage();
+    fleet.advanceTime(1_000);
+    author.service.unfollow(CHANNEL);
+    fleet.advanceTime(30_000);
+    laptops.get(0).postMessage();
+    author.restart();
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(30_000);
+    assertThat(author.getCounter("replicas_retired")).isEqualTo(1);
+    assertThat(author.getLog().getPostIds()).containsExactly(postId);
+
+    laptops.forEach(FakeDevice::disconnect);
+    FakeDevice follower = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(author, follower);
+    fleet.advanceTime(15_000);
+
+    assertThat(follower.getLog().getPostIds()).containsExactly(postId);
+  }
+
+  @Test
+  void retiredHolderThatStaysOnlineBecomesReplicaWhenSuccessorsAreGone() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    fleet.linkToAll(author, laptops);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    author.postMessage();
+    author.service.unfollow(CHANNEL);
+    fleet.advanceTime(60_000);
+    assertThat(author.getDescriptor().channels()).isEmpty();
+
+    laptops.forEach(FakeDevice::disconnect);
+    fleet.advanceTime(600_000);
+
+    assertThat(author.getDescriptor().channels()).containsExactly(CHANNEL);
+  }
+
+  @Test
+  void holdsPostsUntilOwnMessagesThatDamageHasTakenAreBack() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    fleet.linkToAll(author, laptops);
+    author.postMessage();
+    fleet.advanceTime(1_000);
+    author.disconnect();
+    author.getLog().truncateRanges(0);
+    author.store.damageListener.accept(CHANNEL);
+
+    fleet.linkToAll(author, addBystanders(3, DeviceClass.LAPTOP));
+    long postId = author.postMessage();
+    fleet.advanceTime(60_000);
+    assertThat(author.getLog().getMessageCount()).isZero();
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(1_000);
+
+    assertThat(author.getHolders(postId)).hasSize(3);
+    assertThat(author.getLog().getHeads()).singleElement().matches(head -> head.sequence() == 2);
   }
 
   @Test
