@@ -66,7 +66,7 @@ final class Components {
     answerer = new Answerer(self, sessions, pending, relays, this::checkOffer);
     broker = new Broker(self, sessions);
     invites = new Invites(self, pending, blocklist::isBlocked);
-    directory = new ContactDirectory(self, config.contacts());
+    directory = new ContactDirectory(self, activeView, config.contacts());
     dialer = new ContactDialer(self, sessions, activeView, directory);
     contactService = new ContactService(self, sessions, directory);
     walker =

@@ -317,7 +317,7 @@ final class ContactDialer {
       seniority = 0;
       session.updateView(reply.candidates(), List.of());
       sessions.keepOpen(session);
-      if (dial.purpose() == Join.Purpose.STANDBY) {
+      if (dial.purpose() == Join.Purpose.STANDBY && standby == null) {
         standby = session;
         session.keepOpenUntil(self.getTimeMillis() + self.addJitter(STANDBY_MILLIS));
       }

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.handshake.TokenBucket;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.net.InetSocketAddress;
@@ -22,6 +23,7 @@ final class ContactDirectory {
   private static final int MEMBER_CAPACITY = 64;
   private static final int SHARED_PER_CHANNEL_COUNT = 6;
   private static final int SHARED_RANDOM_COUNT = 8;
+  private static final int MOVES_PER_SECOND = 1;
   private static final int SAVE_INTERVAL_MILLIS = 60_000;
 
   /** The age of what an earlier process knew: the monotonic clock cannot tell the true one. */
@@ -53,17 +55,18 @@ final class ContactDirectory {
   }
 
   private final LocalMember self;
+  private final ActiveView activeView;
+  private final TokenBucket moveBudget = new TokenBucket(MOVES_PER_SECOND, 5 * MOVES_PER_SECOND);
   private final StateFile file;
   private final Map<InetSocketAddress, Entry> entries = new LinkedHashMap<>();
   private boolean isDirty;
   private long nextSaveMillis;
 
-  ContactDirectory(LocalMember self, List<InetSocketAddress> configured) {
+  ContactDirectory(LocalMember self, ActiveView activeView, List<InetSocketAddress> configured) {
     this.self = self;
+    this.activeView = activeView;
     this.file = new StateFile(self.getPorts().store(), "contacts");
-    for (InetSocketAddress address : configured) {
-      entries.put(address, new Entry(address, true));
-    }
+    configured.forEach(this::addConfigured);
     List<ContactRecord> stored =
         file.read(reader -> reader.readList(CONTACT_CAPACITY, ContactRecord::readFrom));
     if (stored != null) {
@@ -85,8 +88,29 @@ final class ContactDirectory {
     InetSocketAddress address = session.getPeerAddress();
     PeerDescriptor peer = session.getDescriptor();
     if (address != null && peer != null) {
-      add(new ContactRecord(address, peer, 0));
+      addAndAnnounce(new ContactRecord(address, peer, 0));
     }
+  }
+
+  /** Adds a contact, and tells the neighbors if it is a known one at a new address. */
+  void addAndAnnounce(ContactRecord contact) {
+    boolean hasMoved =
+        contact.descriptor().isPublic()
+            && !entries.containsKey(contact.address())
+            && entries.values().stream()
+                .anyMatch(
+                    entry ->
+                        entry.descriptor != null
+                            && entry.descriptor.id().equals(contact.descriptor().id()));
+    add(contact);
+    if (hasMoved && moveBudget.tryAcquire(self.getTimeMillis(), true)) {
+      activeView.sendToAll(new ContactMove(contact));
+    }
+  }
+
+  /** Adds a configured contact, unless its address is known. */
+  void addConfigured(InetSocketAddress address) {
+    entries.computeIfAbsent(address, unused -> new Entry(address, true));
   }
 
   /** Adds or refreshes a contact, unless the directory knows something newer about its address. */

@@ -35,6 +35,7 @@ public final class ControlFrames {
       case Search.TYPE -> Search.readFrom(reader);
       case PathReply.TYPE -> PathReply.readFrom(reader);
       case RevocationList.TYPE -> RevocationList.readFrom(reader);
+      case ContactMove.TYPE -> new ContactMove(ContactRecord.readFrom(reader));
       default -> throw new MalformedDataException("unknown frame type " + type);
     };
   }

@@ -187,6 +187,9 @@ final class FrameRouter implements Transport.Listener {
       parts.randomWalks.onShuffle(request);
     } else if (frame instanceof PathReply reply) {
       onPathReply(session, reply);
+    } else if (frame instanceof ContactMove move) {
+      parts.directory.addAndAnnounce(move.contact());
+      parts.directory.trim();
     } else if (frame instanceof RevocationList list) {
       onRevocations(session, list);
     }

@@ -28,6 +28,9 @@ public interface Membership {
 
   NatType getNatType();
 
+  /** Adds a contact to the configured ones, until the process ends. */
+  void addContact(InetSocketAddress address);
+
   /** Returns the addresses of the configured and learned contacts. */
   List<InetSocketAddress> getKnownContacts();
 

@@ -385,6 +385,11 @@ public final class MembershipService implements Membership, Overlay, Components.
   }
 
   @Override
+  public void addContact(InetSocketAddress address) {
+    parts.directory.addConfigured(address);
+  }
+
+  @Override
   public List<InetSocketAddress> getKnownContacts() {
     List<InetSocketAddress> addresses = new ArrayList<>();
     parts.directory.getEntries().forEach(entry -> addresses.add(entry.address));
