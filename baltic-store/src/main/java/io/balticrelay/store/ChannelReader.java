@@ -3,6 +3,7 @@ package io.balticrelay.store;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +89,21 @@ public final class ChannelReader {
     }
     List<StoredMessage> messages = read(offset - 1, 1, 0);
     return messages.isEmpty() || messages.get(0).author().equals(author);
+  }
+
+  /**
+   * Returns a hash of the authors, post ids and payloads of the messages up to {@code offset}, or 0
+   * for offset 0. It depends neither on their order nor on damage.
+   *
+   * @throws IllegalArgumentException unless {@code offset} is from 0 to the message count
+   */
+  public int getPrefixHash(long offset) {
+    Snapshot visible = snapshot;
+    if (offset < 0 || offset > visible.messageCount()) {
+      throw new IllegalArgumentException(
+          "offset must be from 0 to " + visible.messageCount() + ", got " + offset);
+    }
+    return visible.slots().getPrefixHash((int) offset);
   }
 
   /** Makes the first {@code messageCount} delivered messages of {@code slots} visible. */

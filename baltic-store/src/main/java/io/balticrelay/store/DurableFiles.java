@@ -1,5 +1,6 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 

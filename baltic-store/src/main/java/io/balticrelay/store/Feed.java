@@ -138,7 +138,7 @@ final class Feed {
       branches.add(branch);
     }
     boolean isRepeated = branches.size() > 1 && hasEqualPost(location);
-    branch.addMessage(shortHash, slots.addLocation(location, !isRepeated));
+    branch.addMessage(shortHash, slots.addLocation(location, author, !isRepeated));
     if (occurrencesByPostId != null) {
       addOccurrence(occurrencesByPostId, branch, sequence);
     }

@@ -1,5 +1,7 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.identity.MemberId;
+
 /**
  * The locations of a channel's messages. A delivered message's slot is its offset minus 1. A
  * message that repeats a post of its forked feed is not delivered, and has a negative slot.
@@ -22,14 +24,20 @@ final class MessageSlots {
     return delivered.getDamagedCount();
   }
 
+  int getPrefixHash(int deliveredCount) {
+    return delivered.getPrefixHash(deliveredCount);
+  }
+
   long getPayloadBytes() {
     return payloadBytes;
   }
 
   /** Returns the new slot. */
-  int addLocation(MessageLocation location, boolean isDelivered) {
+  int addLocation(MessageLocation location, MemberId author, boolean isDelivered) {
     payloadBytes += location.payloadBytes();
-    return isDelivered ? delivered.addLocation(location) : ~repeated.addLocation(location);
+    return isDelivered
+        ? delivered.addLocation(location, author)
+        : ~repeated.addLocation(location, author);
   }
 
   MessageLocation getLocation(int slot) {

@@ -1,20 +1,21 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.identity.MemberId;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A list of message locations in 28 bytes each. A message keeps its slot when it is damaged and
+ * A list of message locations in 32 bytes each. A message keeps its slot when it is damaged and
  * supplied again. Thread-safe.
  */
 final class MessageTable {
   private static final int CHUNK_SLOT_COUNT = 512;
-  private static final int WORDS_PER_SLOT = 3;
+  private static final int WORDS_PER_SLOT = 4;
   private static final int FIELD_BITS = 20;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
   private final List<long[]> chunks = new ArrayList<>();
-  private final List<int[]> checksumChunks = new ArrayList<>();
+
   private int size;
   private int damagedCount;
 
@@ -27,13 +28,25 @@ final class MessageTable {
   }
 
   /** Returns the new slot. */
-  synchronized int addLocation(MessageLocation location) {
+  synchronized int addLocation(MessageLocation location, MemberId author) {
     if (size % CHUNK_SLOT_COUNT == 0) {
       chunks.add(new long[CHUNK_SLOT_COUNT * WORDS_PER_SLOT]);
-      checksumChunks.add(new int[CHUNK_SLOT_COUNT]);
     }
     setLocation(size, location);
+    int prefixHash = getPrefixHash(size) + hashMessage(location, author);
+    chunks.get(size / CHUNK_SLOT_COUNT)[size % CHUNK_SLOT_COUNT * WORDS_PER_SLOT + 3] =
+        (long) prefixHash << Integer.SIZE | Integer.toUnsignedLong(location.payloadChecksum());
     return size++;
+  }
+
+  /** Returns a hash of the first {@code count} messages that does not depend on their order. */
+  synchronized int getPrefixHash(int count) {
+    int slot = count - 1;
+    return count == 0
+        ? 0
+        : (int)
+            (chunks.get(slot / CHUNK_SLOT_COUNT)[slot % CHUNK_SLOT_COUNT * WORDS_PER_SLOT + 3]
+                >>> Integer.SIZE);
   }
 
   synchronized void setLocation(int slot, MessageLocation location) {
@@ -48,8 +61,6 @@ final class MessageTable {
             | (long) location.bodyBytes() << (2 * FIELD_BITS)
             | (long) location.index() << FIELD_BITS
             | location.payloadBytes();
-    checksumChunks.get(slot / CHUNK_SLOT_COUNT)[slot % CHUNK_SLOT_COUNT] =
-        location.payloadChecksum();
   }
 
   synchronized MessageLocation getLocation(int slot) {
@@ -62,7 +73,18 @@ final class MessageTable {
         (int) (fields >>> FIELD_BITS) & FIELD_MASK,
         fields < 0,
         (int) fields & FIELD_MASK,
-        checksumChunks.get(slot / CHUNK_SLOT_COUNT)[slot % CHUNK_SLOT_COUNT],
+        (int) chunk[start + 3],
         chunk[start + 1]);
+  }
+
+  /** Applications store sums of these values, so the function is part of the store's format. */
+  private static int hashMessage(MessageLocation location, MemberId author) {
+    return (int)
+        mixBits(mixBits(mixBits(author.value()) + location.postId()) + location.payloadChecksum());
+  }
+
+  private static long mixBits(long value) {
+    long product = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
+    return product ^ (product >>> 32);
   }
 }

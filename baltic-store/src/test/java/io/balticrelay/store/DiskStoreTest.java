@@ -132,6 +132,24 @@ class DiskStoreTest {
   }
 
   @Test
+  void hashesPrefixBySetOfMessages() throws IOException {
+    List<TestMessage> alice = chain.subList(0, 1);
+    List<TestMessage> bob = TestMessage.createChain(BOB, null, 1, 1, 100);
+    try (TestStore other = new TestStore(directory.resolve("other"))) {
+      List.of(alice, bob).forEach(store::appendChain);
+      List.of(bob, alice).forEach(other::appendChain);
+      store.restartStore();
+      other.syncStore();
+      assertThat(store.getReader().getPrefixHash(0)).isZero();
+      assertThat(store.getReader().getPrefixHash(1))
+          .isNotEqualTo(other.getReader().getPrefixHash(1));
+      assertThat(store.getReader().getPrefixHash(2)).isEqualTo(other.getReader().getPrefixHash(2));
+      assertThatThrownBy(() -> store.getReader().getPrefixHash(3))
+          .hasMessageContaining("from 0 to 2");
+    }
+  }
+
+  @Test
   void storesLargestRange() throws IOException {
     List<TestMessage> largest = TestMessage.createChain(BOB, null, 1, 1024, 128);
     store.appendChain(largest);
