@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One device's member of a deployment: it follows channels, posts to them, and keeps their history
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>{@code
  * try (BalticNode node = BalticNode.builder(dataDirectory).addChannel("crew").start();
- *     Subscription subscription = node.subscribe("crew", 0)) {
+ *     Subscription subscription = node.subscribe("crew", Cursor.START)) {
  *   node.post("crew", payload).saved().join();
  *   List<Message> messages = subscription.readNext().join();
  * }
@@ -110,33 +109,47 @@ public final class BalticNode implements AutoCloseable {
   }
 
   /**
-   * Reads a followed channel from the message after {@code afterOffset}; 0 reads all of it.
+   * Reads a followed channel after {@code cursor}: {@link Cursor#START}, or that of the message
+   * that the application processed last. If the store has been restored since, and its messages up
+   * to there differ, every read fails with {@link Reason#OFFSET_MISMATCH} instead of skipping or
+   * repeating messages.
    *
    * @throws BalticException if the channel is not followed
    */
-  public Subscription subscribe(String channel, long afterOffset) {
-    return openSubscription(channel, afterOffset, null);
+  public Subscription subscribe(String channel, Cursor cursor) {
+    return engine.subscriptions.resume(
+        channel,
+        cursor.offset(),
+        reader -> reader.getPrefixHash(cursor.offset()) == cursor.prefixHash());
   }
 
   /**
-   * Resumes reading after the message that the application processed last. If the store has been
-   * restored since, and {@code afterOffset} no longer holds {@code afterId}, every read fails with
-   * {@link Reason#OFFSET_MISMATCH} instead of skipping or repeating messages.
+   * Like {@link #subscribe(String, Cursor)}, but checks only that {@code afterOffset} is not beyond
+   * the channel's end. 0 reads the whole channel.
+   */
+  public Subscription subscribe(String channel, long afterOffset) {
+    return engine.subscriptions.resume(channel, afterOffset, reader -> true);
+  }
+
+  /**
+   * Like {@link #subscribe(String, Cursor)}, but checks only that the message at {@code
+   * afterOffset} is {@code afterId}.
+   */
+  public Subscription subscribe(String channel, long afterOffset, MessageId afterId) {
+    Objects.requireNonNull(afterId, "afterId");
+    return engine.subscriptions.resume(
+        channel,
+        afterOffset,
+        reader -> reader.hasMessage(afterOffset, afterId.author(), afterId.postId()));
+  }
+
+  /**
+   * Completes when a followed channel has at least {@code messageCount} durable messages.
    *
    * @throws BalticException if the channel is not followed
    */
-  public Subscription subscribe(String channel, long afterOffset, MessageId afterId) {
-    return openSubscription(channel, afterOffset, Objects.requireNonNull(afterId, "afterId"));
-  }
-
-  private Subscription openSubscription(
-      String name, long afterOffset, @Nullable MessageId afterId) {
-    ChannelId channel = ChannelNames.toChannelId(name);
-    if (afterOffset < 0) {
-      throw new IllegalArgumentException("afterOffset must not be negative, got " + afterOffset);
-    }
-    engine.followedChannels.checkFollowed(name);
-    return engine.subscriptions.open(channel, afterOffset, afterId);
+  public CompletableFuture<Void> awaitMessageCount(String channel, long messageCount) {
+    return engine.subscriptions.awaitMessageCount(channel, messageCount);
   }
 
   /** Follows {@code channel} and fetches its history. Completes when the change is durable. */

@@ -42,11 +42,13 @@ public final class NodeBuilder {
     return this;
   }
 
-  /** Adds a public member through which to join, beside those in {@code identity/contacts}. */
+  /**
+   * Adds a public member through which to join, beside those in {@code identity/contacts}. The node
+   * resolves an unresolved address in the background, and again while it has no link.
+   */
   public NodeBuilder addContact(InetSocketAddress address) {
-    if (address.isUnresolved() || address.getPort() == 0) {
-      throw new IllegalArgumentException(
-          "a contact must have a resolved host and a non-zero port, got " + address);
+    if (address.getPort() == 0) {
+      throw new IllegalArgumentException("a contact must have a non-zero port, got " + address);
     }
     contacts.add(address);
     return this;

@@ -19,9 +19,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -88,9 +88,12 @@ final class NodeEngine {
             scheduler,
             runtime.getDiskExecutor());
     resources.push(() -> runOnEventLoop(this::closeStore));
-    subscriptions = new Subscriptions(store, runtime.getDiskExecutor());
+
     NodeConfiguration configuration = new NodeConfiguration(settings.dataDirectory);
     followedChannels = new FollowedChannels(configuration);
+    subscriptions = new Subscriptions(store, runtime.getDiskExecutor(), followedChannels);
+    List<InetSocketAddress> configuredContacts = new ArrayList<>(settings.contacts);
+    configuredContacts.addAll(configuration.readContacts());
     Set<String> channelNames = new HashSet<>(followedChannels.getAll().keySet());
     channelNames.addAll(settings.channels);
     runtime.getDiskExecutor().execute(() -> preloadLogs(channelNames));
@@ -98,7 +101,7 @@ final class NodeEngine {
         new MembershipConfig(
             identity.getDeviceClass(),
             settings.reachability,
-            resolveContacts(settings.contacts, configuration.readContacts()));
+            configuredContacts.stream().filter(contact -> !contact.isUnresolved()).toList());
 
     QuicTransport socket = bindSocket(settings);
     resources.push(() -> socket.close().awaitUninterruptibly());
@@ -118,6 +121,11 @@ final class NodeEngine {
     posts =
         new PostTracker(
             identity.getMemberId(), protocol.getMessaging(), store, calls, followedChannels);
+    List<InetSocketAddress> namedContacts =
+        configuredContacts.stream().filter(InetSocketAddress::isUnresolved).toList();
+    new ContactResolver(
+            namedContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor())
+        .startLookups();
     runOnEventLoop(() -> startProtocol(settings.isOffline));
   }
 
@@ -149,20 +157,6 @@ final class NodeEngine {
           binding.cause());
     }
     return binding.getNow();
-  }
-
-  /** Skips a configured name that does not resolve, so that a device without a network starts. */
-  private static List<InetSocketAddress> resolveContacts(
-      Set<InetSocketAddress> givenContacts, List<InetSocketAddress> configuredContacts) {
-    Set<InetSocketAddress> contacts = new LinkedHashSet<>(givenContacts);
-    for (InetSocketAddress contact : configuredContacts) {
-      try {
-        contacts.add(Addresses.resolve(contact));
-      } catch (IllegalArgumentException e) {
-        LoggerFactory.getLogger(BalticNode.class).warn("skipping a contact: {}", e.getMessage());
-      }
-    }
-    return List.copyOf(contacts);
   }
 
   private void startProtocol(boolean isOffline) {

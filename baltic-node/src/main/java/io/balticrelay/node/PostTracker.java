@@ -70,7 +70,33 @@ final class PostTracker {
             .<Void>submit(promise -> storePost(channelName, channel, post, promise))
             .whenComplete((result, failure) -> unstoredBytes.release(byteCount));
     // The application gets a copy, so that its timeout or cancellation affects nothing else.
-    return new PostReceipt(id, stored.copy(), stored.thenCompose(done -> awaitSaved(channel, id)));
+    return new PostReceipt(id, stored.copy(), awaitSavedAfter(stored, channel, id));
+  }
+
+  /** Unlike {@code thenCompose}, passes a cancellation on, which releases the waiter. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callbacks complete saved.
+  private CompletableFuture<List<MemberId>> awaitSavedAfter(
+      CompletableFuture<Void> stored, ChannelId channel, MessageId id) {
+    CompletableFuture<List<MemberId>> saved = new CompletableFuture<>();
+    stored
+        .thenCompose(
+            done -> {
+              if (saved.isDone()) {
+                return saved;
+              }
+              CompletableFuture<List<MemberId>> waiter = awaitSaved(channel, id);
+              saved.whenComplete((holders, failure) -> waiter.cancel(false));
+              return waiter;
+            })
+        .whenComplete(
+            (holders, failure) -> {
+              if (failure == null) {
+                saved.complete(holders);
+              } else {
+                saved.completeExceptionally(failure);
+              }
+            });
+    return saved;
   }
 
   private void storePost(
@@ -142,10 +168,12 @@ final class PostTracker {
         promise -> {
           List<MemberId> holders = getHolders(channel, id);
           if (holders.isEmpty()) {
-            waiters
-                .computeIfAbsent(channel, key -> new HashMap<>())
-                .computeIfAbsent(id.postId(), key -> new ArrayList<>(1))
-                .add(promise);
+            List<ProtocolCalls.Promise<List<MemberId>>> promises =
+                waiters
+                    .computeIfAbsent(channel, key -> new HashMap<>())
+                    .computeIfAbsent(id.postId(), key -> new ArrayList<>(1));
+            promises.add(promise);
+            promise.onAbandoned(() -> promises.remove(promise));
           } else {
             promise.complete(holders);
           }

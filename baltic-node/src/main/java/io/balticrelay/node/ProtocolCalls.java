@@ -80,6 +80,19 @@ final class ProtocolCalls {
       }
     }
 
+    /**
+     * Runs {@code cleanup} on the protocol thread if the caller cancels the future or times it out.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback has no result.
+    void onAbandoned(Runnable cleanup) {
+      future.whenComplete(
+          (value, failure) -> {
+            if (pendingPromises.remove(this)) {
+              protocolExecutor.execute(cleanup);
+            }
+          });
+    }
+
     void fail(Throwable failure) {
       if (pendingPromises.remove(this)) {
         callbackExecutor.execute(() -> future.completeExceptionally(failure));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public final class Subscription implements AutoCloseable {
 
   // Confined to the one task that runs serveRequests.
   private long offset;
-  private @Nullable MessageId uncheckedId;
+  private Predicate<ChannelReader> isExpectedPrefix;
 
   // Guarded by this.
   private CompletableFuture<List<Message>> request = CompletableFuture.completedFuture(List.of());
@@ -41,12 +42,12 @@ public final class Subscription implements AutoCloseable {
   Subscription(
       Supplier<ChannelReader> readerSupplier,
       long afterOffset,
-      @Nullable MessageId afterId,
+      Predicate<ChannelReader> isExpectedPrefix,
       Executor diskExecutor,
       Consumer<Subscription> onClosed) {
     this.readerSupplier = readerSupplier;
     this.offset = afterOffset;
-    this.uncheckedId = afterId;
+    this.isExpectedPrefix = isExpectedPrefix;
     this.diskExecutor = diskExecutor;
     this.onClosed = onClosed;
   }
@@ -54,7 +55,8 @@ public final class Subscription implements AutoCloseable {
   /**
    * Returns the next messages, at least one, as soon as there are any. While a read is incomplete,
    * another call returns the same future. The future fails with {@link BalticException} if the
-   * offset does not match its id, the channel is unfollowed, or the subscription or node closes.
+   * start position is not in the store, the channel is unfollowed, or the subscription or node
+   * closes.
    */
   public CompletableFuture<List<Message>> readNext() {
     return requestBatch(false);
@@ -153,22 +155,20 @@ public final class Subscription implements AutoCloseable {
   }
 
   private List<Message> readBatch(ChannelReader reader) {
-    if (uncheckedId != null
-        && !reader.hasMessage(offset, uncheckedId.author(), uncheckedId.postId())) {
+    if (!isExpectedPrefix.test(reader)) {
       throw new BalticException(
           Reason.OFFSET_MISMATCH,
-          "offset "
+          "the stream up to offset "
               + offset
-              + " does not hold message "
-              + uncheckedId
-              + "; read again from offset 0 and skip the ids that you have processed");
+              + " is not the one that was read; read again from offset 0 and skip the ids that you have processed");
     }
-    uncheckedId = null;
+    isExpectedPrefix = checkedReader -> true;
     List<Message> batch = new ArrayList<>();
     for (StoredMessage message :
         reader.read(offset, MAX_BATCH_MESSAGE_COUNT, MAX_BATCH_PAYLOAD_BYTES)) {
       MessageId id = new MessageId(message.author(), message.postId());
-      batch.add(new Message(message.offset(), id, message.sequence(), message.payload()));
+      Cursor cursor = new Cursor(message.offset(), reader.getPrefixHash(message.offset()));
+      batch.add(new Message(cursor, id, message.sequence(), message.payload()));
     }
     return batch;
   }

@@ -1,33 +1,71 @@
 package io.balticrelay.node;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** A node's open subscriptions. Thread-safe. */
 final class Subscriptions {
   private final DiskStore store;
   private final Executor diskExecutor;
+  private final FollowedChannels followedChannels;
   private final Map<ChannelId, Set<Subscription>> byChannel = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
-  Subscriptions(DiskStore store, Executor diskExecutor) {
+  Subscriptions(DiskStore store, Executor diskExecutor, FollowedChannels followedChannels) {
     this.store = store;
     this.diskExecutor = diskExecutor;
+    this.followedChannels = followedChannels;
   }
 
-  Subscription open(ChannelId channel, long afterOffset, @Nullable MessageId afterId) {
+  /**
+   * Opens a subscription whose reads fail unless the store holds {@code afterOffset} now and {@code
+   * isExpectedPrefix} accepts it. That test may read the disk, and runs before the first read.
+   */
+  Subscription resume(String name, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
+    ChannelId channel = checkArguments(name, afterOffset);
+    // Compared now, because catch-up may pass afterOffset before the first read.
+    boolean isStored =
+        isClosed || afterOffset == 0 || afterOffset <= store.getReader(channel).getMessageCount();
+    return open(channel, afterOffset, reader -> isStored && isExpectedPrefix.test(reader));
+  }
+
+  CompletableFuture<Void> awaitMessageCount(String name, long messageCount) {
+    ChannelId channel = checkArguments(name, messageCount);
+    if (messageCount == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Subscription subscription = open(channel, messageCount - 1, reader -> true);
+    CompletableFuture<Void> result = subscription.readNext().thenAccept(batch -> {});
+    // The caller's timeout or cancellation closes the subscription too.
+    CompletableFuture<?> unused = result.whenComplete((value, failure) -> subscription.close());
+    return result;
+  }
+
+  private ChannelId checkArguments(String name, long offset) {
+    ChannelId channel = ChannelNames.toChannelId(name);
+    if (offset < 0) {
+      throw new IllegalArgumentException("an offset must not be negative, got " + offset);
+    }
+    followedChannels.checkFollowed(name);
+    return channel;
+  }
+
+  private Subscription open(
+      ChannelId channel, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
     Set<Subscription> subscriptions =
         byChannel.computeIfAbsent(channel, key -> ConcurrentHashMap.newKeySet());
     Subscription subscription =
         new Subscription(
             () -> store.getReader(channel),
             afterOffset,
-            afterId,
+            isExpectedPrefix,
             diskExecutor,
             subscriptions::remove);
     subscriptions.add(subscription);

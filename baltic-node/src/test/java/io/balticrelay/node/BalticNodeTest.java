@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -54,7 +55,13 @@ class BalticNodeTest {
     assertThat(await(author.getPostStatus(CHANNEL, receipt.id())).isSaved()).isTrue();
     BalticNode reader = deployment.startFollower("reader", contact);
     Message message = readMessages(reader.subscribe(CHANNEL, 0), 1).get(0);
-    assertThat(message).isEqualTo(new Message(1, receipt.id(), 1, ByteBuffer.wrap(payload)));
+    assertThat(message)
+        .isEqualTo(
+            new Message(
+                new Cursor(1, message.cursor().prefixHash()),
+                receipt.id(),
+                1,
+                ByteBuffer.wrap(payload)));
   }
 
   @Test
@@ -100,6 +107,49 @@ class BalticNodeTest {
         .containsExactly(secondId);
     assertRefused(node.subscribe(CHANNEL, 1, secondId).readNext(), Reason.OFFSET_MISMATCH);
     assertRefused(node.subscribe(CHANNEL, 3, secondId).readNext(), Reason.OFFSET_MISMATCH);
+  }
+
+  @Test
+  void cursorNoticesAnotherPrefixBeforeTheSameMessage() throws IOException {
+    InetSocketAddress contact = deployment.startHolders();
+    BalticNode node = deployment.startFollower("author", contact);
+    List<Message> lastMessages = new ArrayList<>();
+    // The two channels stand for one channel before and after a restore.
+    for (String channel : List.of("before", "after")) {
+      await(node.follow(channel));
+      node.post(channel, encodeText(channel), channel);
+      node.post(channel, encodeText("same"), "same");
+      lastMessages.add(readMessages(node.subscribe(channel, Cursor.START), 2).get(1));
+    }
+    Cursor cursor = Cursor.parse(lastMessages.get(0).cursor().toString());
+
+    assertThat(lastMessages.get(1).id()).isEqualTo(lastMessages.get(0).id());
+    assertThat(await(node.subscribe("before", cursor).readAvailable())).isEmpty();
+    assertRefused(node.subscribe("after", cursor).readAvailable(), Reason.OFFSET_MISMATCH);
+  }
+
+  @Test
+  void refusesAnOffsetBeyondTheEndAlthoughTheChannelGrowsPastIt() throws IOException {
+    BalticNode node = deployment.startFollower("author", deployment.startHolders());
+    Subscription subscription = node.subscribe(CHANNEL, 1);
+    node.post(CHANNEL, encodeText("one"));
+    node.post(CHANNEL, encodeText("two"));
+
+    await(node.awaitMessageCount(CHANNEL, 2));
+
+    assertRefused(subscription.readNext(), Reason.OFFSET_MISMATCH);
+  }
+
+  @Test
+  void joinsThroughAContactInTheConfigurationFile() throws IOException {
+    InetSocketAddress contact = deployment.startHolders();
+    NodeBuilder builder = deployment.createBuilder("device").addChannel(CHANNEL);
+    new NodeConfiguration(deployment.getDataDirectory("device"))
+        .writeContacts(List.of("localhost:" + contact.getPort()));
+
+    BalticNode node = deployment.startNode(builder);
+
+    assertThat(await(node.post(CHANNEL, encodeText("one")).saved())).hasSize(3);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.Cursor;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.Subscription;
@@ -27,7 +28,7 @@ public final class Chat {
                 .addContact(Addresses.parse(arguments[1]))
                 .addChannel(channel)
                 .start();
-        Subscription subscription = node.subscribe(channel, 0)) {
+        Subscription subscription = node.subscribe(channel, Cursor.START)) {
       printMessages(subscription);
       BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
       for (String line = input.readLine(); line != null; line = input.readLine()) {

@@ -36,7 +36,7 @@ public final class NodeExercise {
     try {
       exercise.saveMessages();
       BalticNode phone = exercise.startNode("phone", NatBehavior.CONE);
-      phone.subscribe(CHANNEL, MESSAGE_COUNT - 1).readNext().join();
+      phone.awaitMessageCount(CHANNEL, MESSAGE_COUNT).join();
       phone.close();
       callApi(exercise.startNode("phone", NatBehavior.CONE));
     } finally {

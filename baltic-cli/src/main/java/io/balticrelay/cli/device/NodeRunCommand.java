@@ -154,7 +154,7 @@ public final class NodeRunCommand implements Callable<Integer> {
         BalticNode.builder(data.directory)
             .setListenAddress(Addresses.parse(listenAddress))
             .setOffline(isOffline);
-    contacts.forEach(contact -> builder.addContact(Addresses.parse(contact)));
+    contacts.forEach(contact -> builder.addContact(Addresses.parseUnresolved(contact)));
     channels.forEach(builder::addChannel);
     if (firewall == NatBehavior.PUBLIC) {
       builder.setReachability(Reachability.PUBLIC);

@@ -1,14 +1,11 @@
 package io.balticrelay.cli.device;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.node.BalticNode;
-import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -33,7 +30,6 @@ import picocli.CommandLine.Parameters;
       "  baltic post --data phone1 crew --lines < readings.txt"
     })
 public final class PostCommand implements Callable<Integer> {
-  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
   @Mixin DataOption data = new DataOption();
   @Mixin JsonOption json = new JsonOption();
@@ -92,71 +88,59 @@ public final class PostCommand implements Callable<Integer> {
         text == null
             ? System.in.readNBytes(BalticNode.MAX_PAYLOAD_BYTES + 1)
             : text.getBytes(StandardCharsets.UTF_8);
-    return printReceipt(postPayload(client, payload, baseKey, awaitedState));
-  }
-
-  /** Holders of the last message also hold its predecessors, so only the last is awaited. */
-  private int postLines(ApiClient client, String baseKey) throws IOException {
-    InputStream input = new BufferedInputStream(System.in);
-    byte[] lastPayload = null;
-    long messageCount = 0;
-    for (byte[] line = readLine(input); line != null; line = readLine(input)) {
-      byte[] payload = trimLine(line, messageCount == 0);
-      if (payload.length > 0) {
-        messageCount++;
-        printReceipt(postPayload(client, payload, baseKey + "/" + messageCount, State.STORED));
-        lastPayload = payload;
-      }
-    }
-    if (lastPayload == null || awaitedState == State.STORED) {
-      return ExitCodes.SUCCESS;
-    }
-    return printReceipt(
-        postPayload(client, lastPayload, baseKey + "/" + messageCount, State.SAVED));
-  }
-
-  /** Returns the next line, or null at the end. Stops early in a line that is too long to post. */
-  private static byte @Nullable [] readLine(InputStream input) throws IOException {
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    int value = input.read();
-    if (value < 0) {
-      return null;
-    }
-    while (value >= 0 && value != '\n' && line.size() < 2 * BalticNode.MAX_PAYLOAD_BYTES) {
-      line.write(value);
-      value = input.read();
-    }
-    return line.toByteArray();
-  }
-
-  private static byte[] trimLine(byte[] line, boolean isFirst) {
-    int markLength = BYTE_ORDER_MARK.length;
-    boolean hasMark = isFirst && Arrays.equals(Arrays.copyOf(line, markLength), BYTE_ORDER_MARK);
-    boolean hasReturn = line.length > 0 && line[line.length - 1] == '\r';
-    return Arrays.copyOfRange(line, hasMark ? markLength : 0, line.length - (hasReturn ? 1 : 0));
-  }
-
-  private Receipt postPayload(ApiClient client, byte[] payload, String postKey, State state)
-      throws IOException {
     if (payload.length > BalticNode.MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
           "a payload must have at most " + BalticNode.MAX_PAYLOAD_BYTES + " bytes");
     }
+    return printOutcome(sendPost(client, "/messages?", payload, baseKey, awaitedState));
+  }
+
+  /** Holders of the last message also hold its predecessors, so only the last is awaited. */
+  private int postLines(ApiClient client, String baseKey) throws IOException {
+    LineBatcher batcher = new LineBatcher(System.in);
+    byte[] lastBatch = null;
+    String lastTarget = "";
+    long messageCount = 0;
+    for (byte[] batch = batcher.readBatch(); batch.length > 0; batch = batcher.readBatch()) {
+      lastBatch = batch;
+      lastTarget = "/lines?first_index=" + messageCount + "&";
+      StringBuilder output = new StringBuilder();
+      for (JsonNode id : sendPost(client, lastTarget, batch, baseKey, State.STORED).path("ids")) {
+        output
+            .append(
+                json.isEnabled
+                    ? "{\"id\":" + id + ",\"state\":\"stored\",\"holders\":[]}"
+                    : "stored " + id.asText())
+            .append('\n');
+        messageCount++;
+      }
+      System.out.print(output);
+    }
+    if (lastBatch == null || awaitedState == State.STORED) {
+      return ExitCodes.SUCCESS;
+    }
+    return printOutcome(
+        ((ObjectNode) sendPost(client, lastTarget, lastBatch, baseKey, State.SAVED))
+            .without("ids"));
+  }
+
+  private JsonNode sendPost(
+      ApiClient client, String targetPrefix, byte[] body, String postKey, State state)
+      throws IOException {
     String target =
         ApiClient.getChannelPath(channel)
-            + "/messages?wait="
+            + targetPrefix
+            + "wait="
             + state.name().toLowerCase(Locale.ROOT)
             + "&timeout_ms="
             + timeoutMillis;
-    return new Receipt(
-        state, client.postPayload(target, payload, postKey, Math.max(0, timeoutMillis)));
+    return client.postPayload(target, body, postKey, Math.max(0, timeoutMillis));
   }
 
-  private int printReceipt(Receipt receipt) {
-    JsonNode reply = receipt.reply();
+  private int printOutcome(JsonNode reply) {
     String state = reply.path("state").asText();
     System.out.println(json.isEnabled ? reply.toString() : state + " " + reply.path("id").asText());
-    if (receipt.awaitedState() == State.SAVED && !state.equals("saved")) {
+    if (awaitedState == State.SAVED && !state.equals("saved")) {
       System.err.println(
           "baltic: not saved within "
               + timeoutMillis
@@ -170,6 +154,4 @@ public final class PostCommand implements Callable<Integer> {
     SAVED,
     STORED
   }
-
-  private record Receipt(State awaitedState, JsonNode reply) {}
 }

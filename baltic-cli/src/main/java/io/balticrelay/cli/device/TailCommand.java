@@ -2,14 +2,12 @@ package io.balticrelay.cli.device;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
-import java.io.BufferedReader;
-import java.io.BufferedWriter;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.concurrent.Callable;
@@ -33,7 +31,7 @@ import picocli.CommandLine.Parameters;
       "  baltic tail --data phone1 crew --after 120 --json"
     })
 public final class TailCommand implements Callable<Integer> {
-  private static final int BUFFER_CHARS = 64 * 1024;
+  private static final int BUFFER_BYTES = 64 * 1024;
 
   @Mixin DataOption data = new DataOption();
   @Mixin JsonOption json = new JsonOption();
@@ -41,8 +39,15 @@ public final class TailCommand implements Callable<Integer> {
   @Parameters(paramLabel = "CHANNEL", description = "A followed channel.")
   String channel = "";
 
+  @Option(
+      names = "--cursor",
+      paramLabel = "CURSOR",
+      description =
+          "Resume after the message with this cursor (see --json), or fail if the store was restored.")
+  @Nullable String cursor;
+
   @Option(names = "--after", paramLabel = "OFFSET", description = "Start after this offset.")
-  long afterOffset;
+  @Nullable String afterOffset;
 
   @Option(
       names = "--after-id",
@@ -59,28 +64,26 @@ public final class TailCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     String target =
         ApiClient.getChannelPath(channel)
-            + "/messages?after="
-            + afterOffset
-            + "&follow="
+            + "/messages?follow="
             + follows
-            + (afterId == null ? "" : "&after_id=" + ApiClient.encodeComponent(afterId));
-    // Unlike System.out, this writer reports a closed pipe.
-    try (Writer output =
-            new BufferedWriter(
-                new OutputStreamWriter(
-                    new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8),
-                BUFFER_CHARS);
-        BufferedReader input =
-            new BufferedReader(
-                new InputStreamReader(
-                    ApiClient.connect(data.directory).openStream(target), StandardCharsets.UTF_8),
-                BUFFER_CHARS)) {
-      for (String line = readLine(input); line != null; line = readLine(input)) {
-        if (!line.isEmpty()) {
-          output.write(json.isEnabled ? line : formatMessage(ApiClient.MAPPER.readTree(line)));
+            + formatParameter("cursor", cursor)
+            + formatParameter("after", afterOffset)
+            + formatParameter("after_id", afterId);
+    // Unlike System.out, this stream reports a closed pipe.
+    try (OutputStream output =
+            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+        InputStream stream = ApiClient.connect(data.directory).openStream(target)) {
+      LineReader input = new LineReader(stream);
+      for (byte[] line = readLine(input); line != null; line = readLine(input)) {
+        if (line.length > 0) {
+          output.write(
+              json.isEnabled
+                  ? line
+                  : formatMessage(ApiClient.MAPPER.readTree(line))
+                      .getBytes(StandardCharsets.UTF_8));
           output.write('\n');
         }
-        if (!input.ready()) {
+        if (!input.hasBufferedLine() && stream.available() == 0) {
           output.flush();
         }
       }
@@ -93,7 +96,11 @@ public final class TailCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private static @Nullable String readLine(BufferedReader input) throws IOException {
+  private static String formatParameter(String name, @Nullable String value) {
+    return value == null ? "" : "&" + name + "=" + ApiClient.encodeComponent(value);
+  }
+
+  private static byte @Nullable [] readLine(LineReader input) throws IOException {
     try {
       return input.readLine();
     } catch (IOException e) {

@@ -19,6 +19,9 @@ import java.util.concurrent.TimeUnit;
 
 /** A node's HTTP API. It has its own thread, so that clients cannot delay the protocol. */
 public final class ApiServer implements AutoCloseable {
+  /** The limit on the messages of one request that posts lines. */
+  public static final int MAX_LINE_COUNT = 1024;
+
   static final int MAX_CONNECTION_COUNT = 512;
   private static final int MAX_REQUEST_LINE_BYTES = 4096;
   private static final int MAX_HEADER_BYTES = 16 * 1024;

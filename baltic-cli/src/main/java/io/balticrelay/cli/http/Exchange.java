@@ -73,10 +73,9 @@ final class Exchange {
   /** Returns a parameter that must be an integer from 0 to {@code maxValue}. */
   long getLongParameter(String name, long defaultValue, long maxValue) {
     String text = getParameter(name);
-    return text == null ? defaultValue : parseLong(name, text, maxValue);
-  }
-
-  static long parseLong(String name, String text, long maxValue) {
+    if (text == null) {
+      return defaultValue;
+    }
     long value;
     try {
       value = Long.parseLong(text);

@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a subscription to a chunked response. It reads the next batch only when the socket has
- * taken the previous one, so a stalled client costs one batch of memory and no thread.
+ * Copies a subscription to a chunked response. It reads one batch ahead of the socket, so a stalled
+ * client costs two batches of memory and no thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class MessageStream {
@@ -68,12 +68,15 @@ final class MessageStream {
       exchange.sendLast(LastHttpContent.EMPTY_LAST_CONTENT);
       return;
     }
+    // The disk thread reads the next batch while this thread encodes.
+    CompletableFuture<List<Message>> nextBatch =
+        follows ? subscription.readNext() : subscription.readAvailable();
     connection
         .writeAndFlush(new DefaultHttpContent(format.encodeMessages(connection.alloc(), messages)))
         .addListener(
             written -> {
               if (written.isSuccess()) {
-                awaitBatch(follows ? subscription.readNext() : subscription.readAvailable());
+                awaitBatch(nextBatch);
               } else {
                 connection.close();
               }

@@ -39,16 +39,17 @@ enum StreamFormat {
     }
     ByteBuf buffer = allocator.buffer(capacity);
     for (Message message : messages) {
-      String id = message.id().toString();
       if (this == EVENTS) {
-        writeAscii(buffer, "id: " + message.offset() + ":" + id + "\ndata: ");
+        writeAscii(buffer, "id: " + message.cursor() + "\ndata: ");
       }
       writeAscii(
           buffer,
           "{\"offset\":"
               + message.offset()
-              + ",\"id\":\""
-              + id
+              + ",\"cursor\":\""
+              + message.cursor()
+              + "\",\"id\":\""
+              + message.id()
               + "\",\"author\":\""
               + message.id().author()
               + "\",\"sequence\":"

@@ -38,7 +38,7 @@ class ApiServerTest {
   private static final String HEADERS =
       "Host: localhost\r\nAuthorization: Bearer " + TOKEN + "\r\n";
   private static final List<String> CHANNELS =
-      List.of("limits", "keys", "events", "stalled", "resume", "empty");
+      List.of("limits", "keys", "events", "stalled", "resume", "lines", "empty");
   private static final List<BalticNode> nodes = new ArrayList<>();
   private static ApiServer server;
   private static TestClient client;
@@ -103,6 +103,9 @@ class ApiServerTest {
     "GET, /v1/channels/empty/messages?after=x, 400, invalid_request",
     "GET, /v1/channels/empty/messages?after=1&after=2, 400, invalid_request",
     "GET, /v1/channels/empty/messages/00000000000000000000000000000000, 404, unknown_message",
+    "GET, /v1/channels/empty/messages?after=1, 410, offset_mismatch",
+    "GET, /v1/channels/empty/messages?cursor=1, 400, invalid_request",
+    "GET, /v1/channels/empty/messages?cursor=0-00000001, 410, offset_mismatch",
     "PUT, /v1/channels/a%0Ab, 400, invalid_request",
     "PUT, /v1/channels/%FF, 400, invalid_request",
     "POST, /v1/revocations, 400, invalid_request",
@@ -172,6 +175,27 @@ class ApiServerTest {
   }
 
   @Test
+  void postsEachLineOnceWhateverTheGroupingOfARetry() {
+    String target = "/v1/channels/lines/lines?timeout_ms=60000&first_index=";
+    client.sendRequest(
+        "POST",
+        target + 0,
+        "\uFEFFa\r\n\r\nī\r\n".getBytes(StandardCharsets.UTF_8),
+        "Idempotency-Key",
+        "k");
+
+    HttpResponse<String> retry =
+        client.sendRequest(
+            "POST", target + 1, "ī\nc".getBytes(StandardCharsets.UTF_8), "Idempotency-Key", "k");
+
+    assertThat(retry.statusCode()).isEqualTo(200);
+    assertThat(parseJson(retry.body()).path("ids")).hasSize(2);
+    assertThat(client.awaitMessages("lines", 3))
+        .map(message -> new String(message.path("payload").binaryValue(), StandardCharsets.UTF_8))
+        .containsExactly("a", "ī", "c");
+  }
+
+  @Test
   void answers410UnlessTheOffsetHoldsAfterId() {
     String firstId = client.saveMessage("resume", new byte[1]);
     String secondId = client.saveMessage("resume", new byte[1]);
@@ -186,10 +210,9 @@ class ApiServerTest {
 
   @Test
   void resumesServerSentEventsAfterTheLastEventId() throws IOException {
-    String firstId = client.saveMessage("events", new byte[1]);
-    client.awaitMessages("events", 1);
-    String headers =
-        HEADERS + "Accept: text/event-stream\r\nLast-Event-ID: 1:" + firstId + "\r\n\r\n";
+    client.saveMessage("events", new byte[1]);
+    String cursor = client.awaitMessages("events", 1).get(0).path("cursor").asText();
+    String headers = HEADERS + "Accept: text/event-stream\r\nLast-Event-ID: " + cursor + "\r\n\r\n";
     try (Socket socket = sendText("GET /v1/channels/events/messages HTTP/1.1\r\n" + headers)) {
       BufferedReader reader = createReader(socket);
       assertThat(reader.readLine()).contains("200");
@@ -197,8 +220,8 @@ class ApiServerTest {
       String secondId = client.saveMessage("events", new byte[1]);
 
       assertThat(reader.lines().filter(line -> line.startsWith("id: ")).findFirst())
-          .contains("id: 2:" + secondId);
-      assertThat(reader.readLine()).startsWith("data: {\"offset\":2,");
+          .contains("id: " + client.awaitMessages("events", 2).get(1).path("cursor").asText());
+      assertThat(reader.readLine()).startsWith("data: {\"offset\":2,").contains(secondId);
     }
   }
 

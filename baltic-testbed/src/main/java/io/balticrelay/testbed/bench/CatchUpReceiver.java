@@ -1,13 +1,10 @@
 package io.balticrelay.testbed.bench;
 
 import io.balticrelay.node.BalticNode;
-import io.balticrelay.node.Message;
-import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The process that catches up, and measures the time from connecting to the final sync. */
@@ -35,13 +32,13 @@ public final class CatchUpReceiver {
       Path dataDirectory, int sourcePort, int messageCount, long processStartMillis)
       throws IOException {
     try (BalticNode node =
-            BenchNodes.configureNode(dataDirectory, Reachability.FIREWALLED)
-                .addContact(BenchNodes.getLoopbackAddress(sourcePort))
-                .setOffline(true)
-                .start();
-        Subscription subscription = node.subscribe(BenchFixture.CHANNEL, messageCount - 1)) {
+        BenchNodes.configureNode(dataDirectory, Reachability.FIREWALLED)
+            .addContact(BenchNodes.getLoopbackAddress(sourcePort))
+            .setOffline(true)
+            .start()) {
       // A message is readable only when it is synced, together with all earlier ones.
-      CompletableFuture<List<Message>> lastMessage = subscription.readNext();
+      CompletableFuture<Void> lastMessage =
+          node.awaitMessageCount(BenchFixture.CHANNEL, messageCount);
       Duration startCpuTime = getCpuTime();
       long startupMillis = System.currentTimeMillis() - processStartMillis;
       long startNanos = System.nanoTime();

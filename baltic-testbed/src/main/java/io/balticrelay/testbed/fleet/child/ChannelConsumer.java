@@ -28,7 +28,9 @@ final class ChannelConsumer {
     // Reading one message again shows the checker whether the offset has kept its meaning.
     expectsLastProcessed = stream.afterOffset() > 0 && stream.afterOffset() <= storedCount;
     subscription =
-        node.subscribe(stream.name(), stream.afterOffset() - (expectsLastProcessed ? 1 : 0));
+        node.subscribe(
+            stream.name(),
+            Math.min(stream.afterOffset(), storedCount) - (expectsLastProcessed ? 1 : 0));
   }
 
   void startReading() {

@@ -1,0 +1,62 @@
+package io.balticrelay.cli.device;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Splits a stream into lines of bytes, without decoding them. */
+final class LineReader {
+  private static final int BUFFER_BYTES = 256 * 1024;
+
+  private final InputStream input;
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private int start;
+  private int end;
+
+  LineReader(InputStream input) {
+    this.input = input;
+  }
+
+  /** Returns the next line without its line feed, or null at the end of the stream. */
+  byte @Nullable [] readLine() throws IOException {
+    int index = start;
+    while (true) {
+      while (index < end && buffer[index] != '\n') {
+        index++;
+      }
+      if (index < end) {
+        return takeLine(index, index + 1);
+      }
+      if (end - start == BUFFER_BYTES) {
+        throw new IllegalArgumentException("a line exceeds " + BUFFER_BYTES + " bytes");
+      }
+      if (end == BUFFER_BYTES) {
+        System.arraycopy(buffer, start, buffer, 0, end - start);
+        end -= start;
+        index = end;
+        start = 0;
+      }
+      int byteCount = input.read(buffer, end, BUFFER_BYTES - end);
+      if (byteCount < 0) {
+        return start == end ? null : takeLine(end, end);
+      }
+      end += byteCount;
+    }
+  }
+
+  /** Returns whether the buffer holds a whole line, so that {@link #readLine} cannot block. */
+  boolean hasBufferedLine() {
+    int index = end - 1;
+    while (index >= start && buffer[index] != '\n') {
+      index--;
+    }
+    return index >= start;
+  }
+
+  private byte[] takeLine(int lineEnd, int nextStart) {
+    byte[] line = Arrays.copyOfRange(buffer, start, lineEnd);
+    start = nextStart;
+    return line;
+  }
+}

@@ -1,0 +1,35 @@
+package io.balticrelay.node;
+
+import java.util.HexFormat;
+
+/**
+ * A reader's position in one device's stream of a channel. Unlike an offset or a message id, it
+ * covers every message before it, so a restored store cannot make the reader skip or repeat one.
+ *
+ * @param offset the offset of the last message that was read
+ * @param prefixHash a hash of the set of messages up to {@code offset}
+ */
+public record Cursor(long offset, int prefixHash) {
+  /** The position before the first message. */
+  public static final Cursor START = new Cursor(0, 0);
+
+  /**
+   * Parses the text that {@link #toString} returns.
+   *
+   * @throws IllegalArgumentException if the text is malformed
+   */
+  public static Cursor parse(String text) {
+    if (!text.matches("\\d{1,18}-\\p{XDigit}{8}")) {
+      throw new IllegalArgumentException(
+          "a cursor must be an offset, '-' and 8 hexadecimal digits");
+    }
+    String[] parts = text.split("-", 2);
+    return new Cursor(Long.parseLong(parts[0]), HexFormat.fromHexDigits(parts[1]));
+  }
+
+  /** Returns a text of digits, letters and a hyphen, for the application to persist. */
+  @Override
+  public String toString() {
+    return offset + "-" + HexFormat.of().toHexDigits(prefixHash);
+  }
+}

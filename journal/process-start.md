@@ -1,0 +1,103 @@
+# Process start
+
+## Problem
+
+The headline figure counts from the moment a device comes online, process start included, and the target for the first
+packet is 0.5 s. The baseline needed 0.94 to 1.17 s of wall time and 1.5 to 1.6 s of CPU. On one-core machines with 20
+devices, process starts queued behind each other and took up to 16 s, so CPU time matters as much as wall time.
+
+## Method
+
+`scripts/measure_startup.py LAUNCHER...` starts `node run` with a socket of its own as the only contact, and takes the
+time of the first packet and the process's CPU time at that moment. Variants alternate. Figures are medians, with
+ranges. The machine had 32 virtual cores and a load average of 25 to 80 from other work, so only rows of one table are
+comparable, and wall-time differences below about 30 ms are noise. `-Xlog:class+load` with thread ids gave the timeline.
+
+## Class-data sharing (9 runs)
+
+| Variant | Wall, ms | CPU, ms | RSS, MB |
+| --- | --- | --- | --- |
+| Baseline | 1,065 (944-1,590) | 1,621 | 77 |
+| **Static archive from a class list** | 695 (600-834) | 1,103 | 84 |
+| Dynamic archive (`ArchiveClassesAtExit`) | 817 (629-1,123) | 1,236 | 86 |
+| Static archive with G1, which also archives heap objects | 687 (628-986) | 1,086 | 89 |
+
+I expected the archive to do nearly everything, and it did a third. The dump's log showed why: picocli is compiled for
+Java 5, and the JVM does not archive such classes. G1's archived module graph gained nothing measurable and cost 5 MB.
+
+The archive cannot ship in the release: on Java 17 it is valid only for one JVM build, one jar path and one jar
+modification time, and a mismatch silently costs the whole gain. So the launcher makes it at its first run, and checks
+those three things with shell built-ins at each start. The training run posts, catches up and calls the API on five
+loopback nodes, then loads every project class, so one archive serves `node run`, the clients and the testbed's child
+processes. It costs 8 to 10 s of CPU once. Making it in the background would hide that delay, but the first benchmark
+after a build would then silently measure something else.
+
+## No picocli, and native libraries as files (7 runs)
+
+| Variant | Wall, ms | CPU, ms |
+| --- | --- | --- |
+| Baseline | 1,167 (1,085-1,379) | 1,605 |
+| Archive, plain parser, native files | 435 (371-669) | 556 |
+| The same through the checkout's `./baltic`, with its staleness check | 477 (392-516) | 589 |
+
+These two changes were measured together: 1,103 to 556 ms of CPU, across two tables. The plain parser accepts only
+plainly valid command lines and leaves help and every error to picocli; a test compares the two. The baseline inflated
+10 MB of QUIC and Conscrypt libraries into the temporary directory at each start.
+
+## JVM options, each alone (15 runs)
+
+| Option | Wall, ms | CPU, ms | RSS, MB | Kept |
+| --- | --- | --- | --- | --- |
+| None | 456 | 565 | 79 | |
+| `CICompilerCount=1` | 339 | 435 | 78 | Yes |
+| Higher compile thresholds (1,000 calls) | 360 | 432 | 78 | No: see live traffic |
+| `ArchiveRelocationMode=0` | 443 | 570 | 74 | Yes: 5 MB that each process had copied |
+| `-UsePerfData` | 449 | 572 | 79 | Yes: no file left behind by a kill |
+| Netty without JFR events | 437 | 572 | 79 | Yes; within noise, but its classes were loaded from the jar |
+| Netty without leak detection | 459 | 557 | 79 | Yes; within noise here, and meant for debugging |
+| Fixed Netty machine id and process id | 465 | 581 | 79 | No |
+| Netty's pooled allocator | 472 | 589 | 84 | No: 10 MB more on live traffic, for the same CPU |
+| `-Xms32m -Xmn16m` | 409 | 546 | 79 | No |
+| C2 enabled | 513 | 721 | 83 | No |
+| Interpreter only | 465 | 534 | 75 | No |
+
+The surprise was the compiler count: on 32 cores the JVM starts many C1 threads, which cost 130 ms and compile the same
+methods. A machine with one or two cores gains less from it. The fixed order of variants may also have favored the last
+ones; the next table's 417 ms confirms the level.
+
+## Ordering (11 runs, load 29)
+
+| Variant | Wall, ms | CPU, ms |
+| --- | --- | --- |
+| All of the above | 271 (252-307) | 417 |
+| Netty loads on a second thread while the identity is read; logs open while the socket binds | 257 (235-275) | 366 |
+| The HTTP API starts after the first dial | 258 (237-268) | 350 |
+| Lower compile thresholds (50 calls) | 261 (248-300) | 399 |
+
+The parallel loading gained less than the 80 ms that the timeline suggested, and nothing in an earlier run at load 56.
+I do not know why its CPU time fell. The main thread waits for the loader before it touches Netty, because Netty's class
+initializers are cyclic and two threads inside them can deadlock.
+
+What remains is diffuse: 55 ms to reach `main`, and then about 2,000 archived classes with their initializers, with no
+step above 12 ms. On loopback, the process has joined and stored a small backlog at 0.31 s.
+
+## Live traffic
+
+Twelve processes, 12 messages/s of 1 KB on three channels, an HTTP reader on each channel; a phone's CPU between 20 and
+60 s after its start, in percent of a core. The variants ran at the same time, on the same traffic.
+
+| Variant | CPU |
+| --- | --- |
+| Default thresholds | 4.34, 4.36 |
+| A subscription skips the empty read after each live message | 4.11, 4.13 |
+| And compile thresholds of 50 calls | 3.55 |
+| C2 enabled, in an earlier run whose reference was 4.43 and 4.51 | 6.17 |
+| C2 only | 8.59 |
+
+At 12 messages/s, a method needs 17 s to reach the default 200 calls, and a phone is online for ten minutes. Lower
+thresholds cost 50 ms of CPU at start, with no change in wall time, and return 220 ms in those 40 s, so they are on.
+
+## Client commands
+
+`baltic status` took 359 ms (SD 16) while picocli built the model of all 20 subcommands, and takes 268 ms (SD 12) with
+only the named one (hyperfine, 10 runs).
