@@ -107,10 +107,7 @@ class MessagingFieldFailureTest {
       Random random = new Random(1);
       for (int seconds = 1; seconds < 10; seconds++) {
         runUntil(simulation, seconds);
-        simulation
-            .getDevice(author)
-            .getStore()
-            .damageLog(ChannelId.fromName(CREW), member -> true, random);
+        simulation.getDevice(author).getStore().damageLog(ChannelId.fromName(CREW), random);
       }
 
       finishCleanly(simulation);

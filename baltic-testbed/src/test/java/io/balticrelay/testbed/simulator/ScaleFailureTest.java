@@ -109,6 +109,7 @@ class ScaleFailureTest {
       // Each channel may have a parent beside the children.
       assertThat(eagerCount).isBetween(channels.length, MAX_LAPTOP_CHILD_COUNT + channels.length);
       assertThat(sumCounter(simulation, "grafts_refused")).isPositive();
+      assertThat(sumCounter(simulation, "max_children_over_budget")).isZero();
       assertThat(countEagerLinks(simulation, hub, channels)).isLessThan(2 * channels.length);
       RunResult result = simulation.finish();
       assertThat(Problems.describeViolations(result)).isEmpty();

@@ -59,10 +59,9 @@ final class SimulatedLog implements ChannelLog {
     heads = archive.computeHistoryHeads(messageCount);
   }
 
-  /** Loses a random suffix of an eligible feed. The log must have no unsynced writes. */
-  boolean damage(Predicate<MemberId> isEligibleAuthor, Random random) {
+  /** Loses a random suffix of a random feed. The log must have no unsynced writes. */
+  boolean damage(Random random) {
     List<StoredMessage> allHeads = heads.getAllHeads();
-    allHeads.removeIf(head -> !isEligibleAuthor.test(head.position.author()));
     if (allHeads.isEmpty()) {
       return false;
     }

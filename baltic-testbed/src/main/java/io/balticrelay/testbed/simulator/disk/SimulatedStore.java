@@ -1,7 +1,6 @@
 package io.balticrelay.testbed.simulator.disk;
 
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One process's view of its disk, with group commit in virtual time. */
@@ -37,12 +35,12 @@ public final class SimulatedStore implements MessageStore {
     isNextSyncFailing = true;
   }
 
-  /** Syncs, and then loses a random suffix of one eligible feed of {@code channel}. */
-  public void damageLog(ChannelId channel, Predicate<MemberId> isEligibleAuthor, Random random) {
+  /** Syncs, and then loses a random suffix of one feed of {@code channel}. */
+  public void damageLog(ChannelId channel, Random random) {
     sync(
         failure -> {
           disk.writeCache.commitUntil(Long.MAX_VALUE);
-          if (disk.openLog(channel).damage(isEligibleAuthor, random)) {
+          if (disk.openLog(channel).damage(random)) {
             process.schedule(0, () -> damageListener.accept(channel));
           }
         });

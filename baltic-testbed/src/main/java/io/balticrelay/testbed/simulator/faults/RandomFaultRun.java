@@ -1,6 +1,5 @@
 package io.balticrelay.testbed.simulator.faults;
 
-import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.simulator.Convergence;
 import io.balticrelay.testbed.simulator.Problems;
@@ -95,15 +94,11 @@ public final class RandomFaultRun {
         device.getStore().failNextSync();
       } else if (device.isRunning() && !workload.getChannelNames().isEmpty()) {
         int channel = random.nextInt(workload.getChannelNames().size());
-        // Damage to the own feed permits a fork, which the checker accepts only after a restore.
-        MemberId self = simulation.getDirectory().getMemberId(index);
         output.accept(prefix + "is damaged in " + workload.getChannelNames().get(channel));
         device
             .getStore()
             .damageLog(
-                simulation.getDirectory().getChannelId(channel),
-                author -> !author.equals(self),
-                new Random(random.nextLong()));
+                simulation.getDirectory().getChannelId(channel), new Random(random.nextLong()));
       }
     }
   }

@@ -131,7 +131,7 @@ class SimulatedStoreTest {
     List<Long> countsAtReport = new ArrayList<>();
     store.setDamageListener(channel -> countsAtReport.add(log.getMessageCount()));
 
-    store.damageLog(CHANNEL, author -> true, new Random(1));
+    store.damageLog(CHANNEL, new Random(1));
     syncStore();
     copyRange(source, 1, 3);
     syncStore();
