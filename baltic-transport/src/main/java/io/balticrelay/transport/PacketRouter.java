@@ -107,6 +107,9 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
     } else if (connection.isConnecting()) {
       receiveHandshakePacket(connection, packet, source);
     } else if (connection.getPath().isCurrentAddress(source)) {
+      if (!ConnectionIds.hasLongHeader(packet)) {
+        connection.confirmHandshake();
+      }
       passToCodec(connection, packet.retain());
     } else {
       receiveAndFollow(connection, packet, source);
@@ -138,7 +141,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
       return;
     }
     // A paused handshake resumes only when Netty sends, and Netty notices its completion only when
-    // it receives. Left alone, that costs a round trip and the first 1-RTT packet.
+    // it receives. Left alone, the first frame waits for the peer's next packet.
     for (int step = 0; step < HANDSHAKE_PAUSE_COUNT && connection.isConnecting(); step++) {
       completeCodecReads();
       passToCodec(

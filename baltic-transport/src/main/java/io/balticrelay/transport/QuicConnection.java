@@ -4,7 +4,6 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -35,6 +34,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   private static final Logger LOGGER = LoggerFactory.getLogger(QuicConnection.class);
   private static final int FIRST_PROBE_DELAY_MILLIS = 150;
   private static final int MAX_PROBE_DELAY_MILLIS = 1000;
+  private static final int MAX_LINGER_MILLIS = 2000;
   private static final long ROUND_TRIP_CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** What a connection needs from its transport. */
@@ -72,9 +72,13 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   private State state = State.CONNECTING;
   private @Nullable MemberId peer;
   private @Nullable QuicChannel channel;
-  private @Nullable Future<?> probeTimer;
+
+  /** The next probe while connecting, or the end of lingering while closing. */
+  private @Nullable Future<?> timer;
+
   private boolean isKnownToListener;
   private boolean isFlushRequested;
+  private boolean isHandshakeConfirmed;
   private int streamCount;
   private int roundTripMillis;
   private int firstRoundTripMillis;
@@ -88,6 +92,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     virtualAddress = ConnectionTable.toVirtualAddress(localId);
     peer = expectedPeer;
     isKnownToListener = !isInboundSignaling();
+    isHandshakeConfirmed = ConnectionIds.isAcceptor(localId);
   }
 
   long getLocalId() {
@@ -136,13 +141,13 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
           int nextDelayMillis = Math.min(delayMillis * 5 / 4, MAX_PROBE_DELAY_MILLIS);
           scheduleProbe(nextDelayMillis, remainingMillis - delayMillis);
         };
-    probeTimer = owner.getEventLoop().schedule(probe, delayMillis, TimeUnit.MILLISECONDS);
+    timer = owner.getEventLoop().schedule(probe, delayMillis, TimeUnit.MILLISECONDS);
   }
 
-  private void stopProbing() {
-    if (probeTimer != null) {
-      probeTimer.cancel(false);
-      probeTimer = null;
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
     }
   }
 
@@ -193,8 +198,25 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
 
   @Override
   public void close() {
+    boolean mustLinger = state == State.ESTABLISHED && !isHandshakeConfirmed;
     isKnownToListener = false;
     fail("closed locally");
+    if (mustLinger) {
+      // Until then the close would be sent under handshake keys, which the peer has dropped.
+      timer =
+          owner
+              .getEventLoop()
+              .schedule(this::confirmHandshake, MAX_LINGER_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Records that the acceptor has completed the handshake too, or that it is no longer awaited. */
+  void confirmHandshake() {
+    if (!isHandshakeConfirmed) {
+      isHandshakeConfirmed = true;
+      cancelTimer();
+      requestFlush();
+    }
   }
 
   /** Ends the connection at the next flush. */
@@ -202,7 +224,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     if (isOpen()) {
       LOGGER.debug("Connection to {} at {} ends: {}", peer, path.getAddress(), reason);
       state = State.CLOSING;
-      stopProbing();
+      cancelTimer();
       requestFlush();
     }
   }
@@ -229,7 +251,12 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     }
     isFlushRequested = false;
     if (state == State.CLOSING) {
-      terminate();
+      if (channel != null && channel.isActive()) {
+        writeLane(Lane.CONTROL.ordinal());
+      }
+      if (timer == null) {
+        terminate();
+      }
     }
     if (state != State.ESTABLISHED) {
       return true;
@@ -262,11 +289,8 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
 
   private void terminate() {
     if (channel != null) {
-      if (channel.isActive()) {
-        writeLane(Lane.CONTROL.ordinal());
-      }
-      // An application close: a transport close may use handshake keys that the peer has dropped.
-      channel.close(true, 0, Unpooled.EMPTY_BUFFER);
+      // Never an application close: with a handshake probe due, quiche then emits packets forever.
+      channel.close();
     }
     state = State.TERMINATED;
     for (LaneWriter lane : lanes) {
@@ -294,7 +318,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     peer = verifiedPeer;
     state = State.ESTABLISHED;
     isKnownToListener = true;
-    stopProbing();
+    cancelTimer();
     path.markEstablished();
     firstRoundTripMillis = getRoundTripMillis();
     requestFlush();

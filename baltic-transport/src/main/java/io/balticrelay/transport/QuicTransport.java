@@ -121,7 +121,10 @@ public final class QuicTransport implements Transport {
       eventLoop.execute(
           () -> {
             listener = null;
-            connections.getAll().forEach(QuicConnection::close);
+            for (QuicConnection connection : connections.getAll()) {
+              connection.close();
+              connection.confirmHandshake(); // Does not linger.
+            }
             router.flushTurn();
             socket.close();
           });

@@ -58,6 +58,11 @@ final class PacketTap extends ChannelDuplexHandler {
           new DatagramPacket(packet.content(), packet.recipient(), source));
     }
     heldPackets.clear();
-    receiver.context.fireChannelReadComplete();
+    receiver.completeRead();
+  }
+
+  /** Ends a turn of the event loop, which makes the transport flush. */
+  void completeRead() {
+    context.fireChannelReadComplete();
   }
 }

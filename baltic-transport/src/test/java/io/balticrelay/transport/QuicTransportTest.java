@@ -33,10 +33,13 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @SuppressWarnings({"FutureReturnValueIgnored", "EnumOrdinal"})
+@Timeout(120)
 class QuicTransportTest {
   private static final int DEPLOYMENT = 1;
   private static final long NONCE = -42;
@@ -252,6 +255,30 @@ class QuicTransportTest {
     takeNext(acceptor.closed);
     assertThat(acceptor.frames).containsExactly(REQUEST);
     assertThat(dialer.closed).isEmpty();
+  }
+
+  @Test
+  void sendsBoundedPacketCountWhenClosingWithOverdueHandshakeProbe() {
+    dialerTap.isHolding = true;
+    acceptorTap.isHolding = true;
+    dialer.dialContact(acceptor);
+    dialer.run(() -> dialerTap.deliverFlight(acceptorTap));
+    AtomicInteger packetCount = new AtomicInteger();
+    dialerTap.isDropped = packet -> packetCount.incrementAndGet() > 0;
+
+    dialer.call(
+        () -> {
+          acceptorTap.deliverFlight(dialerTap);
+          Thread.sleep(1500); // A starved process: the probe timer expires but cannot run.
+          QuicConnection connection = (QuicConnection) takeNext(dialer.connected);
+          connection.close();
+          connection.confirmHandshake(); // As when the lingering times out.
+          dialerTap.completeRead();
+          return null;
+        });
+    dialer.transport.close().syncUninterruptibly();
+
+    assertThat(packetCount).hasValueLessThan(100);
   }
 
   @Test
