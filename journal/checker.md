@@ -55,8 +55,10 @@ window is: a clean run of this size is weak evidence for that bug, and the power
   traffic. Both are warnings: a paused member is not online, and promise 2 covers only what was saved before a join.
 - `caughtUp` from the node can only start the live-latency samples earlier. A node that never claims it would
   otherwise have no samples.
-- Live traffic is not deducted from capacity, because the promise does not. Near the limit the checker therefore reports
-  violations that no design could avoid without delaying live messages.
+- Live traffic is not deducted from the downlink, because the promise names 80% of it. At first it was not deducted from
+  the public uplinks either. With 60 KB messages, symmetric devices needed about 4.4 MB/s live and 6.5 MB/s for returns
+  from 7.5 MB/s of public uplink, and the checker reported 24 late returns and 79 losses that no design could avoid. A
+  member's share of those uplinks now leaves out the live payloads, counted once and without overhead.
 
 ## Wrong guesses
 

@@ -6,11 +6,12 @@ import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceState;
+import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -41,17 +42,21 @@ final class CapacityModel {
     if (deviceBytes > usableSeconds * computeMeanDownlink(device, start, availableMicros)) {
       return Optional.of(Finding.DOWNLINK_CAPACITY);
     }
+    Interval competition = new Interval(start - COMPETITION_MICROS, start + COMPETITION_MICROS);
     long middle = start + Math.min(availableMicros, Limits.CATCH_UP_MICROS) / 2;
-    if (backlogs.countMissingBytes(session) > 0
-        && computeUplinkSeconds(device, session, middle) > usableSeconds) {
-      return Optional.of(Finding.UPLINK_CAPACITY);
-    }
-    return Optional.empty();
+    double seconds = Micros.toSeconds(availableMicros);
+    double uplinkLoad =
+        Math.max(
+            computeFollowerLoad(device, session.channel(), middle, competition, seconds),
+            computePublicLoad(device, middle, competition, seconds));
+    return backlogs.countMissingBytes(session) > 0 && uplinkLoad > Limits.USABLE_CAPACITY
+        ? Optional.of(Finding.UPLINK_CAPACITY)
+        : Optional.empty();
   }
 
   /**
    * Returns whether the mean live traffic ever exceeds the usable downlink in the session or,
-   * behind a symmetric NAT, what the public uplinks can carry to all such devices at its end.
+   * behind a symmetric NAT, whether the public uplinks were overloaded on average.
    */
   boolean isSaturated(int device, Session session) {
     long end = session.interval().endMicros();
@@ -63,16 +68,18 @@ final class CapacityModel {
         || computePublicLoad(
                 device,
                 end - 1,
-                other -> getLiveBytesPerSecond(run.getTimeline(other).getState(end - 1)))
+                session.interval(),
+                Micros.toSeconds(session.interval().getLengthMicros()))
             > Limits.USABLE_CAPACITY;
   }
 
   /**
-   * Divides the demand of the symmetric devices within reach by the uplinks of the public ones,
-   * through which all of it flows. Returns 0 unless {@code device} is symmetric and can reach a
-   * public one.
+   * Divides the payload rate that symmetric devices need, for live traffic and to finish the
+   * returns in {@code competition} within {@code seconds}, by the public uplinks, through which all
+   * of it flows. Returns 0 unless {@code device} is symmetric and can reach a public one.
    */
-  private double computePublicLoad(int device, long timeMicros, IntToDoubleFunction getDemand) {
+  private double computePublicLoad(
+      int device, long timeMicros, Interval competition, double seconds) {
     if (!isSymmetric(device)) {
       return 0;
     }
@@ -81,8 +88,14 @@ final class CapacityModel {
     for (Device other : run.workload.getDevices()) {
       if (other.natType() != NatType.CONE
           && availability.canReach(device, other.index(), timeMicros)) {
-        supply += other.isPublic() ? getLink(other.index(), timeMicros).getUpBytesPerSecond() : 0;
-        demand += other.isPublic() ? 0 : getDemand.applyAsDouble(other.index());
+        DeviceState state = run.getTimeline(other.index()).getState(timeMicros);
+        if (other.isPublic()) {
+          supply += state.link().getUpBytesPerSecond();
+        } else {
+          demand +=
+              getLiveBytesPerSecond(state)
+                  + countBacklogBytes(other.index(), competition, channel -> true) / seconds;
+        }
       }
     }
     return supply == 0 ? 0 : demand / supply;
@@ -97,38 +110,32 @@ final class CapacityModel {
   }
 
   /**
-   * Returns the time that the reachable followers' uplinks need for all competing returns to the
-   * channel, or 0 if no follower is a source. Devices behind symmetric NATs share the public ones.
+   * Divides the payload rate that the returns to a channel need by the uplinks of its other
+   * reachable followers, or returns 0 if there are none.
    */
-  private double computeUplinkSeconds(int device, Session session, long timeMicros) {
+  private double computeFollowerLoad(
+      int device, int channel, long timeMicros, Interval competition, double seconds) {
     double supply = 0;
-    long demand = 0;
-    for (int other : run.getFollowers(session.channel())) {
+    long demandBytes = 0;
+    for (int other : run.getFollowers(channel)) {
       if (availability.canReach(device, other, timeMicros)) {
-        long competingBytes =
-            countCompetingBytes(other, session, each -> each.channel() == session.channel());
-        demand += competingBytes;
-        if (competingBytes == 0
-            && run.getTimeline(other).getState(timeMicros).channels().contains(session.channel())) {
+        long backlogBytes = countBacklogBytes(other, competition, each -> each == channel);
+        demandBytes += backlogBytes;
+        if (backlogBytes == 0
+            && run.getTimeline(other).getState(timeMicros).channels().contains(channel)) {
           supply += getLink(other, timeMicros).getUpBytesPerSecond();
         }
       }
     }
-    return Math.max(
-        supply == 0 ? 0 : demand / supply,
-        computePublicLoad(
-            device,
-            timeMicros,
-            other -> (double) countCompetingBytes(other, session, each -> true)));
+    return supply == 0 ? 0 : demandBytes / seconds / supply;
   }
 
-  private long countCompetingBytes(int device, Session session, Predicate<Session> filter) {
+  private long countBacklogBytes(int device, Interval starts, IntPredicate isChannelIncluded) {
     return run.getDevices().get(device).sessions().stream()
         .filter(
-            other ->
-                Math.abs(other.interval().startMicros() - session.interval().startMicros())
-                    <= COMPETITION_MICROS)
-        .filter(filter)
+            session ->
+                starts.contains(session.interval().startMicros())
+                    && isChannelIncluded.test(session.channel()))
         .mapToLong(backlogs::countMissingBytes)
         .sum();
   }

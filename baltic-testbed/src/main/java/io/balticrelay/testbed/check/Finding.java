@@ -34,8 +34,7 @@ public enum Finding {
   /** A follower left without a message that was posted in its session and saved 5 s earlier. */
   UNDELIVERED_LIVE_MESSAGE(Category.WARNING),
   /**
-   * A follower fell behind because live traffic exceeds 80% of its downlink or of the public
-   * uplinks.
+   * A follower fell behind because traffic exceeds 80% of its downlink or of the public uplinks.
    */
   SATURATED_FOLLOWER(Category.WARNING),
   /** A member was paused. It does not count as online meanwhile. */

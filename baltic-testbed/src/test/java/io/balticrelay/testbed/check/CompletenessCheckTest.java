@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Micros;
@@ -70,6 +71,18 @@ class CompletenessCheckTest {
   void exemptsBacklogAboveTheHoldersUplinks() {
     WorkloadBuilder builder = ScriptedRun.createBuilder(SLOW_LINK, AccessLink.IDEAL);
     assertFindings(createRunWithPhoneDeliveriesAt(builder, 90).createReport(), "uplink_capacity");
+  }
+
+  @Test
+  void exemptsOnlyASymmetricDeviceForTheContactsUplink() {
+    for (NatType natType : List.of(NatType.CONE, NatType.SYMMETRIC)) {
+      WorkloadBuilder builder =
+          ScriptedRun.createBuilder(AccessLink.IDEAL, AccessLink.IDEAL, natType);
+      builder.addEvent(new Event.LinkChange(0, 0, SLOW_LINK));
+      assertFindings(
+          createRunWithPhoneDeliveriesAt(builder, 90).createReport(),
+          natType == NatType.CONE ? "incomplete_after_60_s" : "uplink_capacity");
+    }
   }
 
   @Test
@@ -168,7 +181,7 @@ class CompletenessCheckTest {
     WorkloadBuilder builder = ScriptedRun.createBuilder().addPost(toMicros(10), 2, CHANNEL, 65_536);
     builder.addEvent(new Event.LinkChange(toMicros(10), 4, new AccessLink(0.003, 1, 0, 0)));
     ScriptedRun run = new ScriptedRun(builder.build());
-    run.linkRule = (device, peer, seconds, isPossible) -> device < 5 && peer < 5;
+
     run.deliveryRule = (device, index, time) -> device == 4 ? Micros.NEVER : time;
     JsonNode report = run.createReport();
     assertFindings(report);

@@ -59,6 +59,11 @@ public final class ScriptedRun {
 
   /** Starts a 200 s workload of five laptops, d0 public, and the offline phone d5, with history. */
   public static WorkloadBuilder createBuilder(AccessLink laptopLink, AccessLink phoneLink) {
+    return createBuilder(laptopLink, phoneLink, NatType.CONE);
+  }
+
+  public static WorkloadBuilder createBuilder(
+      AccessLink laptopLink, AccessLink phoneLink, NatType phoneNatType) {
     WorkloadBuilder builder = new WorkloadBuilder("test", 1, toMicros(200));
     builder.resolveChannel("crew");
     for (int index = 0; index < 5; index++) {
@@ -78,7 +83,7 @@ public final class ScriptedRun {
             5,
             "d5",
             DeviceClass.PHONE,
-            NatType.CONE,
+            phoneNatType,
             List.of(CHANNEL),
             phoneLink,
             false,
@@ -195,7 +200,7 @@ public final class ScriptedRun {
       long time = toMicros(second);
       long earlier = time - Micros.SECOND;
       boolean isPossible =
-          getTimeline(device).isHealthy(earlier, time)
+          getTimeline(device).findInactiveTime(earlier) > time
               && getTimeline(peer).getState(earlier).isActive()
               && !workload.getPartitions().areSeparated(device, peer, earlier, earlier);
       if (linkRule.isReported(device, peer, second, isPossible) != isUp) {
