@@ -148,14 +148,12 @@ public final class Channel {
     }
   }
 
-  /** Returns the head of the longest branch of {@code author}'s feed, or null if it is empty. */
-  public @Nullable FeedPosition findLongestHead(MemberId author) {
-    FeedPosition longest = null;
+  /** Returns the length of the longest branch of {@code author}'s feed. */
+  public long getFeedLength(MemberId author) {
+    long length = 0;
     for (FeedPosition head : log.getHeads(author)) {
-      if (longest == null || head.sequence() > longest.sequence()) {
-        longest = head;
-      }
+      length = Math.max(length, head.sequence());
     }
-    return longest;
+    return length;
   }
 }

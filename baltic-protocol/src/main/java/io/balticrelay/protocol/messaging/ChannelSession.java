@@ -249,8 +249,8 @@ final class ChannelSession implements Publisher.Host {
   }
 
   @Override
-  public boolean isOwnFeedMissing() {
-    return missingFeeds.isMissing(context.getSelf());
+  public long getMissingOwnSequence() {
+    return missingFeeds.getOfferedSequence(context.getSelf());
   }
 
   @Override

@@ -18,7 +18,9 @@ public interface ChannelLog {
   /** Returns a snapshot of the version vector, in a deterministic order. */
   List<FeedPosition> getHeads();
 
-  /** Returns the heads of one author's feed: none, one, or several after a fork. */
+  /**
+   * Returns the heads of one author's feed, in the order in which this log began their branches.
+   */
   List<FeedPosition> getHeads(MemberId author);
 
   /** Returns the sum of {@link FeedPosition#getFingerprint} over the vector, in constant time. */

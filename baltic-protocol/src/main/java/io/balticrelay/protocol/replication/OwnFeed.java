@@ -29,8 +29,7 @@ final class OwnFeed {
   }
 
   long getLength() {
-    FeedPosition head = channel.findLongestHead(context.getSelf());
-    return head == null ? 0 : head.sequence();
+    return channel.getFeedLength(context.getSelf());
   }
 
   /**
@@ -76,7 +75,10 @@ final class OwnFeed {
   }
 
   private @Nullable VerifiedRange signPosts(List<Post> posts) {
-    FeedPosition head = channel.findLongestHead(context.getSelf());
+    // After a fork, the oldest branch is the one that has this disk's own posts, so later ones stay
+    // in order behind them.
+    List<FeedPosition> heads = channel.getLog().getHeads(context.getSelf());
+    FeedPosition head = heads.isEmpty() ? null : heads.get(0);
     long firstSequence = head == null ? 1 : head.sequence() + 1;
     Hash previousHash;
     try {

@@ -15,6 +15,7 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,11 +33,11 @@ public final class Publisher {
   /** The other members that must hold a message for it to be saved. */
   public static final int HOLDER_COUNT = 3;
 
-  /** With a link but no conclusive comparison, posts get their sequence numbers after this time. */
-  private static final int OWN_FEED_TIMEOUT_MILLIS = 10_000;
+  /** Above this many bytes queued for a holder, a burst waits so as not to outrun the pushes. */
+  private static final int PACING_QUEUE_BYTES = 128 * 1024;
 
-  /** How long posts wait for own messages that the log has lost, before the feed forks. */
-  private static final int REPAIR_TIMEOUT_MILLIS = 300_000;
+  /** The longest such wait, after which the holder is left to request what it lacks. */
+  private static final int MAX_PACING_MILLIS = 250;
 
   private static final int HEDGE_MARGIN_MILLIS = 90;
   private static final int RETRY_MILLIS = 1_000;
@@ -47,21 +48,18 @@ public final class Publisher {
   private final NodeContext context;
   private final Host host;
   private final OwnFeed ownFeed;
+  private final OwnFeedGuard guard;
   private final Alarm sequenceAlarm;
   private final Alarm retryAlarm;
   private final ArrayDeque<Post> unsequencedPosts = new ArrayDeque<>();
   private final Map<FeedPosition, UnsavedPost> unsavedPosts = new LinkedHashMap<>();
-  private boolean isOwnFeedCompared;
-  private long linkedSinceMillis = -1;
+  private long lastSequencedMillis;
   private long lastSavedMillis;
-
-  /** The length of the own feed that other members are known to hold. */
-  private long replicatedLength;
 
   /** What the publisher needs from the rest of the channel. */
   public interface Host {
-    /** Returns whether a peer has own messages that the log lacks. */
-    boolean isOwnFeedMissing();
+    /** Returns the highest own sequence number that a peer has and the log lacks, or 0. */
+    long getMissingOwnSequence();
 
     /** Spreads a new own message, by push to the tree and to {@code holders}. */
     void spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders);
@@ -87,6 +85,7 @@ public final class Publisher {
     this.context = channel.getContext();
     this.host = host;
     this.ownFeed = new OwnFeed(channel);
+    this.guard = new OwnFeedGuard(channel, ownFeed);
     this.sequenceAlarm = context.createAlarm(this::sequencePosts);
     this.retryAlarm = context.createAlarm(this::retryPosts);
     unsequencedPosts.addAll(getOutbox().getPendingPosts(channel.getId()));
@@ -135,10 +134,21 @@ public final class Publisher {
   /** Gives waiting posts their sequence numbers, if the own feed is known to be complete. */
   public void sequencePosts() {
     recordReplicatedLength();
-    if (!checkOwnFeed() || unsequencedPosts.isEmpty() || !channel.isWritable()) {
+    long missingSequence = host.getMissingOwnSequence();
+    guard.recordLength(missingSequence);
+    if (!guard.checkFeed()
+        || missingSequence > 0
+        || unsequencedPosts.isEmpty()
+        || !channel.isWritable()) {
       return;
     }
     List<ChannelPeer> holders = selectHolders();
+    if (context.getTimeMillis() - lastSequencedMillis < MAX_PACING_MILLIS
+        && holders.stream().anyMatch(Publisher::isBacklogged)) {
+      sequenceAlarm.scheduleWithin(1 + holders.get(0).getLink().getBaseRoundTripMillis() / 8);
+      return;
+    }
+    lastSequencedMillis = context.getTimeMillis();
     List<FeedPosition> positions =
         ownFeed.appendPosts(unsequencedPosts, range -> host.spreadOwnRange(range, holders));
     if (positions.isEmpty()) {
@@ -161,28 +171,14 @@ public final class Publisher {
 
   private void recordReplicatedLength() {
     if (!hasPendingPosts()) {
-      replicatedLength = Math.max(replicatedLength, ownFeed.getLength());
+      guard.recordLength(ownFeed.getLength());
     }
   }
 
-  private boolean checkOwnFeed() {
-    if (context.getLinks().isEmpty()) {
-      linkedSinceMillis = -1;
-      return false;
-    }
-    if (linkedSinceMillis < 0) {
-      linkedSinceMillis = context.getTimeMillis();
-    }
-    isOwnFeedCompared =
-        isOwnFeedCompared
-            || channel.countPeers(peer -> peer.isCompared() && peer.isCaughtUp()) > 0
-            || channel.isCaughtUp()
-            || (channel.isSettled() && channel.getPeers().isEmpty())
-            || context.getTimeMillis() - linkedSinceMillis > OWN_FEED_TIMEOUT_MILLIS;
-    boolean isAwaitingRepair =
-        ownFeed.getLength() < replicatedLength
-            && context.getTimeMillis() - linkedSinceMillis < REPAIR_TIMEOUT_MILLIS;
-    return isOwnFeedCompared && !isAwaitingRepair && !host.isOwnFeedMissing();
+  private static boolean isBacklogged(ChannelPeer peer) {
+    Link link = peer.getLink();
+    return link.getNeighbor().getQueuedBytes(Lane.LIVE) > PACING_QUEUE_BYTES
+        && !link.isLiveLaneFull();
   }
 
   /** Prefers caught-up laptops, and among them tree neighbors, which get the push anyway. */
@@ -296,7 +292,7 @@ public final class Publisher {
       return;
     }
     unsavedPosts.remove(position);
-    replicatedLength = Math.max(replicatedLength, position.sequence());
+    guard.recordLength(position.sequence());
     lastSavedMillis = context.getTimeMillis();
     context.incrementCounter(Counter.POSTS_SAVED);
     context.requestSync();
@@ -318,8 +314,7 @@ public final class Publisher {
     Collections.reverse(posts);
     posts.forEach(unsaved -> unsequencedPosts.addFirst(unsaved.post));
     unsavedPosts.clear();
-    isOwnFeedCompared = false;
-    linkedSinceMillis = -1;
+    guard.reset();
   }
 
   private Outbox getOutbox() {

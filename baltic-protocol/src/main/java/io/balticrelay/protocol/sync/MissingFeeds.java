@@ -69,8 +69,10 @@ public final class MissingFeeds {
     return backlogFeedCount > 0;
   }
 
-  public boolean isMissing(MemberId author) {
-    return feeds.containsKey(author);
+  /** Returns the highest sequence number of {@code author} that is on offer, or 0. */
+  public long getOfferedSequence(MemberId author) {
+    MissingFeed feed = feeds.get(author);
+    return feed == null ? 0 : feed.getOfferedSequence();
   }
 
   boolean hasOffers(ChannelPeer peer) {
@@ -147,7 +149,7 @@ public final class MissingFeeds {
       }
       feed = new MissingFeed(head.author());
       feed.isUrgent = head.author().equals(context.getSelf());
-      feed.storedSequence = readStoredSequence(feed);
+      feed.storedSequence = channel.getFeedLength(feed.author);
       feed.targetSequence = head.sequence();
       feed.dueMillis = Long.MAX_VALUE;
       feeds.put(feed.author, feed);
@@ -177,7 +179,7 @@ public final class MissingFeeds {
       return;
     }
     detachFeed(feed);
-    feed.storedSequence = readStoredSequence(feed);
+    feed.storedSequence = channel.getFeedLength(feed.author);
     removeOffers(
         feed,
         offer ->
@@ -349,11 +351,6 @@ public final class MissingFeeds {
         offerCounts.computeIfPresent(peer, (unused, count) -> count == 1 ? null : count - 1);
       }
     }
-  }
-
-  private long readStoredSequence(MissingFeed feed) {
-    FeedPosition head = channel.findLongestHead(feed.author);
-    return head == null ? 0 : head.sequence();
   }
 
   private static int comparePriority(MissingFeed left, MissingFeed right) {

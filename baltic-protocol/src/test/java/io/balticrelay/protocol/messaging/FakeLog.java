@@ -130,10 +130,12 @@ final class FakeLog implements ChannelLog {
     payloadBytes += post.payload().remaining();
     List<FeedPosition> feedHeads =
         heads.computeIfAbsent(position.author(), unused -> new ArrayList<>());
-    if (previous != null) {
-      feedHeads.remove(previous.position);
+    int index = previous == null ? -1 : feedHeads.indexOf(previous.position);
+    if (index < 0) {
+      feedHeads.add(position);
+    } else {
+      feedHeads.set(index, position);
     }
-    feedHeads.add(position);
   }
 
   @Override

@@ -47,7 +47,7 @@ class RandomFaultTest {
               device.store.getPendingChannels().isEmpty() || damagedStores.contains(device.store))
           .isTrue();
     }
-    // After damage, an author waits 5 minutes for own messages that every holder has lost too.
+    // After a loss, an author waits 5 minutes for own messages that every holder has lost too.
     fleet.advanceTime(300_000);
 
     for (FakeDevice device : fleet.devices) {
@@ -80,6 +80,7 @@ class RandomFaultTest {
       device.restart();
     } else if (kind < 88) {
       device.restartWithEmptyDisk();
+      damagedStores.add(device.store);
     } else if (kind < 92) {
       device.store.isDiskFull = false;
       device.getLog().truncateRanges(fleet.random.nextInt(device.getLog().getRanges().size() + 1));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.replication.RecruitFrame;
@@ -207,6 +208,41 @@ class SavingTest {
 
     assertThat(author.getHolders(postId)).hasSize(3);
     assertThat(author.getLog().getHeads()).singleElement().matches(head -> head.sequence() == 2);
+  }
+
+  @Test
+  void remembersOwnMessagesThatItHadNoTimeToFetch() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(author.authenticator, null, 14, 100));
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(25);
+    author.disconnect();
+
+    fleet.linkToAll(author, addBystanders(3, DeviceClass.LAPTOP));
+    author.postMessage();
+    fleet.advanceTime(30_000);
+
+    assertThat(author.getLog().getMessageCount()).isZero();
+  }
+
+  @Test
+  void keepsPostsInOrderOnItsOwnBranchAfterFork() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(author.authenticator, null, 14, 100));
+    fleet.linkToAll(author, addBystanders(3, DeviceClass.LAPTOP));
+    author.postMessage();
+    fleet.advanceTime(3_000);
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(3_000);
+
+    for (int index = 0; index < 2; index++) {
+      author.postMessage();
+      fleet.advanceTime(1_000);
+    }
+
+    assertThat(laptops.get(0).getLog().getHeads())
+        .extracting(FeedPosition::sequence)
+        .containsExactly(14L, 3L);
   }
 
   @Test

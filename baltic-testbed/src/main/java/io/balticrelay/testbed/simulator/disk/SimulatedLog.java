@@ -279,8 +279,10 @@ final class SimulatedLog implements ChannelLog {
         unsignedMessages.set(last.getAncestor(sequence).bitIndex, sequence < last.sequence);
       }
       List<StoredMessage> newHeads = new ArrayList<>(previousHeads);
-      newHeads.removeIf(last::includes);
-      newHeads.add(last);
+      newHeads.replaceAll(head -> last.includes(head) ? last : head);
+      if (!newHeads.contains(last)) {
+        newHeads.add(last);
+      }
       setHeads(last.branch.feed, List.copyOf(newHeads));
     }
 
