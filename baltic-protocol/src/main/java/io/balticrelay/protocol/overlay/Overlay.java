@@ -1,18 +1,12 @@
 package io.balticrelay.protocol.overlay;
 
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.MemberId;
 import java.util.Collection;
 
 /** What messaging needs from the membership. */
 public interface Overlay {
   /** Returns this member's descriptor. */
   PeerDescriptor getDescriptor();
-
-  /** Unused; to be removed with its last override. */
-  default MemberId getLeader(ChannelId channel) {
-    return getDescriptor().id();
-  }
 
   /**
    * Sets the channels that this member follows or replicates. The membership keeps about four links

@@ -13,6 +13,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.overlay.Neighbor;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,35 @@ class OverlayTest {
     List<TestMember> crew = List.of(members.get(3), members.get(150), members.get(290));
     crew.forEach(
         member -> member.membership.setCarriedChannels(List.of(ChannelId.fromName("rare"))));
+    network.runFor(ISOLATION_LIMIT_MILLIS);
+    assertThat(countComponents(crew)).isOne();
+  }
+
+  @Test
+  void connectsManyCrewsOfTwoWithAFewFramesForEachSearch() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMembers(2, PUBLIC, LAPTOP);
+    List<List<TestMember>> crews = new ArrayList<>();
+    while (crews.size() < 150) {
+      crews.add(network.addMembers(2, CONE, LAPTOP, "crew" + crews.size()));
+    }
+    network.runFor(ISOLATION_LIMIT_MILLIS);
+    assertThat(crews).allMatch(crew -> countComponents(crew) == 1);
+    assertThat(sumCounter(network, "searches_forwarded"))
+        .isLessThan(10 * sumCounter(network, "searches_sent"));
+  }
+
+  @Test
+  void brokersALinkWhileAnInviteBetweenTheSameTwoIsStillOpen() {
+    TestNetwork network = new TestNetwork(1);
+    TestMember contact = network.addMember(PUBLIC, LAPTOP);
+    contact.isRunning = false;
+    List<TestMember> crew = network.addMembers(2, SYMMETRIC, PHONE, "alpha");
+    Membership inviter = crew.get(0).membership;
+    inviter.completeInvite(crew.get(1).membership.acceptInvite(inviter.createInvite()));
+    network.runFor(10_000);
+    assertThat(countComponents(crew)).isEqualTo(2);
+    contact.start();
     network.runFor(ISOLATION_LIMIT_MILLIS);
     assertThat(countComponents(crew)).isOne();
   }

@@ -1,0 +1,53 @@
+# Joining, and keeping the overlay random under the broker rule
+
+## Problem
+
+HyParView's join is a set of six-hop random walks, each ending in a direct dial. Here each hop of a walk is a handshake
+(about 180 ms for a phone), so a faithful join would cost a second before the first useful link, on the path that the
+headline measures. Linking only to neighbors' neighbors is quick, but a graph model showed that it destroys the overlay.
+
+## Design
+
+Link at once to what contacts propose, and randomize later. Contacts can propose a random sample because laptops keep a
+rotating signaling connection to one of them ("standby"). A ticket between two members that are already connected turns
+that connection into the link.
+
+## Each part alone
+
+Simulated: `churn30`, 8,000 devices, 150 s, seed 5, about 1,000 returns, one run each, at commit `2e86508` with one
+constant changed at a time. In so short a run the churn is compressed into 22 s, which saturates the public members, so
+the overall p99 (22 to 29 s, all symmetric NATs) says nothing about the membership. The cone p99 does.
+
+| Variant | Excess p50 (s) | Cone p99 (s) | First link p50/p99 (s) | Live p50 (ms) | Mean degree | Clustering | Offers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| All parts | 1.73 | 2.79 | 0.91/1.28 | 143 | 19.1 | 0.037 | 160,902 |
+| One contact at a time instead of four | 1.90 | 4.56 | 1.13/4.39 | 141 | 19.9 | 0.038 | 202,085 |
+| No standby laptops | 1.84 | 3.20 | 0.92/1.32 | 141 | 19.4 | 0.036 | 175,307 |
+| No 700 ms wait for preferred peers | 1.79 | 2.98 | 0.95/1.37 | 141 | 19.2 | 0.035 | 169,303 |
+| No random walks | 1.71 | 3.11 | 0.91/1.29 | 166 | 15.7 | 0.083 | 69,936 |
+| A second public carrier dialed after 400 ms instead of 1 s | 1.71 | 3.06 | 0.93/1.26 | 142 | 19.1 | 0.037 | 161,278 |
+
+The last row changes nothing that cone devices do, so its 0.27 s is the noise of that column. First-link times include an
+assumed process start of 0.5 s.
+
+- Racing contacts is the one large gain: 3 s at the p99 of the first link, when 30% of the contacts are dead.
+- Standby gains 0.1 s at the median. I had expected more: a contact's own neighbors already cover most channels.
+- Walks halve the clustering and gain 23 ms of live latency, but more than double the handshakes and add 3.4 links per
+  member. Most of that was phones, which made one walk per channel although their contact-proposed links were random
+  already. Phones now walk only to replace a link that closes a triangle.
+- The earlier redial was a wrong guess and is not in the code: symmetric phones wait for bandwidth, not for links.
+
+## Faults that tests found
+
+- **Phones retried a full public member forever.** They wanted laptops as neighbors, and the only laptops were two
+  contacts: 85 offers a minute among 42 idle members. Phones now take a public member's slot only below their target.
+- **One contact cannot reveal a symmetric NAT.** The type comes from comparing two observers. With one, the device kept
+  offering direct links, and others counted it as a reliable neighbor (14 of 400 random-fault seeds). It now acts as
+  symmetric while its punches fail and a relay exists, and the retry delay for a peer doubles.
+- **A member with only relayed links lost touch with its relays.** It then had no relay to offer and, after a rebind, no
+  fresh address (25 of 1,000 seeds, 3 of them promise violations). It now keeps one connection to a public member.
+- **A rebind that the link survives went unnoticed.** Real Linux NATs showed this and the simulator did not. Peers now
+  repeat the observed address when it changes.
+- **A contact that moved was lost to members that were not dialing contacts** (seed 746). The move is now gossiped.
+- A review found that a failed invite blocked brokered offers between the same two for ten minutes, that a neighbor on
+  the same LAN could make a laptop believe it was public, and that one member could fill a broker's queue to another.
