@@ -44,3 +44,17 @@ in the background, every 5 s while the node has no link.
 
 Clients find a node's HTTP address in a file of its data directory. After a crash, that file would send the token to
 whichever program took the port. A process id in the file can be reused, so the node holds a lock on the file instead.
+
+## Posting lines and reading over HTTP
+
+`baltic bench api --messages 50000 --authors 100` (1 KB payloads) showed the command line far behind the library. It made
+one request and one sync for each line, and decoded and encoded every line that it printed. Pipelining requests would not
+help, because order requires serving them one at a time. So `/lines` takes a batch, with one idempotency key for each
+line, which keeps a retry safe however the lines are grouped. Two alternating runs, on a loaded machine, with 20 minutes
+of other commits between the versions (the library's own posting rate doubled in that time):
+
+| Per second | Before | After | Change |
+| --- | --- | --- | --- |
+| `post --lines` | 259, 195 | 1,273, 1,008 | Batches of up to 64 KB |
+| HTTP reading | 61,709, 55,462 | 81,292, 69,136 | The disk thread reads the next batch during the encoding |
+| `tail --json` | 39,980, 37,012 | 77,363, 67,216 | The above, and copying bytes without decoding |

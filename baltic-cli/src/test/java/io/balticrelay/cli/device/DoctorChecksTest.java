@@ -1,0 +1,70 @@
+package io.balticrelay.cli.device;
+
+import static io.balticrelay.cli.TestClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.DeviceClass;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DoctorChecksTest {
+  @ParameterizedTest
+  @CsvSource({
+    "connected, cone, 3, 1, ''",
+    "connected, public, 3, 0, ''",
+    "connected, symmetric, 3, 1, nat WARNING",
+    "connected, cone, 2, 0, links WARNING|contacts WARNING",
+    "joining, cone, 0, 1, links ERROR|nat WARNING",
+    "offline, public, 0, 1, links ERROR"
+  })
+  void advisesOnLinksContactsAndNat(
+      String state, String natType, int linkCount, int contactCount, String expectedProblems) {
+    String status =
+        String.format(
+            "{\"state\":\"%s\",\"natType\":\"%s\",\"links\":%s,\"contacts\":%s}",
+            state,
+            natType,
+            Collections.nCopies(linkCount, "{}"),
+            Collections.nCopies(contactCount, "\"h:1\""));
+
+    assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status))))
+        .isEqualTo(expectedProblems);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, ERROR", "100, WARNING", "2000, OK"})
+  void gradesTheFreeSpace(long freeMebibytes, Finding.Level expectedLevel) {
+    assertThat(DirectoryChecks.checkFreeSpace(freeMebibytes << 20).level())
+        .isEqualTo(expectedLevel);
+  }
+
+  @Test
+  void reportsAReadableIdentityAndAnInvalidConfiguration(@TempDir Path dataDirectory)
+      throws IOException {
+    Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE).save(dataDirectory);
+    Files.setPosixFilePermissions(
+        dataDirectory.resolve("identity"), PosixFilePermissions.fromString("rwxr-xr-x"));
+    Files.writeString(dataDirectory.resolve("identity/contacts"), "no-port\n");
+
+    assertThat(describeProblems(DirectoryChecks.checkDirectory(dataDirectory)))
+        .startsWith("permissions ERROR|configuration ERROR");
+  }
+
+  private static String describeProblems(List<Finding> findings) {
+    return String.join(
+        "|",
+        findings.stream()
+            .filter(finding -> finding.level() != Finding.Level.OK)
+            .map(finding -> finding.check() + " " + finding.level())
+            .toList());
+  }
+}
