@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator.faults;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.simulator.Convergence;
 import io.balticrelay.testbed.simulator.Problems;
@@ -94,12 +95,27 @@ public final class RandomFaultRun {
         device.getStore().failNextSync();
       } else if (device.isRunning() && !workload.getChannelNames().isEmpty()) {
         int channel = random.nextInt(workload.getChannelNames().size());
-        output.accept(prefix + "is damaged in " + workload.getChannelNames().get(channel));
-        device
-            .getStore()
-            .damageLog(
-                simulation.getDirectory().getChannelId(channel), new Random(random.nextLong()));
+        Random damageRandom = new Random(random.nextLong());
+        if (hasRedundantHistory(simulation, channel)) {
+          output.accept(prefix + "is damaged in " + workload.getChannelNames().get(channel));
+          device
+              .getStore()
+              .damageLog(simulation.getDirectory().getChannelId(channel), damageRandom);
+        }
       }
     }
+  }
+
+  /**
+   * Returns whether two disks hold the history of {@code channel}. A workload declares its history
+   * saved however few devices hold it, and no protocol survives damage to the only copy.
+   */
+  private boolean hasRedundantHistory(Simulation simulation, int channel) {
+    ChannelId channelId = simulation.getDirectory().getChannelId(channel);
+    int historyCount = workload.getMessages(channel).getHistoryCount();
+    return simulation.getDevices().stream()
+            .filter(device -> device.getDisk().getLog(channelId).getMessageCount() >= historyCount)
+            .count()
+        >= 2;
   }
 }
