@@ -34,6 +34,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -279,6 +280,38 @@ class QuicTransportTest {
     dialer.transport.close().syncUninterruptibly();
 
     assertThat(packetCount).hasValueLessThan(100);
+  }
+
+  @Test
+  void keepsWorkingAfterClosesInEveryStateUnderLossAndStalls() throws InterruptedException {
+    Random random = new Random(11);
+    dialerTap.isDropped = packet -> random.nextInt(4) == 0;
+    acceptorTap.isDropped = dialerTap.isDropped;
+    List<Connection> open = new ArrayList<>();
+    for (int nonce = 0; nonce < 300; nonce++) {
+      open.add(acceptor.openLink(nonce, dialer, false));
+      open.add(dialer.openLink(nonce, acceptor, true));
+      dialer.run(
+          () -> {
+            open.get(random.nextInt(open.size()))
+                .send(
+                    TestFrame.createRandom(
+                        Lane.values()[random.nextInt(3)], random.nextInt(150_000), 0));
+            LockSupport.parkNanos(random.nextInt(20) == 0 ? 50_000_000 : 0);
+            while (open.size() > random.nextInt(60)) {
+              open.remove(random.nextInt(open.size())).close();
+            }
+          });
+      acceptor.frames.clear();
+      dialer.frames.clear();
+    }
+    dialer.run(() -> open.forEach(Connection::close));
+    dialerTap.isDropped = packet -> false;
+    acceptorTap.isDropped = packet -> false;
+    List.of(dialer.connected, dialer.frames, acceptor.connected, acceptor.frames)
+        .forEach(Collection::clear);
+
+    assertExchangesFrames(dialer.dialContact(acceptor));
   }
 
   @Test
