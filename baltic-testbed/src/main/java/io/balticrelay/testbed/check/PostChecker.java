@@ -65,10 +65,12 @@ final class PostChecker {
 
   private static void checkRefetch(
       MergedRecord run, int device, DeviceRecord.MessageEvent refetch) {
+    long postMicros = run.workload.getMessages(refetch.channel()).getTimeMicros(refetch.index());
     DeviceRecord.OwnPost post = run.findPost(refetch.channel(), refetch.index());
     if (post != null
         && post.savedMicros() <= refetch.timeMicros()
-        && post.holders().contains(device)) {
+        && post.holders().contains(device)
+        && run.getTimeline(device).findDiskLossTime(postMicros) > refetch.timeMicros()) {
       run.getFindings()
           .add(
               Finding.LOST,

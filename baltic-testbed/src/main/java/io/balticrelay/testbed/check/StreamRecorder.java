@@ -39,7 +39,7 @@ final class StreamRecorder {
 
   private long storedCount;
 
-  /** The last time in which the process was dead, if the disk has survived it. */
+  /** The last time in which the process was dead. */
   private @Nullable Interval downtime;
 
   StreamRecorder(RecorderContext context, int channel) {
@@ -78,10 +78,6 @@ final class StreamRecorder {
         context.timeline().findIntervals(nowMicros, state -> !state.isRunning()).stream()
             .filter(interval -> interval.startMicros() < interval.endMicros())
             .reduce((earlier, later) -> later)
-            .filter(
-                last ->
-                    context.timeline().getState(last.startMicros()).diskGeneration()
-                        == diskGeneration)
             .orElse(null);
   }
 

@@ -51,7 +51,7 @@ class StreamCheckTest {
 
   private void restartDevice(int device, Event.Disk disk) {
     builder.addEvent(new Event.Offline(toMicros(152), device, Event.OfflineMode.KILL));
-    builder.addOnline(toMicros(155), device, disk);
+    builder.addOnline(toMicros(152.5), device, disk);
   }
 
   @Test
@@ -188,6 +188,17 @@ class StreamCheckTest {
     assertFindings(run.createReport());
     deliverMessage(102, 101, 102);
     assertFindings(run.createReport(), "lost");
+  }
+
+  @Test
+  void acceptsRefetchByAHolderThatLostItsDiskBetweenTwoKills() {
+    restartDevice(2, Event.Disk.EMPTY);
+    builder.addEvent(new Event.Offline(toMicros(152.6), 2, Event.OfflineMode.KILL));
+    builder.addOnline(toMicros(153), 2, Event.Disk.INTACT);
+    startRun();
+    openStream(0, 0, 0);
+    IntStream.range(0, 103).forEach(index -> deliverMessage(index + 1L, index, index + 1L));
+    assertFindings(run.createReport());
   }
 
   @Test
