@@ -30,7 +30,6 @@ public final class Firewall {
   volatile @Nullable EventLoop eventLoop;
   private volatile boolean isSilent;
   private volatile Predicate<InetSocketAddress> isPartitioned = address -> false;
-  private volatile long lossSeed;
 
   /** Creates a firewall whose further external ports are ephemeral. */
   public Firewall(NatBehavior behavior) {
@@ -54,22 +53,16 @@ public final class Firewall {
     this.behavior = behavior;
     this.firstPort = firstPort;
     this.portCount = portCount;
-    lossSeed = firstPort;
   }
 
   /** Returns the packet handler for one socket. */
   public ChannelHandler createHandler() {
-    return new FirewallHandler(this, lossSeed);
+    return new FirewallHandler(this, /* lossSeed= */ firstPort);
   }
 
   /** Returns the event loop of the latest handler's socket. */
   public EventLoop getEventLoop() {
     return Objects.requireNonNull(eventLoop, "no socket has used this firewall yet");
-  }
-
-  /** Seeds the packet loss of later handlers. The default is {@code firstPort}. */
-  public void setLossSeed(long seed) {
-    lossSeed = seed;
   }
 
   /** A link with a delay needs a firewall at every peer, since the receiver applies the delay. */
