@@ -5,7 +5,7 @@ import io.balticrelay.protocol.channel.NodeContext;
 
 /**
  * Limits a device's eager children across all channels. The limit grows while it is in use, and
- * halves each second in which the access link is congested.
+ * halves each second in which the access link is overloaded.
  */
 public final class ChildBudget {
   private static final int INITIAL_LAPTOP_LIMIT = 48;
@@ -27,7 +27,7 @@ public final class ChildBudget {
   public void updateLimit() {
     context.raiseCounter(Counter.MAX_EAGER_CHILDREN, childCount);
     context.raiseCounter(Counter.MAX_CHILDREN_OVER_BUDGET, childCount - limit);
-    if (context.getAccessLink().isCongested()) {
+    if (context.getAccessLink().isOverloaded()) {
       limit = Math.max(1, Math.min(limit, childCount) / 2);
     } else if (limit < initialLimit || childCount >= limit) {
       limit = Math.min(initialLimit * MAX_GROWTH_FACTOR, limit + 1 + limit / 8);

@@ -59,6 +59,7 @@ final class RootedTree implements TreePolicy {
   private @Nullable RouteFrame advertisedRoute;
   private long lastParentPushMillis;
   private int repairCount;
+  private long demotedUntilMillis;
 
   private static final class Edge {
     final ChannelPeer peer;
@@ -271,7 +272,10 @@ final class RootedTree implements TreePolicy {
     PeerDescriptor self = context.getOverlay().getDescriptor();
     long rankClass = self.isLaptop() ? 0 : 2;
     rankClass += self.natType() == NatType.CONE ? 0 : 1;
-    rankClass += context.getAccessLink().wasCongestedWithin(ROOT_DEMOTION_MILLIS) ? 4 : 0;
+    if (context.getAccessLink().isOverloaded()) {
+      demotedUntilMillis = context.getTimeMillis() + ROOT_DEMOTION_MILLIS;
+    }
+    rankClass += context.getTimeMillis() < demotedUntilMillis ? 4 : 0;
     long order = (self.id().value() ^ channel.getId().value()) * 0x9E3779B97F4A7C15L;
     return (rankClass << RANK_CLASS_SHIFT) | (order >>> (Long.SIZE - RANK_CLASS_SHIFT));
   }

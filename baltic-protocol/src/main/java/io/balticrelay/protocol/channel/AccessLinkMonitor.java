@@ -11,7 +11,12 @@ public final class AccessLinkMonitor {
   private static final int CONGESTED_DELAY_MILLIS = 300;
   private static final int CONGESTED_QUEUE_BYTES = 96 * 1024;
 
-  private boolean isQueueing;
+  /** One stall of the process inflates every round-trip estimate for a sample or two. */
+  private static final int MIN_SAMPLE_COUNT = 3;
+
+  private static final int OVERLOAD_SAMPLE_COUNT = 6;
+
+  private int consecutiveCount;
   private long lastCongestionMillis = Long.MIN_VALUE / 2;
   private long lastSampleMillis;
 
@@ -25,16 +30,21 @@ public final class AccessLinkMonitor {
         queueingLinkCount++;
       }
     }
-    isQueueing = queueingLinkCount > 1 && 2 * queueingLinkCount > links.size();
+    boolean isQueueing = queueingLinkCount > 1 && 2 * queueingLinkCount > links.size();
+    consecutiveCount = isQueueing ? consecutiveCount + 1 : 0;
     lastSampleMillis = nowMillis;
-    if (isQueueing) {
+    if (isCongested()) {
       lastCongestionMillis = nowMillis;
     }
   }
 
-  /** Returns whether the latest sample found congestion. */
   public boolean isCongested() {
-    return isQueueing;
+    return consecutiveCount >= MIN_SAMPLE_COUNT;
+  }
+
+  /** Returns whether congestion has outlasted the time that children need to find other parents. */
+  public boolean isOverloaded() {
+    return consecutiveCount >= OVERLOAD_SAMPLE_COUNT;
   }
 
   public boolean wasCongestedWithin(int millis) {

@@ -18,10 +18,13 @@ public final class CatchUpTracker {
   /** How long to wait for further carriers if no peer is caught up itself. */
   private static final int SETTLE_MILLIS = 1_000;
 
-  /** A backlog of more than this many messages is worth a further source. */
-  private static final int LARGE_BACKLOG_COUNT = 4_096;
+  /** A backlog that takes longer at the present rate is worth a further source. */
+  private static final int SLOW_BACKLOG_SECONDS = 15;
 
-  private static final int MIN_LAPTOP_SOURCE_COUNT = 4;
+  /** Behind a symmetric NAT the sources are few and shared, so they are the usual bottleneck. */
+  private static final int SYMMETRIC_SLOW_BACKLOG_SECONDS = 5;
+
+  private static final int MAX_SOURCE_COUNT = 8;
 
   private final Channel channel;
   private final NodeContext context;
@@ -30,6 +33,7 @@ public final class CatchUpTracker {
   private long lastPeerAddedMillis;
   private long settledSinceMillis = -1;
   private boolean isSyncRunning;
+  private long previousDueCount;
 
   /** Takes a {@code listener} that receives the previous state after each change. */
   public CatchUpTracker(Channel channel, MissingFeeds missingFeeds, Consumer<SyncState> listener) {
@@ -74,13 +78,21 @@ public final class CatchUpTracker {
     return missingFeeds.getDueCount() > MAX_DUE_COUNT;
   }
 
-  /** Asks for a further source if a large backlog has few. Called once a second. */
+  /** Asks for a further source if the backlog shrinks slowly. Called once a second. */
   public void requestSources() {
-    if (missingFeeds.getDueCount() > LARGE_BACKLOG_COUNT
+    long dueCount = missingFeeds.getDueCount();
+    long fetchedCount = previousDueCount - dueCount;
+    int slowSeconds =
+        context.getOverlay().getDescriptor().isSymmetric()
+            ? SYMMETRIC_SLOW_BACKLOG_SECONDS
+            : SLOW_BACKLOG_SECONDS;
+    if (previousDueCount > MAX_DUE_COUNT
+        && dueCount > fetchedCount * slowSeconds
         && channel.isWritable()
-        && channel.countLaptopPeers() < MIN_LAPTOP_SOURCE_COUNT) {
+        && channel.getPeers().size() < MAX_SOURCE_COUNT) {
       context.getOverlay().requestLink(channel.getId());
     }
+    previousDueCount = dueCount;
   }
 
   private void onSynced(@Nullable StoreException failure) {

@@ -95,9 +95,9 @@ public final class MissingFeeds {
   /** Records a peer's heads. Those of one author are adjacent and replace the earlier ones. */
   public void addOffers(ChannelPeer peer, List<FeedPosition> heads, boolean isDigest) {
     MemberId replacedAuthor = null;
-    // An eager peer announces only what it will not push.
+    // An eager peer announces only what it will not push, and without one no push comes.
     int timeoutMillis =
-        peer.isEager() && !isDigest
+        (peer.isEager() && !isDigest) || channel.countPeers(ChannelPeer::isEager) == 0
             ? GAP_TIMEOUT_MILLIS
             : pushTimeout.getMillis() + peer.getLink().getNeighbor().getRoundTripMillis();
     for (FeedPosition head : heads) {

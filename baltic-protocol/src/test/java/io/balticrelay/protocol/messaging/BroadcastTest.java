@@ -154,7 +154,9 @@ class BroadcastTest {
         Collections.max(laptops, Comparator.comparing(d -> d.getStatus().eagerPeers().size()));
 
     root.links.forEach(link -> link.roundTripMillis = 2_000);
-    fleet.advanceTime(4_000);
+    fleet.advanceTime(2_000);
+    assertThat(root.getStatus().eagerPeers()).as("after a short stall").hasSize(7);
+    fleet.advanceTime(6_000);
 
     assertThat(root.getStatus().eagerPeers()).hasSize(1);
     assertDeliveredEverywhere(postFromRandomDevices(10));

@@ -96,6 +96,31 @@ class MessagingFieldFailureTest {
     }
   }
 
+  /** Random-fault seed 2870, reduced: the author leaves between comparing and fetching its feed. */
+  @Test
+  void restoredAuthorThatIsInterruptedAtAnyTimeDoesNotForkItsFeed() {
+    for (int millis = 500; millis < 2000; millis += 50) {
+      Scenario scenario = new Scenario("interrupted-restore", 1, 40);
+      scenario.addLaptop(NatType.PUBLIC);
+      addLaptops(scenario, 4, CREW);
+      int author = scenario.addPhone(NatType.CONE, CREW);
+      scenario.addHistory(CREW, List.of(author), 1000);
+      scenario.addOffline(0, author, Event.OfflineMode.KILL);
+      scenario.addOnline(10, author, Event.Disk.EMPTY);
+      scenario.addPost(10, author, CREW, Scenario.POST_BYTES);
+      scenario.addOffline(10 + millis / 1000.0, author, Event.OfflineMode.GRACEFUL);
+      scenario.addOnline(20, author, Event.Disk.INTACT);
+      try (Simulation simulation = createSimulation(scenario)) {
+        finishCleanly(simulation);
+
+        assertThat(simulation.getDevice(1).getDisk().getLog(ChannelId.fromName(CREW)).getHeads())
+            .as("interrupted after %d ms", millis)
+            .extracting(FeedPosition::sequence)
+            .containsExactly(1001L);
+      }
+    }
+  }
+
   /** The same kind of fault without a restart: the author posts as its log loses its own feed. */
   @Test
   void authorWithADamagedLogDoesNotForkItsFeed() {
