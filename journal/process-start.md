@@ -101,3 +101,18 @@ thresholds cost 50 ms of CPU at start, with no change in wall time, and return 2
 
 `baltic status` took 359 ms (SD 16) while picocli built the model of all 20 subcommands, and takes 268 ms (SD 12) with
 only the named one (hyperfine, 10 runs).
+
+## Result
+
+At 8344b09, against a build from just before the `baseline` tag, at a load of 46 to 89:
+
+| Measure | Before | After |
+| --- | --- | --- |
+| First packet, ms (11 runs) | 826 (712-879) | 267 (250-307) |
+| CPU until then, ms | 1,442 | 429 |
+| First packet on one core (`taskset`, 5 runs), ms | 1,194 (1,140-1,195) | 430 (396-442) |
+| CPU until then, ms | 1,184 | 347 |
+
+On live traffic as above, three phones used 2.65, 2.72 and 2.72% of a core between 60 and 100 s after their start, with
+five links each and a peak RSS of 85 MiB. That includes the protocol's and the transport's own savings since the table
+above, and a later window.
