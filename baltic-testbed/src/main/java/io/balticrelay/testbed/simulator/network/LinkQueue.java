@@ -7,7 +7,7 @@ final class LinkQueue {
   private static final long MAX_DELAY_MICROS = 100_000;
 
   /** A slow link still queues this much. */
-  private static final int MIN_CAPACITY_BYTES = 16 * 1500;
+  private static final int MIN_CAPACITY_BYTES = 8 * 1500;
 
   private double microsPerByte;
   private double busyUntilMicros = Double.NEGATIVE_INFINITY;
