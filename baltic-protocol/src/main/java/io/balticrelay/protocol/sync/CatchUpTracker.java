@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.sync;
 
 import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.port.StoreException;
@@ -24,7 +25,9 @@ public final class CatchUpTracker {
   /** Behind a symmetric NAT the sources are few and shared, so they are the usual bottleneck. */
   private static final int SYMMETRIC_SLOW_BACKLOG_SECONDS = 5;
 
+  private static final int RAMP_SECONDS = 2;
   private static final int MAX_SOURCE_COUNT = 8;
+  private static final int FULL_DOWNLINK_DELAY_MILLIS = 5;
 
   private final Channel channel;
   private final NodeContext context;
@@ -34,6 +37,7 @@ public final class CatchUpTracker {
   private long settledSinceMillis = -1;
   private boolean isSyncRunning;
   private long previousDueCount;
+  private int behindSeconds;
 
   /** Takes a {@code listener} that receives the previous state after each change. */
   public CatchUpTracker(Channel channel, MissingFeeds missingFeeds, Consumer<SyncState> listener) {
@@ -86,13 +90,25 @@ public final class CatchUpTracker {
         context.getOverlay().getDescriptor().isSymmetric()
             ? SYMMETRIC_SLOW_BACKLOG_SECONDS
             : SLOW_BACKLOG_SECONDS;
-    if (previousDueCount > MAX_DUE_COUNT
+    behindSeconds = dueCount > MAX_DUE_COUNT ? behindSeconds + 1 : 0;
+    if (behindSeconds > RAMP_SECONDS
         && dueCount > fetchedCount * slowSeconds
         && channel.isWritable()
+        && !isDownlinkFull()
         && channel.getPeers().size() < MAX_SOURCE_COUNT) {
       context.getOverlay().requestLink(channel.getId());
     }
     previousDueCount = dueCount;
+  }
+
+  /** A full downlink delays every link, so one link without a queue points at slow sources. */
+  private boolean isDownlinkFull() {
+    for (Link link : context.getLinks()) {
+      if (link.getQueueingDelayMillis() < FULL_DOWNLINK_DELAY_MILLIS) {
+        return false;
+      }
+    }
+    return !context.getOverlay().getDescriptor().isSymmetric();
   }
 
   private void onSynced(@Nullable StoreException failure) {

@@ -21,14 +21,13 @@ import org.jspecify.annotations.Nullable;
  * gets no further request until it has answered.
  */
 public final class Downloader {
-  /** The limit on bytes that are requested or in verification, over all links. */
-  private static final int MAX_REQUESTED_BYTES = 8 * 1024 * 1024;
 
   private static final int REPAIR_MAX_BYTES = 128 * 1024;
   private static final int SMALL_BACKLOG_COUNT = 256;
   private static final int CHECK_INTERVAL_MILLIS = 50;
   private static final int ABANDON_TIMEOUT_MILLIS = 30_000;
   private static final int SCARCE_COST_MILLIS = 100;
+  private static final int RELAY_WORTHY_BYTES = 16 * 1024 * 1024;
   private static final int MIN_DIRECT_SOURCE_COUNT = 2;
 
   private final NodeContext context;
@@ -37,7 +36,7 @@ public final class Downloader {
   private final HeldRanges heldRanges = new HeldRanges();
   private final Alarm alarm;
   private long nextRequestId;
-  private int requestedBytes;
+  private final DeviceWindow deviceWindow = new DeviceWindow();
 
   /**
    * One channel's side of the downloader.
@@ -135,7 +134,7 @@ public final class Downloader {
         missingFeeds.getDueCount() > RequestFrame.MAX_REPAIR_MESSAGE_COUNT
             || !(download.channel().isCaughtUp() || source.isRefusingBulk(nowMillis));
     if (!source.isAvailable(isBulk, nowMillis)
-        || (isBulk && requestedBytes >= MAX_REQUESTED_BYTES)) {
+        || (isBulk && !deviceWindow.hasRoom(source.getLoadedLatencyMillis(), nowMillis))) {
       return false;
     }
     if (isBulk && isAvoidableRelay(download, peer)) {
@@ -172,7 +171,7 @@ public final class Downloader {
         new OpenRequest(
             download, peer, frame, pieces, estimatedBytes, source.window.getDeliveredBytes()));
     source.window.addRequestedBytes(estimatedBytes);
-    requestedBytes += estimatedBytes;
+    deviceWindow.addRequest(estimatedBytes, nowMillis);
     context.incrementCounter(
         isBulk ? Counter.CATCH_UP_REQUESTS_SENT : Counter.REPAIR_REQUESTS_SENT);
     context.getOverlay().retainLink(peer.getLink().getNeighbor());
@@ -180,9 +179,13 @@ public final class Downloader {
     return true;
   }
 
-  /** A relayed byte costs two uplinks, of which one is often that of a direct source. */
+  /**
+   * A relayed byte costs two uplinks, of which one is often that of a direct source. That pays only
+   * for a backlog that is too large for the few public carriers.
+   */
   private static boolean isAvoidableRelay(Download download, ChannelPeer peer) {
     return peer.getLink().getNeighbor().isRelayed()
+        && download.missingFeeds().getDueCount() * estimateMessageBytes(peer) < RELAY_WORTHY_BYTES
         && download
                 .channel()
                 .countPeers(
@@ -211,7 +214,9 @@ public final class Downloader {
         request.isAnswered = true;
         request.attemptedSpanCount = request.pieces.size();
         completeIfProcessed(source, request);
-      } else if (!request.isOverdue && silenceMillis > source.getTimeoutMillis(request)) {
+      } else if (!request.isOverdue
+          && silenceMillis > source.getTimeoutMillis(request)
+          && (!request.frame.isBulk() || silenceMillis > 2 * deviceWindow.getDrainMillis())) {
         context.incrementCounter(Counter.REQUESTS_OVERDUE);
         request.isOverdue = true;
         request.releasePieces();
@@ -226,6 +231,10 @@ public final class Downloader {
       return; // The request was abandoned, or the channel was reopened on this link.
     }
     context.addToCounter(Counter.FETCHED_MESSAGES, response.getPayloadCount());
+    deviceWindow.addDeliveredBytes(
+        response.getPayloadBytes()
+            + response.getPayloadCount() * SourceWindow.MESSAGE_OVERHEAD_BYTES,
+        context.getTimeMillis());
     source.recordResponse(request, response, context.getTimeMillis());
     IncomingRange.Origin origin =
         request.frame.isBulk() ? IncomingRange.Origin.CATCH_UP : IncomingRange.Origin.REPAIR;
@@ -281,6 +290,6 @@ public final class Downloader {
   private void closeRequest(Source source, OpenRequest request) {
     source.requests.remove(request);
     source.window.addRequestedBytes(-request.estimatedBytes);
-    requestedBytes -= request.estimatedBytes;
+    deviceWindow.removeRequest(request.estimatedBytes);
   }
 }

@@ -28,6 +28,12 @@ final class Source {
     this.window = new SourceWindow(link);
   }
 
+  /** Returns the target latency, or that of a round trip and a half with the present queues. */
+  int getLoadedLatencyMillis() {
+    return Math.max(
+        window.getTargetLatencyMillis(), link.getNeighbor().getRoundTripMillis() * 3 / 2);
+  }
+
   boolean isRefusingBulk(long nowMillis) {
     return nowMillis < bulkRetryMillis;
   }

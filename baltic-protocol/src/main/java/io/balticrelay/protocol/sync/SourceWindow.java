@@ -12,6 +12,8 @@ final class SourceWindow {
   static final int MESSAGE_OVERHEAD_BYTES = 24;
 
   private static final int MIN_BYTES = 16 * 1024;
+  private static final int MIN_REQUEST_BYTES = 14 * 1024;
+  private static final int SLOW_START_BYTES = 512 * 1024;
   private static final int INITIAL_BYTES = 128 * 1024;
   private static final int MAX_BYTES = 4 * 1024 * 1024;
   private static final int QUEUE_ALLOWANCE_MILLIS = 40;
@@ -36,7 +38,9 @@ final class SourceWindow {
 
   /** Returns the size of the next request. */
   int getRequestBytes() {
-    return Math.min(windowBytes / REQUESTS_PER_WINDOW, RequestFrame.MAX_BYTES_LIMIT / 2);
+    return Math.max(
+        MIN_REQUEST_BYTES,
+        Math.min(windowBytes / REQUESTS_PER_WINDOW, RequestFrame.MAX_BYTES_LIMIT / 2));
   }
 
   long getDeliveredBytes() {
@@ -53,7 +57,8 @@ final class SourceWindow {
 
   /** Adjusts the window after a request that took {@code latencyMillis}. */
   void addSample(long deliveredBytesAtStart, long latencyMillis) {
-    int targetMillis = getTargetLatencyMillis();
+    // Until the transport's slow start is over, answers are late although the path has room.
+    int targetMillis = getTargetLatencyMillis() * (deliveredBytes < SLOW_START_BYTES ? 2 : 1);
     long sampleBytes =
         (deliveredBytes - deliveredBytesAtStart) * targetMillis / Math.max(1, latencyMillis);
     // A fast answer to a small request says nothing against a larger window.

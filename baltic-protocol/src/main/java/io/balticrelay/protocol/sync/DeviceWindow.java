@@ -1,0 +1,60 @@
+package io.balticrelay.protocol.sync;
+
+/**
+ * Limits the bytes that are requested or in verification over all links. On a slow downlink, the
+ * smallest windows of many sources together would overflow its queue and starve the heartbeats.
+ */
+final class DeviceWindow {
+  private static final int MIN_BYTES = 48 * 1024;
+  private static final int MAX_BYTES = 8 * 1024 * 1024;
+  private static final double GAIN = 2.5;
+  private static final int RATE_PERIOD_MILLIS = 1_000;
+  private static final double MIN_BYTES_PER_MILLI = 16;
+
+  private int requestedBytes;
+  private long startMillis;
+  private long lastDeliveryMillis = Long.MIN_VALUE / 2;
+
+  /** The delivered bytes, decayed exponentially up to {@link #lastDeliveryMillis}. */
+  private double recentBytes;
+
+  void addRequest(int byteCount, long nowMillis) {
+    if (requestedBytes == 0 && nowMillis - lastDeliveryMillis > RATE_PERIOD_MILLIS) {
+      startMillis = nowMillis;
+      lastDeliveryMillis = nowMillis;
+      recentBytes = 0;
+    }
+    requestedBytes += byteCount;
+  }
+
+  void removeRequest(int byteCount) {
+    requestedBytes -= byteCount;
+  }
+
+  void addDeliveredBytes(int byteCount, long nowMillis) {
+    recentBytes = recentBytes * computeDecay(nowMillis - lastDeliveryMillis) + byteCount;
+    lastDeliveryMillis = nowMillis;
+  }
+
+  /** Returns whether a request to a source with {@code targetLatencyMillis} may be sent. */
+  boolean hasRoom(int targetLatencyMillis, long nowMillis) {
+    boolean isStarting = nowMillis - startMillis < 4L * targetLatencyMillis;
+    double limit = isStarting ? MAX_BYTES : GAIN * getBytesPerMilli() * targetLatencyMillis;
+    return requestedBytes < Math.max(MIN_BYTES, Math.min(MAX_BYTES, limit));
+  }
+
+  /** Returns how long all open requests take at the recent rate. None can be expected sooner. */
+  long getDrainMillis() {
+    return (long) (requestedBytes / getBytesPerMilli());
+  }
+
+  private double getBytesPerMilli() {
+    double periodMillis =
+        RATE_PERIOD_MILLIS * (1 - computeDecay(lastDeliveryMillis - startMillis + 1));
+    return Math.max(MIN_BYTES_PER_MILLI, recentBytes / periodMillis);
+  }
+
+  private static double computeDecay(long millis) {
+    return StrictMath.exp(-(double) millis / RATE_PERIOD_MILLIS);
+  }
+}
