@@ -1,5 +1,7 @@
 package io.balticrelay.protocol.handshake;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.net.InetSocketAddress;
@@ -56,9 +58,12 @@ public final class RelaySelector {
         && self.getTimeMillis() - lastFailureMillis < FAILURE_MEMORY_MILLIS;
   }
 
-  /** Asks a random public member to relay {@code nonce}. Returns its address, or null. */
+  /** Asks a public member to relay {@code nonce}, if possible one whose uplink does not already serve this member. Returns its address, or null. */
   @Nullable InetSocketAddress allocateRelay(long nonce) {
-    Session relay = self.pickRandom(sessions.getPublicSessions());
+    List<Session> candidates = sessions.getPublicSessions();
+List<Session> idle = new ArrayList<>(candidates);
+idle.removeIf(session -> session.getRole() == Session.Role.LINK);
+Session relay = self.pickRandom(idle.isEmpty() ? candidates : idle);
     if (relay == null) {
       return null;
     }

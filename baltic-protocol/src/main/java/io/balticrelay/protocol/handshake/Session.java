@@ -47,7 +47,8 @@ public final class Session {
   private long expiryMillis;
   private @Nullable InetSocketAddress observedAddress;
   private @Nullable InetSocketAddress reportedAddress;
-  private boolean isClosed;
+  private boolean isPeerCongested;
+private boolean isClosed;
 
   Session(
       Connection connection, Role role, boolean isInitiator, boolean isRelayed, long startMillis) {
@@ -165,11 +166,16 @@ public final class Session {
   }
 
   /** Renews the lease. */
-  public void setReceiveMillis(long receiveMillis) {
+  void setReceiveMillis(long receiveMillis) {
     this.receiveMillis = receiveMillis;
   }
 
-  /** Returns false if the peer has exceeded its rate of control frames. */
+  /** Returns what the peer's last heartbeat said about its access link. */
+public boolean isPeerCongested() { return isPeerCongested; }
+
+public void setPeerCongested(boolean isPeerCongested) { this.isPeerCongested = isPeerCongested; }
+
+/** Returns false if the peer has exceeded its rate of control frames. */
   public boolean tryAcquireFrame(long nowMillis) {
     return frameBudget.tryAcquire(nowMillis, true);
   }

@@ -23,13 +23,17 @@ public final class SessionTable {
   /** The silence after which a connection is dropped, before allowing for the round trip. */
   public static final int LEASE_MILLIS = 4000;
 
-  private static final int MAX_LEASE_EXTENSION_MILLIS = 4000;
+  /** The lease while either end is congested: a new link would cost it more than waiting does. */
+private static final int CONGESTED_LEASE_MILLIS = 12_000;
+
+private static final int MAX_LEASE_EXTENSION_MILLIS = 4000;
   private static final int MAX_CONTROL_QUEUE_BYTES = 1 << 20;
   private static final int INITIATOR_IDLE_MILLIS = 1500;
   private static final int ACCEPTOR_IDLE_MILLIS = 20_000;
 
   private final LocalMember self;
   private final Consumer<Session> closeListener;
+private final CongestionDetector congestion;
   private final Map<Connection, Session> sessionsByConnection = new LinkedHashMap<>();
   private final Map<MemberId, Session> links = new HashMap<>();
   private final Map<MemberId, Session> auxiliaries = new LinkedHashMap<>();
@@ -38,6 +42,7 @@ public final class SessionTable {
   public SessionTable(LocalMember self, Consumer<Session> closeListener) {
     this.self = self;
     this.closeListener = closeListener;
+this.congestion = new CongestionDetector(self);
   }
 
   /** Registers an established connection and greets its peer. */
@@ -129,7 +134,16 @@ public final class SessionTable {
     return selected;
   }
 
-  /** Returns whether {@code session} has not missed two heartbeats. */
+  /** Renews the lease of {@code session}, on which a frame has arrived. */
+public void renewLease(Session session) {
+if (!isResponsive(session) && !session.isPeerCongested()) { congestion.recordResumption(sessionsByConnection.size()); }
+session.setReceiveMillis(self.getTimeMillis());
+}
+
+/** Returns whether this member's own access link has lately been overloaded. */
+public boolean isCongested() { return congestion.isCongested(); }
+
+/** Returns whether {@code session} has not missed two heartbeats. */
   public boolean isResponsive(Session session) {
     return self.getTimeMillis() - session.getReceiveMillis() < LEASE_MILLIS / 2 + 500;
   }
@@ -147,7 +161,7 @@ public final class SessionTable {
       if (stallMillis < LEASE_MILLIS) {
         session.setReceiveMillis(Math.min(nowMillis, session.getReceiveMillis() + stallMillis));
       }
-      long overdueMillis = nowMillis - session.getReceiveMillis() - LEASE_MILLIS;
+      long overdueMillis = nowMillis - session.getReceiveMillis() - (isCongested() || session.isPeerCongested() ? CONGESTED_LEASE_MILLIS : LEASE_MILLIS);
       if ((overdueMillis > 0
               && overdueMillis
                   > Math.min(MAX_LEASE_EXTENSION_MILLIS, connection.getRoundTripMillis()))

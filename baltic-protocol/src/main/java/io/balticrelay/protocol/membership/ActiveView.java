@@ -27,6 +27,7 @@ final class ActiveView {
   private static final int LAPTOP_BASE_CAPACITY = 25;
   private static final int CAPACITY_PER_CHANNEL = 5;
   private static final int MAX_CAPACITY = 512;
+private static final int CONGESTED_CAPACITY = 24;
 
   /** A public member's separate capacity for the members that can reach nobody else. */
   private static final int SYMMETRIC_CAPACITY = 192;
@@ -102,9 +103,9 @@ final class ActiveView {
     changedMembers.add(link.getPeer());
   }
 
-  /** Tells all neighbors what has changed since the last call. */
+  /** Tells all neighbors what has changed since they were last told. A congested hub defers it. */
   void publishChanges() {
-    if (changedMembers.isEmpty()) {
+    if (changedMembers.isEmpty() || (sessions.isCongested() && links.size() > CONGESTED_CAPACITY && changedMembers.size() < MAX_CAPACITY)) {
       return;
     }
     List<PeerDescriptor> added = new ArrayList<>();
@@ -168,9 +169,8 @@ final class ActiveView {
   /** Refuses an offer of low priority if no slot is free, and names neighbors to try instead. */
   @Nullable Refusal checkCapacity(Offer offer, PendingHandshakes pending) {
     PeerDescriptor peer = offer.offerer();
-    if (offer.purpose() != Offer.Purpose.LOW_PRIORITY
-        || links.containsKey(peer.id())
-        || countFreeSlots(peer) > pending.countReservedSlots(other -> sharesSlots(other, peer))) {
+    boolean hasRoom = countFreeSlots(peer) > pending.countReservedSlots(other -> sharesSlots(other, peer)) && (!sessions.isCongested() || usesSymmetricSlot(peer) || links.size() < CONGESTED_CAPACITY);
+if (offer.purpose() != Offer.Purpose.LOW_PRIORITY || links.containsKey(peer.id()) || hasRoom) {
       return null;
     }
     List<PeerDescriptor> alternatives = new ArrayList<>();

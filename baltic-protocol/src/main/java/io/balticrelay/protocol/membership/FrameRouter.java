@@ -75,12 +75,11 @@ final class FrameRouter implements Transport.Listener {
     if (session == null) {
       return;
     }
-    long nowMillis = parts.self.getTimeMillis();
-    session.setReceiveMillis(nowMillis);
+    parts.sessions.renewLease(session);
     PeerDescriptor peer = session.getDescriptor();
     if (frame.getLane() != Lane.CONTROL) {
       deliverData(session, frame);
-    } else if (!session.tryAcquireFrame(nowMillis)) {
+    } else if (!session.tryAcquireFrame(parts.self.getTimeMillis())) {
       parts.sessions.close(session);
     } else if (frame instanceof Hello hello) {
       onHello(session, hello);

@@ -15,9 +15,9 @@ final class Heartbeats {
   /** Batches the extra heartbeats that spread a change of leader. */
   private static final int TRIGGER_DELAY_MILLIS = 50;
 
-  // Routes to the leader avoid the members that leave often or that a walk reaches only by relay.
+  // Routes to the leader avoid the members that leave often, are congested, or need a relay.
   private static final int PHONE_DISTANCE = 4;
-  private static final int SYMMETRIC_DISTANCE = 8;
+  private static final int UNRELIABLE_DISTANCE = 8;
 
   private final Components parts;
   private boolean isTriggered;
@@ -66,7 +66,7 @@ final class Heartbeats {
         parts.activeView.findNextHop(parts.election.getLeader(Scopes.MEMBERSHIP), List.of());
     PeerDescriptor own = parts.self.getDescriptor();
     int ownDistance =
-        (own.isLaptop() ? 1 : PHONE_DISTANCE) + (own.isSymmetric() ? SYMMETRIC_DISTANCE : 0);
+        (own.isLaptop() ? 1 : PHONE_DISTANCE) + (own.isSymmetric() || parts.sessions.isCongested() ? UNRELIABLE_DISTANCE : 0);
     return next == null
         ? Heartbeat.MAX_DISTANCE
         : Math.min(Heartbeat.MAX_DISTANCE, next.leaderDistance + ownDistance);
@@ -75,7 +75,7 @@ final class Heartbeats {
   private void send(Session session, int leaderDistance) {
     PeerDescriptor peer = session.getDescriptor();
     if (peer != null && session.getRole() == Session.Role.LINK) {
-      session.send(new Heartbeat(parts.election.getBeacons(peer), leaderDistance));
+      session.send(new Heartbeat(parts.election.getBeacons(peer), leaderDistance, parts.sessions.isCongested()));
       return;
     }
     Beacon beacon =
@@ -83,11 +83,12 @@ final class Heartbeats {
             ? getStableBeacon()
             : null;
     session.send(
-        new Heartbeat(beacon == null ? List.of() : List.of(beacon), Heartbeat.MAX_DISTANCE));
+        new Heartbeat(beacon == null ? List.of() : List.of(beacon), Heartbeat.MAX_DISTANCE, parts.sessions.isCongested()));
   }
 
   void onHeartbeat(Session session, PeerDescriptor peer, Heartbeat heartbeat) {
-    Link link = session.getRole() == Session.Role.LINK ? parts.activeView.get(peer.id()) : null;
+    session.setPeerCongested(heartbeat.isCongested());
+Link link = session.getRole() == Session.Role.LINK ? parts.activeView.get(peer.id()) : null;
     for (Beacon beacon : heartbeat.beacons()) {
       boolean isMembership = beacon.scope().equals(Scopes.MEMBERSHIP);
       if (link != null) {

@@ -100,8 +100,8 @@ final class LinkPlanner {
   /** Returns whether the scope is still waiting for preferred peers. */
   private boolean fillScope(ChannelId scope, List<PeerDescriptor> peers) {
     PeerDescriptor own = self.getDescriptor();
-    int target = LinkTargets.getTarget(own, scope);
-    int totalTarget = Math.max(target, getRequestedCount(scope));
+    int target = sessions.isCongested() ? LinkTargets.MINIMUM_TARGET : LinkTargets.getTarget(own, scope);
+int totalTarget = Math.max(target, getRequestedCount(scope));
     LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
     if (sessions.getAll().isEmpty()
         || (coverage.backboneCount() >= target && coverage.totalCount() >= totalTarget)) {
@@ -120,7 +120,11 @@ final class LinkPlanner {
     deficit.scanIntervalMillis = Math.min(MAX_SCAN_INTERVAL_MILLIS, 2 * deficit.scanIntervalMillis);
     boolean needsHighPriority = !activeView.hasLink(scope);
     List<Route> candidates = findCandidates(scope);
-    int dialCount = 0;
+    // The public carriers of a busy channel are shared by all its members behind symmetric NATs, so
+// further sources are reached through public members that do not carry it.
+boolean prefersRelay = own.isSymmetric() && totalTarget > target && dialer.knowsRelay(scope);
+int directTarget = prefersRelay ? target : totalTarget;
+int dialCount = 0;
     for (Tier tier : Tier.values()) {
       for (Route route : candidates) {
         if (getTier(route.member()) != tier) {
@@ -129,14 +133,14 @@ final class LinkPlanner {
         int totalCount = coverage.totalCount() + dialCount;
         boolean isUseful =
             switch (tier) {
-              case PREFERRED -> totalCount < totalTarget || coverage.backboneCount() < target;
+              case PREFERRED -> totalCount < directTarget || coverage.backboneCount() < target;
               case PUBLIC ->
                   totalCount < totalTarget || (own.isLaptop() && coverage.backboneCount() < target);
               case PHONE -> totalCount < totalTarget;
               case RELAYED_LAPTOP, RELAYED_PHONE ->
                   totalCount < Math.max(LinkTargets.MINIMUM_TARGET, getRequestedCount(scope));
             };
-        if (!isUseful || (tier != Tier.PREFERRED && isWaiting && totalCount > 0)) {
+        if (!isUseful || (tier != Tier.PREFERRED && isWaiting && totalCount > 0 && !prefersRelay)) {
           break;
         }
         if (startLink(route, needsHighPriority && totalCount == 0)) {
@@ -146,8 +150,9 @@ final class LinkPlanner {
       }
       if (tier == Tier.PREFERRED && own.isSymmetric()) {
         int missingCount =
-            Math.max(target - coverage.backboneCount(), totalTarget - coverage.totalCount());
-        dialCount = dialer.dialCarriers(scope, missingCount, walker::isEligible);
+            Math.max(target - coverage.backboneCount(), directTarget - coverage.totalCount());
+dialCount = dialer.dialCarriers(scope, missingCount, walker::isEligible);
+if (prefersRelay && coverage.totalCount() < totalTarget && !dialer.prepareRelay(scope)) { return true; }
       }
     }
     deficit.scannedLinkCount = coverage.totalCount();
@@ -256,8 +261,7 @@ final class LinkPlanner {
   private List<PeerDescriptor> getLinkedPeers() {
     List<PeerDescriptor> peers = new ArrayList<>();
     for (Link link : activeView.getLinks()) {
-      if (sessions.isResponsive(link.session)) {
-        peers.add(link.getDescriptor());
+      if (sessions.isResponsive(link.session) || sessions.isCongested()) { peers.add(link.getDescriptor());
       }
     }
     return peers;

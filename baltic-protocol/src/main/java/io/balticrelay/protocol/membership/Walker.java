@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Walker {
   private static final int MAX_ATTEMPT_COUNT = 48;
-  private static final int MAX_AVOIDED_COUNT = 1024;
+  private static final int CONGESTED_ATTEMPT_COUNT = 12;
+private static final int MAX_AVOIDED_COUNT = 1024;
   private static final int FAILURE_RETRY_MILLIS = 2000;
   private static final int MAX_RETRY_DOUBLING_COUNT = 5;
   private static final int BASE_STEP_MILLIS = 250;
@@ -99,7 +100,7 @@ final class Walker {
   }
 
   boolean isBusy() {
-    return attempts.size() >= MAX_ATTEMPT_COUNT;
+    return attempts.size() >= (sessions.isCongested() ? CONGESTED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT);
   }
 
   boolean hasAttempts() {

@@ -1,0 +1,44 @@
+package io.balticrelay.protocol.handshake;
+
+
+/**
+ * Notices that this member's own access link is overloaded. Dead peers fall silent for good; under
+ * congestion, many peers fall silent and then resume.
+ */
+final class CongestionDetector {
+  private static final int WINDOW_MILLIS = 10_000;
+  private static final int MIN_RESUMED_COUNT = 6;
+
+  /** The inverse of the share of connections that must resume within one window. */
+  private static final int RESUMED_SHARE_DIVISOR = 10;
+
+  private static final int HOLD_MILLIS = 60_000;
+
+  private final LocalMember self;
+  private long windowStartMillis;
+  private int resumedCount;
+  private long congestedUntilMillis;
+
+  CongestionDetector(LocalMember self) {
+    this.self = self;
+  }
+
+  /** Records a frame that ended a long silence, on one of {@code connectionCount} connections. */
+  void recordResumption(int connectionCount) {
+    long nowMillis = self.getTimeMillis();
+    if (nowMillis - windowStartMillis > WINDOW_MILLIS) {
+      windowStartMillis = nowMillis;
+      resumedCount = 0;
+    }
+    if (++resumedCount >= Math.max(MIN_RESUMED_COUNT, connectionCount / RESUMED_SHARE_DIVISOR)) {
+      if (!isCongested()) {
+        self.increment(Counter.CONGESTION_PERIODS);
+      }
+      congestedUntilMillis = nowMillis + HOLD_MILLIS;
+    }
+  }
+
+  boolean isCongested() {
+    return self.getTimeMillis() < congestedUntilMillis;
+  }
+}
