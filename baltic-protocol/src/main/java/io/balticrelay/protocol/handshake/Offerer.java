@@ -40,12 +40,14 @@ public final class Offerer {
     boolean needsRelay =
         !isTargetPublic && !self.getDescriptor().isPublic() && relays.shouldOfferRelay(target);
     int timeoutMillis =
-        (int)
-            Math.min(
-                Offer.MAX_TIMEOUT_MILLIS,
-                BASE_TIMEOUT_MILLIS
-                    + (long) TIMEOUT_ROUND_TRIP_COUNT
-                        * broker.getConnection().getRoundTripMillis());
+        sessions.isCongested()
+            ? Offer.MAX_TIMEOUT_MILLIS
+            : (int)
+                Math.min(
+                    Offer.MAX_TIMEOUT_MILLIS,
+                    BASE_TIMEOUT_MILLIS
+                        + (long) TIMEOUT_ROUND_TRIP_COUNT
+                            * broker.getConnection().getRoundTripMillis());
     Offer offer =
         new Offer(
             nonce,

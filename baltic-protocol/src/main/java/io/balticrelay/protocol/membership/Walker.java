@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Walker {
   private static final int MAX_ATTEMPT_COUNT = 48;
-  private static final int CONGESTED_ATTEMPT_COUNT = 12;
-private static final int MAX_AVOIDED_COUNT = 1024;
+  private static final int CONGESTED_ATTEMPT_COUNT = 4;
+  private static final int MAX_AVOIDED_COUNT = 1024;
   private static final int FAILURE_RETRY_MILLIS = 2000;
   private static final int MAX_RETRY_DOUBLING_COUNT = 5;
   private static final int BASE_STEP_MILLIS = 250;
@@ -99,8 +99,9 @@ private static final int MAX_AVOIDED_COUNT = 1024;
     return attempts.containsKey(member) || pending.isLinkPending(member);
   }
 
-  boolean isBusy() {
-    return attempts.size() >= (sessions.isCongested() ? CONGESTED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT);
+  private boolean isBusy(Offer.Purpose purpose) {
+    boolean isOptional = sessions.isCongested() && purpose == Offer.Purpose.LOW_PRIORITY;
+    return attempts.size() >= (isOptional ? CONGESTED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT);
   }
 
   boolean hasAttempts() {
@@ -123,7 +124,7 @@ private static final int MAX_AVOIDED_COUNT = 1024;
 
   /** Starts to link to the member of {@code route}. Returns false if it is not eligible. */
   boolean startLink(Route route, Offer.Purpose purpose, Link.Origin origin) {
-    if (isBusy() || !isEligible(route.member().id())) {
+    if (isBusy(purpose) || !isEligible(route.member().id())) {
       return false;
     }
     Attempt attempt = new Attempt(route, purpose, origin);
@@ -185,7 +186,8 @@ private static final int MAX_AVOIDED_COUNT = 1024;
       dueMillis =
           self.getTimeMillis()
               + BASE_STEP_MILLIS
-              + (long) STEP_ROUND_TRIP_COUNT * broker.getConnection().getRoundTripMillis();
+              + (long) STEP_ROUND_TRIP_COUNT * broker.getConnection().getRoundTripMillis()
+              + (sessions.isCongested() ? SessionTable.LEASE_MILLIS : 0);
       if (nextHop == null) {
         offerer.sendOffer(broker, getTarget(), route.member().isPublic(), purpose, this);
       } else {
