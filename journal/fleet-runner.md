@@ -27,8 +27,7 @@ everything delivered was durable.
 nothing that is measured. The shard's own lateness in issuing events counts against the system, and is reported: at
 most 31 ms on a 32-core machine at load average 50, and 1,161 ms on a saturated one-core machine.
 
-**Devices are dealt to shards by class, NAT type and initial state.** Laptops and contacts cost about twice a phone's
-CPU time, so contiguous or random assignment would overload some one-core machines by chance.
+**Devices are assigned to shards by their estimated load over time.** See fleet-scale.md.
 
 **A partition is an allow list.** A device's firewall passes only the port blocks of its own group. With a block list, a
 machine's second address would have been a way round the partition.

@@ -17,7 +17,7 @@ import java.util.List;
 final class ShardBalancer {
   private static final int PERIOD_COUNT = 24;
 
-  // Relative CPU use while online; see journal/fleet-runner.md.
+  // Relative CPU use while online; see journal/fleet-scale.md.
   private static final int PHONE_LOAD = 2;
   private static final int LAPTOP_LOAD = 3;
   private static final int CONTACT_LOAD = 6;

@@ -1,0 +1,94 @@
+# From 10 to 100 one-core machines
+
+## Problem
+
+The target is 20 devices on each one-core, 4 GiB machine, with one process for each running device. About 7 are online
+at once. Memory was never the limit (at most 52%). CPU was.
+
+All figures are from real processes on cloud virtual machines (AMD EPYC, JDK 17). Their speed differs by up to a factor
+of two, their packets pass a user-space tunnel on the same core, at an MTU of 1,500, and each row is a single run.
+
+## 10 machines: saturation
+
+`phases`, 200 devices, 300 s, commit 6ed8379, with real power loss of one machine and later of all.
+
+The machines were 30% busy before the first post, and 96% (median) after it. A laptop took 10% of a core, a contact 12%
+and a phone 8%; the tunnel took 9% and the hypervisor stole 10%. A new JVM needed 1.6 s of CPU and got an eighth of a
+core, so process start took 15.7 s (p50). The checker reported 105 violations. Those that I read were all devices that
+were still starting or catching up. Three machines also logged an empty datagram, which stopped a node's uplink.
+
+I expected the protocol logic, signatures or syncs to dominate. A profile of 20 nodes showed otherwise: 78% of the time
+was the event loop, of which the protocol's frame handling was 4 points. The rest was a flat cost for each packet and
+each of a node's 350 wake-ups per second, with cold caches, because every process has its own compiled code.
+
+## What helped
+
+`steady`, 100 devices on five machines, 70 s. Variants ran at the same time on different machines.
+
+| Variant | Nodes' CPU time (s) | The same machines by default, or the default beside it | Verdict |
+| --- | --- | --- | --- |
+| `CompileThresholdScaling=0.05` | 247 | 264 | Small gain; the node's options now lower the thresholds |
+| `SCHED_BATCH` | 259 | 278 | Within the noise: the default itself gave 260 and 289 on one group |
+| Timer slack of 3 ms | 252 | 242 | No gain |
+| Transparent huge pages | 258 | 277 | Within the noise |
+| JDK 25 | 247 | 252 to 266 | Within the noise |
+| All 20 devices in one process | machines 47% to 76% busy | 58% to 93% busy | Excess 2 s instead of 11 to 25 s, but it is not the specified test |
+
+No setting of the machine was worth keeping. The gains came from the product: class-data sharing, announcements sent
+with the heartbeat, reused read buffers, and one timer for both emulated link delays.
+
+A wrong turn: right after the last three changes landed, the 70 s test looked *worse* (65% to 100% busy). I had started
+160 busy cores in the same cluster, the warm-up had been cut short by a late start, and 70 s is mostly compilation. The
+same build over 170 s was 32% to 74% busy from 90 s on. That bad run was still useful: starved receivers declared their
+sources overdue and fetched 285,000 messages where 110,000 were missing.
+
+Dealing devices by class had left machines with 5 to 10 processes at the same moment. `ShardBalancer` now evens out an
+estimate of the load in each of 24 periods. Its weights (phone 2, laptop 3, contact and return 6) are rough, and I did
+not measure its gain alone.
+
+## A wedge that only overload showed
+
+The first runs of the five workloads on 300 processes each used too few cores (54% to 86% busy). In three of them, four
+processes stopped answering while their native memory grew to 8 to 15 GB. The report pointed at them through
+`max_process_rss_kb`, and the trace showed one stopping inside a burst of closes. Two attempts to reproduce it by
+starving a local fleet, and one with random pauses, failed. The transport's own test then found it: closing an
+unconfirmed QUIC connection with an overdue probe timer sent acknowledgements forever.
+
+## 100 machines
+
+`phases`, 2,000 devices, 720 s, commit 63cd22b. In addition to the workload's scheduled kills, five machines really lost
+power at `t` = 485 s for 20 s, and their shards resumed. All 100 summaries came back, the largest with 19 KB. The merged
+report is `docs/reports/phases-2000-devices-100-machines.json`.
+
+| Phase | Machines busy (mean) | `catch_up_excess_s` p50 / p99 | Healthy `live_delivery_ms` p50 / p99 | Longest `isolation_s` |
+| --- | --- | --- | --- | --- |
+| Steady, with eight-hour returns | 50% to 59% | 9.1 / 102.8 | 186 / 602 | 11.8 |
+| 30% churn | 53% to 77% | 10.1 / 46.1 | 215 / 922 | 24.9 |
+| Power loss | 53% to 57% | 8.6 / 40.1 | 185 / 528 | 24.5 |
+| Partition | 64% to 70% | 28.8 / 55.8 | 233 / 4,293 | 20.5 |
+| Recovery | 52% to 53% | 9.3 / 25.4 | 205 / 2,245 | 9.2 |
+
+The busiest machine averaged 76%. Nothing was lost, reordered, duplicated or corrupt, and nobody was isolated for 30 s.
+**Promise 2 was missed**: 21 `incomplete_after_60_s`, which is 7 of the 16 phones that fetch 355 MB, in three channels
+each. They took up to 134 s. A repeat of the first 280 s on commit 3e494f3, after the repeated fetches were fixed, left
+the count at 21.
+
+The cause is the shared core. During such a return the machine is saturated: the phone's event loop takes 27%, crypto
+threads 10%, disk threads 9% and the tunnel 13%, and the other nodes take most of the rest. The median return shows the
+same: process start takes 2.1 to 2.7 s, against 0.56 s on half-idle eight-core machines, and the transfer exceeds its
+bound by 4.4 to 6.5 s, against 0.7 s. The test network's own round trip is 2 ms. To pass on this hardware, a return has
+to cost about half the CPU time per byte, or live traffic has to leave more of the core.
+
+## 1,000 machines: not run
+
+The 100-machine step still has violations, so the next was not taken. On one core, a shard of the 20,000-device workload
+prepares in 25 s, with 625 MB of disk and a heap of 768 MB. The plan costs about 470 core-hours:
+
+| Minute | Step |
+| --- | --- |
+| 0 to 11 | Start the machines. Generate `phases` with 20,000 devices once (2 MB), and ship it with the build. |
+| 11 to 13 | Copy the build outside any directory that is updated, and run `--prepare-only`, which also builds the class archive. |
+| 13 | Start the shards with `--start-at` at minute 15. Only the 50 machines that will lose power need the slower disk that can lose it. |
+| 14 to 15 | Warm-up. Consider `--warm-up-s 120`: above 256 machines this test network delays the first packet to a new peer. |
+| 15 to 27 | The run. Cut the power of 50 machines at `t` = 485 s, and repeat their commands 20 s later. |
+| 27 to 29 | Collect the summaries (about 20 MB), release the machines, and merge. |
