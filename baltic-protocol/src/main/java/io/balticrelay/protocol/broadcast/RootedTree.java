@@ -91,7 +91,7 @@ final class RootedTree implements TreePolicy {
   public boolean isNearby(ChannelPeer peer) {
     RouteFrame own = advertisedRoute;
     RouteFrame other = getEdge(peer).route;
-    if (own == null || other == null || own.rootRank() != other.rootRank()) {
+    if (own == null || other == null || parent != nextHop || own.rootRank() != other.rootRank()) {
       return false;
     }
     int commonCount = 0;
@@ -185,7 +185,10 @@ final class RootedTree implements TreePolicy {
     Edge previousHop = nextHop;
     nextHop = selectNextHop(ownRank);
     boolean isRouteChanged = advertiseRoute(ownRank);
-    if (parent == null || context.getTimeMillis() < parent.suspectedUntilMillis) {
+    if (context.getAccessLink().isSaturated()) {
+      graftAlarm.cancel();
+      setParent(null);
+    } else if (parent == null || context.getTimeMillis() < parent.suspectedUntilMillis) {
       setParent(nextHop);
     } else if (parent != nextHop) {
       // While routes converge, the old tree still carries messages.
@@ -281,11 +284,12 @@ final class RootedTree implements TreePolicy {
   }
 
   private int getForwardingCost() {
+    boolean isPoorForwarder =
+        context.getAccessLink().isSaturated()
+            || context.getAccessLink().wasCongestedWithin(CONGESTION_MEMORY_MILLIS);
     return (context.isLaptop() ? 0 : PHONE_COST)
         + (channel.isCaughtUp() ? 0 : CATCHING_UP_COST)
-        + (context.getAccessLink().wasCongestedWithin(CONGESTION_MEMORY_MILLIS)
-            ? CONGESTED_COST
-            : 0);
+        + (isPoorForwarder ? CONGESTED_COST : 0);
   }
 
   private static int getLinkCost(Edge edge) {

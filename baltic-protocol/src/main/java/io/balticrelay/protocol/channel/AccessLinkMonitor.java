@@ -1,41 +1,76 @@
 package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.wire.Lane;
+import java.util.Arrays;
 import java.util.Collection;
 
 /**
  * Detects congestion of the device's own access link. A device is not told its link speed, but if
- * most of its links queue at once, the cause is at its end and not at one slow neighbor.
+ * most of its links queue at once, the cause is at its end and not at one slow neighbor. The
+ * reference is the device's own earlier round trips, since a link that opens during congestion
+ * never sees an empty queue.
  */
 public final class AccessLinkMonitor {
-  private static final int CONGESTED_DELAY_MILLIS = 300;
+  private static final int CONGESTED_DELAY_MILLIS = 200;
   private static final int CONGESTED_QUEUE_BYTES = 96 * 1024;
+
+  /** The number of samples over which the reference follows a lasting increase. */
+  private static final double DRIFT_SAMPLE_COUNT = 200;
 
   /** One stall of the process inflates every round-trip estimate for a sample or two. */
   private static final int MIN_SAMPLE_COUNT = 3;
 
   private static final int OVERLOAD_SAMPLE_COUNT = 6;
+  private static final int BEHIND_MESSAGE_COUNT = 128;
+  private static final int RECOVERY_MILLIS = 20_000;
 
+  private double referenceMillis = Double.MAX_VALUE;
   private int consecutiveCount;
   private long lastCongestionMillis = Long.MIN_VALUE / 2;
+  private long saturatedUntilMillis;
   private long lastSampleMillis;
 
-  /** Called once a second. */
-  public void sampleLinks(Collection<Link> links, long nowMillis) {
-    int queueingLinkCount = 0;
-    for (Link link : links) {
-      link.sampleRoundTrip();
-      if (link.getQueueingDelayMillis() > CONGESTED_DELAY_MILLIS
-          || link.getNeighbor().getQueuedBytes(Lane.LIVE) > CONGESTED_QUEUE_BYTES) {
-        queueingLinkCount++;
-      }
-    }
-    boolean isQueueing = queueingLinkCount > 1 && 2 * queueingLinkCount > links.size();
-    consecutiveCount = isQueueing ? consecutiveCount + 1 : 0;
+  /** The pushed payload bytes received, less the catch-up bytes in both directions, of late. */
+  private long liveSurplusBytes;
+
+  /** Counts payload bytes that were pushed to the device, or that a catch-up moved. */
+  public void recordPayload(Lane lane, int byteCount) {
+    liveSurplusBytes += lane == Lane.BULK ? -byteCount : byteCount;
+  }
+
+  /** Called once a second, with the messages that are announced and missing in all channels. */
+  public void sampleLinks(Collection<Link> links, long missingCount, long nowMillis) {
+    consecutiveCount = isQueueing(links) ? consecutiveCount + 1 : 0;
     lastSampleMillis = nowMillis;
     if (isCongested()) {
       lastCongestionMillis = nowMillis;
     }
+    if (missingCount > BEHIND_MESSAGE_COUNT
+        && (isSaturated() || (isOverloaded() && liveSurplusBytes > 0))) {
+      saturatedUntilMillis = nowMillis + RECOVERY_MILLIS;
+    }
+    liveSurplusBytes -= liveSurplusBytes / 4;
+  }
+
+  private boolean isQueueing(Collection<Link> links) {
+    int[] roundTripMillis = new int[links.size()];
+    int index = 0;
+    int backloggedCount = 0;
+    for (Link link : links) {
+      link.sampleRoundTrip();
+      roundTripMillis[index++] = link.getNeighbor().getRoundTripMillis();
+      backloggedCount +=
+          link.getNeighbor().getQueuedBytes(Lane.LIVE) > CONGESTED_QUEUE_BYTES ? 1 : 0;
+    }
+    if (links.size() < 2) {
+      return false;
+    }
+    Arrays.sort(roundTripMillis);
+    int quartileMillis = roundTripMillis[links.size() / 4];
+    referenceMillis = Math.min(referenceMillis, quartileMillis);
+    referenceMillis += (quartileMillis - referenceMillis) / DRIFT_SAMPLE_COUNT;
+    return quartileMillis - referenceMillis > CONGESTED_DELAY_MILLIS
+        || 2 * backloggedCount > links.size();
   }
 
   public boolean isCongested() {
@@ -45,6 +80,15 @@ public final class AccessLinkMonitor {
   /** Returns whether congestion has outlasted the time that children need to find other parents. */
   public boolean isOverloaded() {
     return consecutiveCount >= OVERLOAD_SAMPLE_COUNT;
+  }
+
+  /**
+   * Returns whether the link is too slow for the channels' live traffic, so that the device takes
+   * no pushes and requests at its own pace. This begins when pushes overload the link and the
+   * device is behind, and lasts until it has kept up for a while.
+   */
+  public boolean isSaturated() {
+    return lastSampleMillis < saturatedUntilMillis;
   }
 
   public boolean wasCongestedWithin(int millis) {

@@ -14,6 +14,7 @@ import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.channel.LeaveFrame;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.PeerLimit;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.MemberId;
@@ -58,6 +59,7 @@ final class ChannelSession implements Publisher.Host {
   private final Publisher publisher;
   private final Recruiter recruiter;
   private final Handover handover;
+  private final PeerLimit peerLimit;
   private final HoldResponder holdResponder;
   private @Nullable DigestExchange digestExchange;
 
@@ -72,7 +74,8 @@ final class ChannelSession implements Publisher.Host {
     receiver = new RangeReceiver(channel, missingFeeds, shared.downloader(), this::onAppended);
     tracker = new CatchUpTracker(channel, missingFeeds, this::onSyncStateChanged);
     publisher = new Publisher(channel, this);
-    recruiter = new Recruiter(channel, publisher);
+    peerLimit = new PeerLimit(channel, publisher::hasPendingPosts);
+    recruiter = new Recruiter(channel, publisher, shared.recruitBudget());
     handover = new Handover(channel, publisher, shared.carriedChannels());
     holdResponder = new HoldResponder(channel, shared.carriedChannels(), handover::isRunning);
     shared
@@ -111,6 +114,18 @@ final class ChannelSession implements Publisher.Host {
         channel.isCaughtUp(),
         eagerPeers,
         lazyPeers);
+  }
+
+  /** Returns the announced messages that the channel lacks and will fetch. */
+  long getMissingCount() {
+    return channel.isWritable() ? missingFeeds.getMissingCount() : 0;
+  }
+
+  /** Opens the channel on {@code link}, unless either end is saturated and can do without. */
+  void invitePeer(Link link) {
+    if (peerLimit.allowsInvitation(link)) {
+      openPeer(link);
+    }
   }
 
   /** Opens the channel on {@code link}, unless it is open. */
@@ -152,7 +167,7 @@ final class ChannelSession implements Publisher.Host {
   /** Leaves the channel on every link. */
   void close() {
     for (ChannelPeer peer : new ArrayList<>(channel.getPeers())) {
-      peer.send(new LeaveFrame(channel.getId()));
+      peer.send(new LeaveFrame(channel.getId(), 0));
       closePeer(peer.getLink());
     }
     shared.downloader().removeDownload(channel);
@@ -167,7 +182,10 @@ final class ChannelSession implements Publisher.Host {
       case FrameTypes.GOSSIP -> onGossip(peer, (GossipFrame) frame);
       case FrameTypes.IHAVE -> onIHave(peer, (IHaveFrame) frame);
       case FrameTypes.STATUS -> onStatus(peer, (StatusFrame) frame);
-      case FrameTypes.LEAVE -> closePeer(link);
+      case FrameTypes.LEAVE -> {
+        closePeer(link);
+        peerLimit.recordLeave(link, ((LeaveFrame) frame).retryMillis());
+      }
       case FrameTypes.SUMMARY -> vectorExchange.onSummary(peer, (SummaryFrame) frame);
       case FrameTypes.HEADS -> {
         vectorExchange.onHeads(peer, (HeadsFrame) frame);
@@ -299,6 +317,9 @@ final class ChannelSession implements Publisher.Host {
 
   /** Runs the tasks of each second. Returns true if the channel need no longer be carried. */
   boolean runMaintenance() {
+    for (ChannelPeer peer : peerLimit.dismissSurplusPeers()) {
+      closePeer(peer.getLink());
+    }
     broadcaster.flushAnnouncements();
     onProgress();
     tree.updateTree();

@@ -21,6 +21,7 @@ import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.replication.CarriedChannels;
 import io.balticrelay.protocol.replication.RecruitFrame;
+import io.balticrelay.protocol.replication.Recruiter;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.sync.Downloader;
 import io.balticrelay.protocol.sync.SummaryFrame;
@@ -67,6 +68,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
             new Uploader(context),
             new ChildBudget(context),
             new CarriedChannels(context),
+            Recruiter.createBudget(),
             () -> announceAlarm.scheduleWithin(ANNOUNCE_DELAY_MILLIS),
             listener);
     ports.store().setDamageListener(this::onLogDamaged);
@@ -177,13 +179,14 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     if (link == null || !(frame instanceof ChannelFrame channelFrame)) {
       return;
     }
+    context.getAccessLink().recordPayload(frame.getLane(), frame.getPayloadBytes());
     ChannelSession session = sessions.get(channelFrame.channel());
     if (frame instanceof RecruitFrame recruit) {
       onRecruit(link, recruit, session);
     } else if (session != null) {
       session.onFrame(link, channelFrame);
     } else if (frame instanceof SummaryFrame && !link.isLiveLaneFull()) {
-      link.send(new LeaveFrame(channelFrame.channel()));
+      link.send(new LeaveFrame(channelFrame.channel(), 0));
     }
   }
 
@@ -250,14 +253,19 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     for (ChannelId channel : link.getNeighbor().getDescriptor().channels()) {
       ChannelSession session = sessions.get(channel);
       if (session != null) {
-        session.openPeer(link);
+        session.invitePeer(link);
       }
     }
   }
 
   @Override
   public void onHeartbeat() {
-    context.getAccessLink().sampleLinks(context.getLinks(), context.getTimeMillis());
+    context
+        .getAccessLink()
+        .sampleLinks(
+            context.getLinks(),
+            sessions.values().stream().mapToLong(ChannelSession::getMissingCount).sum(),
+            context.getTimeMillis());
     shared.childBudget().updateLimit();
     shared.carriedChannels().enforceQuota();
     for (ChannelSession session : new ArrayList<>(sessions.values())) {

@@ -225,7 +225,9 @@ public final class Publisher {
     long nowMillis = context.getTimeMillis();
     long nextMillis = nowMillis + RETRY_MILLIS;
     int maxDelayMillis =
-        unsavedPosts.size() > LARGE_BACKLOG_COUNT ? BACKLOG_RETRY_MILLIS : RETRY_MILLIS;
+        unsavedPosts.size() > LARGE_BACKLOG_COUNT || context.getAccessLink().isSaturated()
+            ? BACKLOG_RETRY_MILLIS
+            : RETRY_MILLIS;
     List<FeedPosition> positions = new ArrayList<>();
     for (FeedPosition position : getOldestPositions()) {
       UnsavedPost unsaved = Objects.requireNonNull(unsavedPosts.get(position));

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.handshake.TokenBucket;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
@@ -20,8 +21,16 @@ public final class Recruiter {
   /** How long the membership may search for an existing carrier before a neighbor is recruited. */
   private static final int SEARCH_MILLIS = 1_500;
 
-  /** A replica of a channel with many carriers is a last resort: it fetches a long history. */
+  /** More laptops than replicas alone would provide, so that the channel has many followers. */
+  private static final int LARGE_LAPTOP_COUNT = 5;
+
+  /**
+   * In a large channel a replica is a last resort. It fetches a long history, and the cause of the
+   * shortage is more likely the device's own link.
+   */
   private static final int LARGE_CHANNEL_SEARCH_MILLIS = 15_000;
+
+  private static final int LARGE_CHANNEL_MEMORY_MILLIS = 600_000;
 
   /** How long a post may wait although there are enough carriers, which may have full disks. */
   private static final int STUCK_POST_MILLIS = 5_000;
@@ -31,40 +40,65 @@ public final class Recruiter {
   private static final int REPEAT_MILLIS = 20_000;
   private static final int MAX_CARRIER_COUNT = 8;
 
+  /** The neighbors that are asked for one post before the budget applies to a small channel too. */
+  private static final int FREE_ASK_COUNT = 9;
+
   private final Channel channel;
   private final NodeContext context;
   private final Publisher publisher;
+  private final TokenBucket budget;
   private final Map<MemberId, Long> askedMillis = new HashMap<>();
   private long nextAttemptMillis;
   private long lastWellReplicatedMillis;
+  private long largeUntilMillis;
+  private int askedCount;
 
-  public Recruiter(Channel channel, Publisher publisher) {
+  /** Takes the {@code budget} that all channels of the device share. */
+  public Recruiter(Channel channel, Publisher publisher, TokenBucket budget) {
     this.channel = channel;
     this.context = channel.getContext();
     this.publisher = publisher;
+    this.budget = budget;
     this.lastWellReplicatedMillis = context.getTimeMillis();
   }
 
-  /** Called once a second, and when a post may have been sequenced. */
+  /** Returns the rate limit on recruits that are unlikely to help: 6 at once, then 2 a minute. */
+  public static TokenBucket createBudget() {
+    return new TokenBucket(2.0 / 60, 6);
+  }
+
+  /** Called once a second. */
   public void recruitCarriers() {
     long nowMillis = context.getTimeMillis();
-    if (!channel.isCaughtUp() || channel.getLog().getMessageCount() == 0 || isWellReplicated()) {
+    int laptopCount = estimateLaptopCount();
+    if (laptopCount >= LARGE_LAPTOP_COUNT) {
+      largeUntilMillis = nowMillis + LARGE_CHANNEL_MEMORY_MILLIS;
+    }
+    if (!channel.isCaughtUp()
+        || channel.getLog().getMessageCount() == 0
+        || laptopCount >= Publisher.HOLDER_COUNT) {
       lastWellReplicatedMillis = nowMillis;
     }
+    long unsavedMillis = publisher.getUnsavedMillis();
+    askedCount = unsavedMillis < SEARCH_MILLIS ? 0 : askedCount;
     if (nowMillis < nextAttemptMillis) {
       return;
     }
     int peerCount = channel.getPeers().size();
     int shortage = Publisher.HOLDER_COUNT - peerCount;
-    long unsavedMillis = publisher.getUnsavedMillis();
     if (unsavedMillis >= 0 && shortage > 0) {
       context.getOverlay().requestLink(channel.getId());
-      if (unsavedMillis > (isWellReplicated() ? LARGE_CHANNEL_SEARCH_MILLIS : SEARCH_MILLIS)
-          || (peerCount == 0 && channel.isSettled())) {
+      boolean isSearchOver =
+          isLarge()
+              ? unsavedMillis > LARGE_CHANNEL_SEARCH_MILLIS
+              : unsavedMillis > SEARCH_MILLIS || (peerCount == 0 && channel.isSettled());
+      if (isSearchOver) {
         askNeighbors(shortage, false);
       }
     } else if (unsavedMillis > STUCK_POST_MILLIS && peerCount < MAX_CARRIER_COUNT) {
-      context.getOverlay().requestLink(channel.getId());
+      if (!context.getAccessLink().isSaturated()) {
+        context.getOverlay().requestLink(channel.getId());
+      }
       if (unsavedMillis > STUCK_POST_MILLIS + LARGE_CHANNEL_SEARCH_MILLIS) {
         askNeighbors(1, false);
       }
@@ -75,8 +109,12 @@ public final class Recruiter {
     }
   }
 
-  /** Returns whether this device or a peer is linked to enough laptops, counting itself. */
-  private boolean isWellReplicated() {
+  private boolean isLarge() {
+    return context.getTimeMillis() < largeUntilMillis;
+  }
+
+  /** Returns the most laptops that this device or a peer is linked to, counting itself. */
+  private int estimateLaptopCount() {
     int laptopCount = channel.countLaptopPeers() + (context.isLaptop() ? 1 : 0);
     for (ChannelPeer peer : channel.getPeers()) {
       StatusFrame status = peer.getStatus();
@@ -85,7 +123,7 @@ public final class Recruiter {
         laptopCount = Math.max(laptopCount, peerLaptopCount);
       }
     }
-    return laptopCount >= Publisher.HOLDER_COUNT;
+    return laptopCount;
   }
 
   private void askNeighbors(int count, boolean isLaptopRequired) {
@@ -101,6 +139,9 @@ public final class Recruiter {
     }
     candidates.sort((left, right) -> Integer.compare(getCost(left), getCost(right)));
     for (Link link : candidates.subList(0, Math.min(count, candidates.size()))) {
+      if ((isLarge() || ++askedCount > FREE_ASK_COUNT) && !budget.tryAcquire(nowMillis, true)) {
+        return;
+      }
       askedMillis.put(link.getId(), nowMillis);
       link.send(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes()));
       nextAttemptMillis = nowMillis + ANSWER_TIMEOUT_MILLIS + link.getBaseRoundTripMillis();

@@ -103,6 +103,9 @@ public final class CatchUpTracker {
 
   /** A full downlink delays every link, so one link without a queue points at slow sources. */
   private boolean isDownlinkFull() {
+    if (context.getAccessLink().isSaturated()) {
+      return true;
+    }
     for (Link link : context.getLinks()) {
       if (link.getQueueingDelayMillis() < FULL_DOWNLINK_DELAY_MILLIS) {
         return false;

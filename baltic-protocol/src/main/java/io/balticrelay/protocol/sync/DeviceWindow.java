@@ -6,6 +6,7 @@ package io.balticrelay.protocol.sync;
  */
 final class DeviceWindow {
   private static final int MIN_BYTES = 48 * 1024;
+  private static final int MIN_SATURATED_BYTES = 8 * 1024;
   private static final int MAX_BYTES = 8 * 1024 * 1024;
   private static final double GAIN = 2.5;
   private static final int RATE_PERIOD_MILLIS = 1_000;
@@ -36,11 +37,22 @@ final class DeviceWindow {
     lastDeliveryMillis = nowMillis;
   }
 
-  /** Returns whether a request to a source with {@code targetLatencyMillis} may be sent. */
-  boolean hasRoom(int targetLatencyMillis, long nowMillis) {
+  int getRequestedBytes() {
+    return requestedBytes;
+  }
+
+  /** Returns the limit for a request to a source with {@code targetLatencyMillis}. */
+  int getLimit(int targetLatencyMillis, long nowMillis) {
     boolean isStarting = nowMillis - startMillis < 4L * targetLatencyMillis;
     double limit = isStarting ? MAX_BYTES : GAIN * getBytesPerMilli() * targetLatencyMillis;
-    return requestedBytes < Math.max(MIN_BYTES, Math.min(MAX_BYTES, limit));
+    return (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, limit));
+  }
+
+  /** Returns a limit that keeps the downlink's queue short, at some cost in throughput. */
+  int getSaturatedLimit(int targetLatencyMillis) {
+    return (int)
+        Math.max(
+            MIN_SATURATED_BYTES, Math.min(MAX_BYTES, getBytesPerMilli() * targetLatencyMillis));
   }
 
   /** Returns how long all open requests take at the recent rate. None can be expected sooner. */

@@ -132,19 +132,23 @@ public final class Downloader {
     long nowMillis = context.getTimeMillis();
     boolean isBulk =
         missingFeeds.getDueCount() > RequestFrame.MAX_REPAIR_MESSAGE_COUNT
+            || context.getAccessLink().isSaturated()
             || !(download.channel().isCaughtUp() || source.isRefusingBulk(nowMillis));
+    int deviceLimit =
+        context.getAccessLink().isSaturated()
+            ? deviceWindow.getSaturatedLimit(source.window.getTargetLatencyMillis())
+            : deviceWindow.getLimit(source.getLoadedLatencyMillis(), nowMillis);
     if (!source.isAvailable(isBulk, nowMillis)
-        || (isBulk && !deviceWindow.hasRoom(source.getLoadedLatencyMillis(), nowMillis))) {
+        || (isBulk && deviceWindow.getRequestedBytes() >= deviceLimit)) {
       return false;
     }
+    int requestBytes = Math.min(source.window.getRequestBytes(), deviceLimit);
     if (isBulk && isAvoidableRelay(download, peer)) {
       return false;
     }
     int messageBytes = estimateMessageBytes(peer);
     int maxMessageCount =
-        isBulk
-            ? Math.max(1, source.window.getRequestBytes() / messageBytes)
-            : RequestFrame.MAX_REPAIR_MESSAGE_COUNT;
+        isBulk ? Math.max(1, requestBytes / messageBytes) : RequestFrame.MAX_REPAIR_MESSAGE_COUNT;
     List<Piece> pieces =
         missingFeeds.claimPieces(peer, maxMessageCount, isBulk && heldRanges.hasRoomForSplit());
     if (pieces.isEmpty()) {
@@ -161,9 +165,7 @@ public final class Downloader {
     }
     int maxBytes =
         isBulk
-            ? Math.min(
-                2 * Math.max(estimatedBytes, source.window.getRequestBytes()),
-                RequestFrame.MAX_BYTES_LIMIT)
+            ? Math.min(2 * Math.max(estimatedBytes, requestBytes), RequestFrame.MAX_BYTES_LIMIT)
             : REPAIR_MAX_BYTES;
     RequestFrame frame =
         new RequestFrame(download.channel().getId(), nextRequestId++, isBulk, maxBytes, spans);

@@ -139,7 +139,7 @@ public final class Uploader {
   }
 
   private int getSlotCount(Client client) {
-    if (context.getAccessLink().isCongested()) {
+    if (context.getAccessLink().isCongested() || context.getAccessLink().isSaturated()) {
       return 1;
     }
 
@@ -187,6 +187,9 @@ public final class Uploader {
     }
     context.addToCounter(Counter.SERVED_BYTES, frameBytes);
     RequestFrame request = job.request;
+    if (request.isBulk()) {
+      context.getAccessLink().recordPayload(Lane.BULK, frameBytes);
+    }
     boolean isLast = isCutShort || job.isFinished();
     link.send(
         new ResponseFrame(

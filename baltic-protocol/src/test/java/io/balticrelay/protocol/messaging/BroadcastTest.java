@@ -9,6 +9,7 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -160,6 +161,30 @@ class BroadcastTest {
 
     assertThat(root.getStatus().eagerPeers()).hasSize(1);
     assertDeliveredEverywhere(postFromRandomDevices(10));
+  }
+
+  @Test
+  void requestsAtItsOwnPaceWhilePushesOverloadItsLink() {
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(2_000);
+    phone.links.forEach(link -> link.roundTripMillis = 2_000);
+    phone.links.forEach(
+        link -> link.reverse.filter = frame -> frame.getLane() == Lane.BULK ? null : frame);
+    FakeFleet.storeRanges(laptops, fleet.createFeed(500, 100));
+
+    for (int index = 0; index < 15; index++) {
+      laptops.get(0).postMessage();
+      fleet.advanceTime(1_000);
+    }
+    assertThat(phone.getStatus().eagerPeers()).isEmpty();
+    phone.links.forEach(link -> link.roundTripMillis = 20);
+    phone.links.forEach(link -> link.reverse.filter = frame -> frame);
+    fleet.advanceTime(60_000);
+
+    assertThat(phone.getStatus().eagerPeers()).hasSize(1);
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(515);
   }
 
   @Test

@@ -246,6 +246,23 @@ class SavingTest {
   }
 
   @Test
+  void recruitsFewReplicasWhenNoAcknowledgementGetsThrough() {
+    List<FakeDevice> laptops = fleet.addMesh(6);
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(2_000);
+    laptops.forEach(laptop -> author.findLink(laptop).close());
+    fleet.linkToAll(author, addBystanders(40, DeviceClass.LAPTOP));
+    author.links.forEach(link -> link.reverse.filter = frame -> null);
+
+    author.postMessage();
+    fleet.advanceTime(120_000);
+
+    int recruitCount =
+        author.links.stream().mapToInt(link -> link.getSentFrames(RecruitFrame.class).size()).sum();
+    assertThat(recruitCount).isBetween(3, 10);
+  }
+
+  @Test
   void reportsFullDiskAndUnfollowedChannelToPoster() {
     List<StoreException> results = new ArrayList<>();
     author.store.isDiskFull = true;
