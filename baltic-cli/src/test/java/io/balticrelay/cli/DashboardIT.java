@@ -1,25 +1,21 @@
 package io.balticrelay.cli;
 
 import static io.balticrelay.cli.ProcessFleet.CHANNEL;
+import static io.balticrelay.cli.TestBrowser.startBrowser;
+import static io.balticrelay.cli.TestBrowser.waitForText;
 import static io.balticrelay.cli.TestClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.balticrelay.cli.ProcessFleet.Node;
-import java.io.File;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /**
  * Drives the dashboard in headless Chromium. Skipped unless Chromium and its driver are on PATH.
@@ -63,44 +59,5 @@ class DashboardIT {
     } finally {
       browser.quit();
     }
-  }
-
-  private static void waitForText(ChromeDriver browser, String elementId, String text) {
-    waitUntil(
-        elementId + " contains " + text,
-        () -> browser.findElement(By.id(elementId)).getText().contains(text));
-  }
-
-  private static ChromeDriver startBrowser() {
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(findProgram("chromium"))
-            .addArguments(
-                "--headless",
-                "--window-size=1280,960",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    return new ChromeDriver(
-        new ChromeDriverService.Builder()
-            .usingDriverExecutable(findProgram("chromedriver"))
-            .build(),
-        options);
-  }
-
-  private static File findProgram(String name) {
-    Optional<File> program =
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-            .map(directory -> new File(directory, name))
-            .filter(File::canExecute)
-            .findFirst();
-    assumeTrue(program.isPresent(), name + " is not on PATH");
-    return program.orElseThrow();
   }
 }
