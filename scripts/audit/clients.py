@@ -1,0 +1,152 @@
+"""HTTP clients that post, read and sample the status, and record each request's result."""
+
+from __future__ import annotations
+
+import base64
+import hashlib
+import itertools
+import json
+import os
+import random
+import threading
+import time
+from typing import Any
+
+from .nodes import REQUEST_ERRORS, Node
+from .record import Event, Recorder
+
+RETRY_DELAY_S = 0.25
+SAMPLE_INTERVAL_S = 0.5
+MEAN_POST_INTERVAL_S = 0.7
+PAYLOAD_SIZES = [0, 40, 1000, 8000, 65536]
+PAYLOAD_SIZE_WEIGHTS = [2, 60, 35, 2.5, 0.5]
+
+
+def hash_payload(payload: bytes) -> str:
+    return hashlib.sha256(payload).hexdigest()[:16]
+
+
+def parse_message(line: bytes) -> Event:
+    message: Event = json.loads(line)
+    message["payload_hash"] = hash_payload(base64.b64decode(message.pop("payload")))
+    return message
+
+
+def send_request(node: Node, method: str, path: str, body: bytes | None = None, key: str | None = None) -> Event:
+    """Returns the fields to record. The status is None if there was no complete response."""
+    result: Event = {"node": node.index, "start_time": node.recorder.get_time(), "status": None}
+    try:
+        with node.open_request(method, path, body, key) as (response, generation):
+            result |= {"body": json.loads(response.read()), "status": response.status, "generation": generation}
+            result["retry_after"] = response.getheader("Retry-After")
+    except REQUEST_ERRORS as error:
+        result["error"] = type(error).__name__
+    return result
+
+
+def read_snapshot(node: Node, channel: str, purpose: str) -> None:
+    """Records the channel's stream from offset 0, without following it."""
+    snapshot: Event = {"start_time": node.recorder.get_time(), "complete": False, "generation": None, "ids": []}
+    try:
+        with node.open_request("GET", f"/v1/channels/{channel}/messages") as (response, generation):
+            if response.status == 200:
+                ids = [json.loads(line)["id"] for line in response.read().splitlines() if line]
+                snapshot |= {"complete": True, "generation": generation, "ids": ids}
+    except REQUEST_ERRORS as error:
+        snapshot["error"] = type(error).__name__
+    node.recorder.add_event("snapshot", node=node.index, channel=channel, purpose=purpose, **snapshot)
+
+
+class ChannelClient:
+    """The application of one node in one channel. Its state survives the node's faults."""
+
+    def __init__(self, node: Node, channel: str, seed: int, stop_event: threading.Event) -> None:
+        self.last_holders: list[str] = []
+        self._node = node
+        self._channel = channel
+        self._path = f"/v1/channels/{channel}/messages"
+        self._generator = random.Random(f"{seed}/{node.index}/{channel}")
+        self._stop_event = stop_event
+        self._unsaved_ids: list[str] = []
+        self._last_message: Event | None = None
+
+    def post_messages(self) -> None:
+        """Posts one message at a time, so that the author's order is the order of post_index."""
+        for post_index in itertools.count():
+            is_burst = post_index % 50 >= 40
+            if self._stop_event.wait(0 if is_burst else self._generator.expovariate(1 / MEAN_POST_INTERVAL_S)):
+                return
+            payload = self._generator.randbytes(self._generator.choices(PAYLOAD_SIZES, PAYLOAD_SIZE_WEIGHTS)[0])
+            query = "wait=stored" if self._generator.random() < 0.3 else "wait=saved&timeout_ms=1000"
+            for _ in range(2 if self._generator.random() < 0.1 else 1):
+                while not self._send_post(post_index, payload, query):
+                    if self._stop_event.wait(RETRY_DELAY_S):
+                        return
+
+    def poll_unsaved_posts(self) -> None:
+        while not self._stop_event.wait(1):
+            for message_id in list(self._unsaved_ids):
+                result = send_request(self._node, "GET", f"{self._path}/{message_id}")
+                self._add_event("poll", id=message_id, **result)
+                is_saved = result["status"] == 200 and result["body"]["state"] == "saved"
+                if not is_saved and result["status"] != 404:
+                    break
+                self._unsaved_ids.remove(message_id)
+
+    def read_messages(self) -> None:
+        while not self._stop_event.is_set():
+            try:
+                self._follow_stream()
+            except REQUEST_ERRORS:
+                pass
+            time.sleep(RETRY_DELAY_S)
+
+    def _add_event(self, kind: str, **fields: Any) -> None:
+        self._node.recorder.add_event(kind, **{"node": self._node.index, "channel": self._channel} | fields)
+
+    def _send_post(self, post_index: int, payload: bytes, query: str) -> bool:
+        result = send_request(self._node, "POST", f"{self._path}?{query}", payload, f"{self._channel}-{post_index}")
+        self._add_event("post", post_index=post_index, payload_hash=hash_payload(payload), **result)
+        if result["status"] == 200:
+            self.last_holders = result["body"]["holders"]
+        elif result["status"] == 202:
+            self._unsaved_ids.append(result["body"]["id"])
+        return result["status"] in (200, 202)
+
+    def _follow_stream(self) -> None:
+        last_message = self._last_message
+        path = f"{self._path}?follow=true"
+        if last_message:
+            # The reader resumes by cursor. This request tests the other way to resume.
+            query = f"&after={last_message['offset']}&after_id={last_message['id']}"
+            with self._node.open_request("GET", path + query) as (response, generation):
+                self._add_event("resume_by_id", status=response.status, generation=generation)
+            path += f"&cursor={last_message['cursor']}"
+        with self._node.open_request("GET", path, timeout_s=60) as (response, generation):
+            self._add_event("resume", status=response.status, generation=generation)
+            if response.status == 410:
+                self._last_message = None
+            if response.status != 200:
+                return
+            threading.Thread(target=read_snapshot, args=(self._node, self._channel, "resume"), daemon=True).start()
+            for line in response:
+                if line.endswith(b"\n") and line.strip():
+                    self._last_message = parse_message(line)
+                    self._add_event("delivery", generation=generation, **self._last_message)
+
+
+def sample_status(node: Node, stop_event: threading.Event) -> None:
+    while not stop_event.wait(SAMPLE_INTERVAL_S):
+        result = send_request(node, "GET", "/v1/status")
+        if result["status"] == 200:
+            result["body"].pop("counters", None)
+            node.recorder.add_event("status", **result)
+
+
+def sample_load(recorder: Recorder, stop_event: threading.Event) -> None:
+    """Records how late this process wakes, which tells CPU starvation from a node's fault."""
+    while True:
+        due_time = recorder.get_time() + SAMPLE_INTERVAL_S
+        if stop_event.wait(SAMPLE_INTERVAL_S):
+            return
+        recorder.add_event("load", delay_s=recorder.get_time() - due_time, load_average=os.getloadavg()[0])

@@ -1,0 +1,160 @@
+"""Shows that the checks can fail: each mutation of a record must add a violation of its kind."""
+
+from __future__ import annotations
+
+import copy
+from collections.abc import Callable
+from typing import Any
+
+from .checks import check_record
+from .record import Event, select_events
+
+# A follower in the crew of two, and a channel in which it has many peers.
+NODE = 7
+CHANNEL = "all"
+
+
+def select_matches(events: list[Event], kind: str, start_time: float = 0, **fields: Any) -> list[Event]:
+    return [e for e in select_events(events, kind) if e["time"] >= start_time and fields.items() <= e.items()]
+
+
+def get_survivor_time(events: list[Event]) -> float:
+    return float(select_events(events, "survivor")[0]["time"])
+
+
+def select_deliveries(events: list[Event]) -> list[Event]:
+    """Returns the first deliveries to NODE of one author's messages."""
+    deliveries = select_matches(events, "delivery", node=NODE, channel=CHANNEL)
+    return [delivery for delivery in deliveries if delivery["author"] == deliveries[0]["author"]]
+
+
+def select_final_statuses(events: list[Event], duration_s: float) -> list[Event]:
+    start_time = select_events(events, "end")[0]["time"] - duration_s
+    return [sample["body"] for sample in select_matches(events, "status", start_time, node=NODE)]
+
+
+def drop_survivor_messages(events: list[Event]) -> None:
+    survivor_time = get_survivor_time(events)
+    old_ids = {event["id"] for event in select_events(events, "delivery") if event["time"] < survivor_time}
+    for event in select_matches(events, "delivery", survivor_time):
+        if event["id"] in old_ids:
+            event["kind"] = "dropped"
+
+
+def delay_catch_up(events: list[Event]) -> None:
+    start_time = get_survivor_time(events)
+    start_time = select_matches(events, "state", start_time, running=True)[0]["time"]
+    for event in select_matches(
+        events, "delivery", start_time, channel=select_events(events, "survivor")[0]["held_channel"]
+    ):
+        event["time"] = max(event["time"], start_time + 61)
+
+
+def swap_posts(events: list[Event]) -> None:
+    first, second = select_deliveries(events)[:2]
+    for name in ("id", "payload_hash"):
+        first[name], second[name] = second[name], first[name]
+
+
+def skip_sequence(events: list[Event]) -> None:
+    select_deliveries(events)[1]["sequence"] += 1
+
+
+def repeat_message(events: list[Event]) -> None:
+    first, second = select_deliveries(events)[:2]
+    second["id"] = first["id"]
+
+
+def change_payload(events: list[Event]) -> None:
+    select_deliveries(events)[0]["payload_hash"] = "0"
+
+
+def reverse_snapshot(events: list[Event]) -> None:
+    select_matches(events, "snapshot", purpose="checkpoint")[0]["ids"].reverse()
+
+
+def accept_stale_cursor(events: list[Event]) -> None:
+    select_matches(events, "resume", get_survivor_time(events), node=NODE, channel=CHANNEL, status=410)[0]["status"] = (
+        200
+    )
+
+
+def clear_offline_snapshots(events: list[Event]) -> None:
+    for snapshot in select_matches(events, "snapshot", purpose="offline"):
+        snapshot["ids"] = []
+
+
+def repeat_holder(events: list[Event]) -> None:
+    body = select_matches(events, "post", status=200)[0]["body"]
+    body["holders"] = body["holders"][:2] * 2
+
+
+def change_retry_id(events: list[Event]) -> None:
+    request = select_matches(events, "post", status=200)[0]
+    events.insert(events.index(request) + 1, request | {"body": request["body"] | {"id": "0"}})
+
+
+def drop_saved_states(events: list[Event]) -> None:
+    for event in select_matches(events, "poll", node=NODE):
+        event["status"] = None
+
+
+def cut_off_from_crew(events: list[Event]) -> None:
+    for status in select_final_statuses(events, 32):
+        for link in status["links"]:
+            link["channels"] = [channel for channel in link["channels"] if channel != "crew"]
+
+
+def add_one_sided_link(events: list[Event]) -> None:
+    member_id = select_matches(events, "member", index=NODE)[0]["id"]
+    peer_id = select_matches(events, "member", index=0)[0]["id"]
+    for sample in select_matches(events, "status", node=0):
+        sample["body"]["links"] = [link for link in sample["body"]["links"] if link["peer"] != member_id]
+    for status in select_final_statuses(events, 32):
+        status["links"].append({"peer": peer_id, "broker": "self", "channels": []})
+
+
+def keep_handshake_pending(events: list[Event]) -> None:
+    statuses = select_final_statuses(events, 62)
+    for status in statuses:
+        status |= {"pendingHandshakeCount": 1, "links": statuses[-1]["links"]}
+
+
+def name_peer_as_broker(events: list[Event]) -> None:
+    link = select_final_statuses(events, 10)[0]["links"][0]
+    link["broker"] = link["peer"]
+
+
+MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
+    (drop_survivor_messages, "lost"),
+    (delay_catch_up, "late"),
+    (swap_posts, "order"),
+    (skip_sequence, "gap"),
+    (repeat_message, "duplicate"),
+    (change_payload, "corrupt"),
+    (reverse_snapshot, "unstable_offset"),
+    (accept_stale_cursor, "missing_410"),
+    (clear_offline_snapshots, "holder_without_copy"),
+    (repeat_holder, "invalid_holders"),
+    (change_retry_id, "idempotency"),
+    (drop_saved_states, "never_saved"),
+    (cut_off_from_crew, "isolation"),
+    (add_one_sided_link, "one_sided_link"),
+    (keep_handshake_pending, "pending_handshake"),
+    (name_peer_as_broker, "impossible_broker"),
+]
+
+
+def check_mutations(events: list[Event]) -> bool:
+    """Prints the result of each mutation, and returns whether all were detected."""
+    original_violations = check_record(events).violations
+    is_all_detected = True
+    for mutate, expected_kind in MUTATIONS:
+        mutated_events = copy.deepcopy(events)
+        mutate(mutated_events)
+        added_count = len(check_record(mutated_events).violations[expected_kind]) - len(
+            original_violations[expected_kind]
+        )
+        print(f"{mutate.__name__}: {added_count} more {expected_kind}{'' if added_count > 0 else ', NOT DETECTED'}")
+        is_all_detected &= added_count > 0
+    return is_all_detected

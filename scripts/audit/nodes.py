@@ -1,0 +1,239 @@
+"""Node processes, their disks and their network. The caller is in private namespaces."""
+
+from __future__ import annotations
+
+import contextlib
+import errno
+import http.client
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+from .record import Recorder
+
+UDP_PORT = 7400
+HTTP_BASE_PORT = 8400
+DISK_SIZE = "96m"
+REQUEST_ERRORS = (OSError, http.client.HTTPException)
+
+
+@dataclass(frozen=True)
+class NodeConfig:
+    index: int
+    device_class: str
+    firewall: str
+    channels: tuple[str, ...]
+
+    @property
+    def address(self) -> str:
+        return f"127.0.1.{self.index + 1}"
+
+
+CONFIGS = [
+    NodeConfig(0, "laptop", "public", ("all", "ops")),
+    NodeConfig(1, "laptop", "public", ("all",)),
+    NodeConfig(2, "laptop", "public", ()),
+    NodeConfig(3, "laptop", "cone", ("all", "ops")),
+    NodeConfig(4, "laptop", "cone", ("all", "ops")),
+    NodeConfig(5, "laptop", "cone", ("all",)),
+    NodeConfig(6, "laptop", "symmetric", ("all", "field")),
+    NodeConfig(7, "phone", "cone", ("all", "crew")),
+    NodeConfig(8, "phone", "cone", ("all", "ops")),
+    NodeConfig(9, "phone", "cone", ("ops", "field")),
+    NodeConfig(10, "phone", "cone", ("all", "field")),
+    NodeConfig(11, "phone", "symmetric", ("crew",)),
+    NodeConfig(12, "phone", "symmetric", ("all", "ops")),
+    NodeConfig(13, "phone", "symmetric", ("ops", "field")),
+]
+CONTACTS = [config for config in CONFIGS if config.firewall == "public"]
+
+
+@dataclass
+class NodeState:
+    """What the script has done to a node. Each loss of disk content increments generation."""
+
+    running: bool = False
+    paused: bool = False
+    connected: bool = True
+    disk_full: bool = False
+    unfollowed_channel: str | None = None
+    generation: int = 0
+
+
+class Node:
+    def __init__(self, config: NodeConfig, launcher: Path, output_directory: Path, recorder: Recorder):
+        self.config = config
+        self.index = config.index
+        self.state = NodeState()
+        self.recorder = recorder
+        self._launcher = launcher
+        self._output_directory = output_directory
+        self._data_directory = output_directory / "data" / str(self.index)
+        self._store_directory = self._data_directory / "store"
+        self._backup_directory = output_directory / "data" / f"{self.index}-backup"
+        self._process: subprocess.Popen[bytes] | None = None
+        self._token = ""
+
+    def enroll(self, authority_directory: Path) -> None:
+        self._data_directory.mkdir(parents=True)
+        mount_options = f"size={DISK_SIZE},mode=700"
+        subprocess.run(["mount", "-n", "-t", "tmpfs", "-o", mount_options, "tmpfs", self._data_directory], check=True)
+        command = [str(self._launcher), "device", "enroll", "--deployment", str(authority_directory)]
+        command += ["--data", str(self._data_directory), "--class", self.config.device_class]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self._token = (self._data_directory / "identity" / "api-token").read_text().strip()
+
+    def update_state(self, **changes: Any) -> None:
+        self.state = NodeState(**asdict(self.state) | changes)
+        self.recorder.add_event("state", node=self.index, **asdict(self.state))
+
+    def start(self, offline: bool = False) -> None:
+        """Only the first start passes --follow, so later ones test that following is persistent."""
+        command = [str(self._launcher), "node", "run", "--data", str(self._data_directory)]
+        command += ["--listen", f"{self.config.address}:{UDP_PORT}", "--firewall", self.config.firewall]
+        command += ["--http", f"127.0.0.1:{HTTP_BASE_PORT + self.index}"]
+        for contact in CONTACTS:
+            if contact != self.config:
+                command += ["--contact", f"{contact.address}:{UDP_PORT}"]
+        if self._process is None:
+            for channel in self.config.channels:
+                command += ["--follow", channel]
+        if offline:
+            command.append("--offline")
+        self.update_state(running=True, paused=False, connected=not offline)
+        with (self._output_directory / f"node-{self.index}.log").open("a") as log:
+            print(f"--- start at {self.recorder.get_time()} s: {self.state}", file=log, flush=True)
+            # In the script's process group, a paused node would get SIGHUP when the calling shell exits.
+            self._process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+
+    def kill(self) -> None:
+        if self._process is None or not self.state.running:
+            return
+        if self._process.poll() is not None:
+            self.recorder.add_event("exit", node=self.index, exit_code=self._process.returncode)
+        self.update_state(running=False)
+        self._process.kill()
+        self._process.wait()
+
+    @contextlib.contextmanager
+    def pause(self) -> Iterator[None]:
+        assert self._process is not None
+        self.update_state(paused=True)
+        self._process.send_signal(signal.SIGSTOP)
+        yield
+        self._process.send_signal(signal.SIGCONT)
+        self.update_state(paused=False)
+
+    @contextlib.contextmanager
+    def open_request(
+        self, method: str, path: str, body: bytes | None = None, key: str | None = None, timeout_s: float = 10
+    ) -> Iterator[tuple[http.client.HTTPResponse, int]]:
+        """Yields the response and the disk generation of the process that sends it."""
+        headers = {"Authorization": f"Bearer {self._token}"} | ({"Idempotency-Key": key} if key else {})
+        connection = http.client.HTTPConnection("127.0.0.1", HTTP_BASE_PORT + self.index, timeout=timeout_s)
+        with contextlib.closing(connection):
+            generation = self.state.generation
+            connection.connect()
+            if generation != self.state.generation:
+                raise ConnectionAbortedError("the disk generation changed during connect")
+            connection.request(method, path, body, headers)
+            yield connection.getresponse(), generation
+
+    def send_command(self, method: str, path: str) -> None:
+        """Retries until the node responds, for at most 30 s, and records the status or None."""
+        status = None
+        deadline = time.monotonic() + 30
+        while status is None and time.monotonic() < deadline:
+            try:
+                with self.open_request(method, path) as (response, _):
+                    status = response.status
+            except REQUEST_ERRORS:
+                time.sleep(0.1)
+        self.recorder.add_event("command", node=self.index, method=method, path=path, status=status)
+
+    def unfollow_channel(self, channel: str) -> None:
+        self.update_state(unfollowed_channel=channel)
+        self.send_command("DELETE", f"/v1/channels/{channel}")
+
+    def back_up_store(self) -> None:
+        shutil.rmtree(self._backup_directory, ignore_errors=True)
+        with self.pause():
+            time.sleep(0.2)  # SIGSTOP is asynchronous.
+            self._store_directory.mkdir(exist_ok=True)
+            shutil.copytree(self._store_directory, self._backup_directory)
+
+    def delete_store(self) -> None:
+        self.update_state(generation=self.state.generation + 1)
+        shutil.rmtree(self._store_directory, ignore_errors=True)
+
+    def restore_store(self) -> None:
+        self.delete_store()
+        shutil.copytree(self._backup_directory, self._store_directory)
+
+    def corrupt_store(self, generator: random.Random) -> None:
+        """Overwrites, truncates or deletes up to three files."""
+        paths = sorted(path for path in self._store_directory.rglob("*") if path.is_file() and path.stat().st_size)
+        for path in generator.sample(paths, min(3, len(paths))):
+            content = bytearray(path.read_bytes())
+            position = generator.randrange(len(content))
+            damage = generator.choice(["overwrite", "overwrite", "truncate", "delete"])
+            if damage == "delete":
+                path.unlink()
+            elif damage == "truncate":
+                path.write_bytes(content[:position])
+            else:
+                length = min(generator.choice([1, 512, 4096]), len(content) - position)
+                content[position : position + length] = generator.randbytes(length)
+                path.write_bytes(content)
+            self.recorder.add_event(
+                "damage",
+                node=self.index,
+                generation=self.state.generation,
+                file=str(path.relative_to(self._store_directory)),
+                damage=damage,
+                position=position,
+                size=len(content),
+            )
+        self.update_state(generation=self.state.generation + 1)
+
+    @contextlib.contextmanager
+    def fill_disk(self) -> Iterator[None]:
+        self.update_state(disk_full=True)
+        filler_path = self._data_directory / "filler"
+        with filler_path.open("wb", buffering=0) as filler:
+            try:
+                while True:
+                    filler.write(bytes(1 << 20))
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+        yield
+        filler_path.unlink()
+        self.update_state(disk_full=False)
+
+
+@contextlib.contextmanager
+def partition_network(side: list[int], recorder: Recorder) -> Iterator[None]:
+    """Drops all UDP between the nodes whose indexes are in side and the other nodes."""
+    addresses = "{" + ", ".join(CONFIGS[index].address for index in side) + "}"
+    rules = f"""table ip audit {{
+      chain input {{
+        type filter hook input priority 0;
+        meta l4proto udp ip saddr {addresses} ip daddr != {addresses} drop
+        meta l4proto udp ip daddr {addresses} ip saddr != {addresses} drop
+      }}
+    }}
+    """
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    recorder.add_event("partition", side=side)
+    yield
+    recorder.add_event("partition", side=[])
+    subprocess.run(["nft", "delete", "table", "ip", "audit"], check=True)

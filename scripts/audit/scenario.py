@@ -1,0 +1,250 @@
+"""One run: random faults, a period without faults, then the loss of all disks but one."""
+
+from __future__ import annotations
+
+import random
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from functools import partial
+from pathlib import Path
+
+from .clients import ChannelClient, read_snapshot, sample_load, sample_status, send_request
+from .nodes import CONFIGS, CONTACTS, Node, partition_network
+from .record import Recorder
+
+FAULT_START_S = 10
+FAULT_END_S = 115
+# Longer than the 30 s of isolation, and the 60 s of catch-up, that the promises allow.
+OUTAGE_DURATION_S = 38
+RECOVERY_DURATION_S = 64
+HANDOVER_DURATION_S = 8
+NODE_FAULT_KINDS = [
+    "kill",
+    "kill_and_start_offline",
+    "pause",
+    "disconnect",
+    "empty_disk",
+    "old_disk",
+    "corrupt_disk",
+    "full_disk",
+    "start_on_full_disk",
+    "unfollow",
+]
+FAULT_COUNT_PER_KIND = 3
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    node_index: int
+    start_time: float
+    duration_s: float
+
+    def conflicts_with(self, other: Fault) -> bool:
+        return (
+            self.node_index == other.node_index
+            and self.start_time < other.start_time + other.duration_s + 1
+            and other.start_time < self.start_time + self.duration_s + 1
+        )
+
+
+def draw_start_time(generator: random.Random, duration_s: float) -> float:
+    return round(generator.uniform(FAULT_START_S, FAULT_END_S - duration_s), 2)
+
+
+def draw_faults(generator: random.Random) -> list[Fault]:
+    """Returns the outage of all contacts and the faults of single nodes."""
+    outage_time = draw_start_time(generator, OUTAGE_DURATION_S)
+    faults = [Fault("kill", contact.index, outage_time, OUTAGE_DURATION_S) for contact in CONTACTS]
+    for kind in NODE_FAULT_KINDS * FAULT_COUNT_PER_KIND:
+        while True:
+            config = generator.choice(CONFIGS)
+            duration_s = generator.choice([0.5, 3, 6, 12, 20])
+            fault = Fault(kind, config.index, draw_start_time(generator, duration_s), duration_s)
+            if (config.channels or kind != "unfollow") and not any(map(fault.conflicts_with, faults)):
+                faults.append(fault)
+                break
+    return sorted(faults, key=lambda fault: fault.start_time)
+
+
+def read_snapshots(node: Node, purpose: str) -> None:
+    for channel in node.config.channels:
+        if channel != node.state.unfollowed_channel:
+            read_snapshot(node, channel, purpose)
+
+
+def start_offline_and_read(node: Node) -> None:
+    """Reads what the disk alone holds, before any peer can supply a message again."""
+    node.start(offline=True)
+    node.send_command("GET", "/healthz")
+    read_snapshots(node, "offline")
+    node.update_state(connected=True)
+    node.send_command("POST", "/v1/connect")
+
+
+def inject_fault(node: Node, fault: Fault, generator: random.Random) -> None:
+    wait_for_end = partial(time.sleep, fault.duration_s)
+    match fault.kind:
+        case "pause":
+            with node.pause():
+                wait_for_end()
+        case "disconnect":
+            node.update_state(connected=False)
+            node.send_command("POST", "/v1/disconnect")
+            wait_for_end()
+            node.update_state(connected=True)
+            node.send_command("POST", "/v1/connect")
+        case "unfollow":
+            channel = generator.choice(node.config.channels)
+            node.unfollow_channel(channel)
+            wait_for_end()
+            node.send_command("PUT", f"/v1/channels/{channel}")
+            node.update_state(unfollowed_channel=None)
+        case "full_disk" | "start_on_full_disk":
+            node.send_command("GET", "/healthz")
+            with node.fill_disk():
+                if fault.kind == "start_on_full_disk":
+                    node.kill()
+                    node.start()
+                wait_for_end()
+        case "old_disk":
+            node.back_up_store()
+            wait_for_end()
+            node.kill()
+            node.restore_store()
+            node.start()
+        case _:
+            node.kill()
+            if fault.kind == "empty_disk":
+                node.delete_store()
+            elif fault.kind == "corrupt_disk":
+                node.corrupt_store(generator)
+            wait_for_end()
+            if fault.kind == "kill_and_start_offline":
+                start_offline_and_read(node)
+            else:
+                node.start()
+
+
+def run_concurrently(tasks: list[Callable[[], None]]) -> None:
+    with ThreadPoolExecutor(len(tasks)) as executor:
+        for future in [executor.submit(task) for task in tasks]:
+            future.result()
+
+
+class Scenario:
+    def __init__(self, seed: int, launcher: Path, output_directory: Path, recorder: Recorder) -> None:
+        self._seed = seed
+        self._launcher = launcher
+        self._authority_directory = output_directory / "authority"
+        self._recorder = recorder
+        self._generator = random.Random(seed)
+        self._stop_event = threading.Event()
+        self._nodes = [Node(config, launcher, output_directory, recorder) for config in CONFIGS]
+        self._nodes_by_id: dict[str, Node] = {}
+        self._clients = {
+            (node.index, channel): ChannelClient(node, channel, seed, self._stop_event)
+            for node in self._nodes
+            for channel in node.config.channels
+        }
+
+    def run(self) -> None:
+        try:
+            self._start_nodes()
+            self._start_clients()
+            self._inject_faults()
+            self._wait_for_recovery()
+            self._keep_one_disk()
+            self._wait_for_recovery()
+            self._recorder.add_event("end")
+        finally:
+            self._stop_event.set()
+            for node in self._nodes:
+                node.kill()
+
+    def _start_nodes(self) -> None:
+        subprocess.run(
+            [self._launcher, "deployment", "create", self._authority_directory], check=True, stdout=subprocess.DEVNULL
+        )
+        run_concurrently([partial(node.enroll, self._authority_directory) for node in self._nodes])
+        for node in self._nodes:
+            node.start()
+        for node in self._nodes:
+            node.send_command("GET", "/healthz")
+            member_id = send_request(node, "GET", "/v1/status")["body"]["id"]
+            self._nodes_by_id[member_id] = node
+            self._recorder.add_event("member", id=member_id, seed=self._seed, **asdict(node.config))
+
+    def _start_clients(self) -> None:
+        tasks: list[Callable[[], None]] = [partial(sample_load, self._recorder, self._stop_event)]
+        tasks += [partial(sample_status, node, self._stop_event) for node in self._nodes]
+        for client in self._clients.values():
+            tasks += [client.post_messages, client.poll_unsaved_posts, client.read_messages]
+        for task in tasks:
+            threading.Thread(target=task, daemon=True).start()
+
+    def _inject_faults(self) -> None:
+        base_time = self._recorder.get_time()
+        faults = draw_faults(self._generator)
+        partition_time = draw_start_time(self._generator, OUTAGE_DURATION_S)
+        side = sorted(self._generator.sample(range(len(CONFIGS)), self._generator.randint(4, 7)))
+
+        def inject_node_faults(node: Node) -> None:
+            for fault in faults:
+                if fault.node_index == node.index:
+                    self._recorder.sleep_until(base_time + fault.start_time)
+                    self._recorder.add_event("fault", node=node.index, fault=fault.kind, duration_s=fault.duration_s)
+                    inject_fault(node, fault, random.Random(f"{self._seed}/{fault}"))
+
+        def inject_partition() -> None:
+            self._recorder.sleep_until(base_time + partition_time)
+            with partition_network(side, self._recorder):
+                time.sleep(OUTAGE_DURATION_S)
+
+        run_concurrently([inject_partition, *(partial(inject_node_faults, node) for node in self._nodes)])
+
+    def _wait_for_recovery(self) -> None:
+        time.sleep(RECOVERY_DURATION_S)
+        self._recorder.add_event("checkpoint")
+        for node in self._nodes:
+            read_snapshots(node, "checkpoint")
+
+    def _select_survivor(self) -> tuple[Node, str]:
+        """Returns a listed holder of a recent post, and that post's channel.
+
+        With an odd seed it is a replica of the crew of two. With an even seed it is a follower of
+        another channel, which unfollows it for good and has time to hand its messages over.
+        """
+        is_replica = self._seed % 2 == 1
+        candidates = {
+            (self._nodes_by_id[holder].index, channel)
+            for (_, channel), client in self._clients.items()
+            for holder in client.last_holders
+            if (channel == "crew") == is_replica
+            and (channel in self._nodes_by_id[holder].config.channels) != is_replica
+        }
+        node_index, channel = self._generator.choice(sorted(candidates))
+        if not is_replica:
+            self._nodes[node_index].unfollow_channel(channel)
+            time.sleep(HANDOVER_DURATION_S)
+        return self._nodes[node_index], channel
+
+    def _keep_one_disk(self) -> None:
+        survivor_delay_s = self._generator.choice([0, 10, 10])
+        survivor, channel = self._select_survivor()
+        self._recorder.add_event("survivor", node=survivor.index, held_channel=channel)
+        # With a seed that is divisible by 4, the survivor gets no restart that could prompt it to look for peers.
+        keeps_running = self._seed % 4 == 0
+        run_concurrently([node.kill for node in self._nodes if node is not survivor or not keeps_running])
+        for node in self._nodes:
+            if node is not survivor:
+                node.delete_store()
+                node.start()
+        if not keeps_running:
+            # With a delay, the authors reuse sequence numbers before the survivor returns.
+            time.sleep(survivor_delay_s)
+            start_offline_and_read(survivor)

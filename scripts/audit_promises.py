@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Audits the promises from outside, on 14 real node processes under seeded faults.
+
+A run takes a little over four minutes, in network and mount namespaces of its own. It needs root,
+iproute2 and nftables. It writes record.jsonl and the nodes' logs to the output directory.
+
+Exit codes: 0 no violation, 1 a violation (for `mutate`: an undetected mutation), 2 invalid usage.
+"""
+
+from __future__ import annotations
+
+import argparse
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from audit.checks import check_record
+from audit.mutations import check_mutations
+from audit.record import Recorder, read_record
+from audit.scenario import Scenario
+
+RECORD_NAME = "record.jsonl"
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run_parser = commands.add_parser("run", help="run the nodes, then check the record")
+    run_parser.add_argument("--seed", type=int, default=1)
+    run_parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parent.parent / "baltic")
+    run_parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
+    commands.add_parser("check", help="check the record of an earlier run")
+    commands.add_parser("mutate", help="alter a record in memory, and require each alteration to be detected")
+    for command_parser in commands.choices.values():
+        command_parser.add_argument("output_directory", type=Path)
+    arguments = parser.parse_args()
+    if arguments.command == "run" and arguments.output_directory.exists():
+        parser.error(f"output_directory {arguments.output_directory} exists already")
+    if arguments.command != "run" and not (arguments.output_directory / RECORD_NAME).is_file():
+        parser.error(f"output_directory {arguments.output_directory} has no {RECORD_NAME}")
+    return arguments
+
+
+def run_scenario(arguments: argparse.Namespace) -> None:
+    launcher = arguments.launcher.resolve()
+    if not arguments.in_namespaces:
+        # The launcher may have to build, which needs the host's network.
+        subprocess.run([launcher, "--version"], check=True)
+        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv, "--in-namespaces"])
+    for signal_number in (signal.SIGHUP, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)  # So that the scenario kills its nodes.
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    output_directory = arguments.output_directory.resolve()
+    output_directory.mkdir(parents=True)
+    recorder = Recorder(output_directory / RECORD_NAME)
+    try:
+        Scenario(arguments.seed, launcher, output_directory, recorder).run()
+    finally:
+        recorder.close()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.command == "run":
+        run_scenario(arguments)
+    events = read_record(arguments.output_directory / RECORD_NAME)
+    if arguments.command == "mutate":
+        return 0 if check_mutations(events) else 1
+    findings = check_record(events)
+    print(findings.format_report())
+    return 1 if findings.violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
