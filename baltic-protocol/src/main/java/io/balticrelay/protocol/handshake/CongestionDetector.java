@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.handshake;
 
-
 /**
  * Notices that this member's own access link is overloaded. Dead peers fall silent for good; under
  * congestion, many peers fall silent and then resume.

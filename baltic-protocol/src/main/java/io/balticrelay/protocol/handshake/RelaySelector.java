@@ -1,10 +1,10 @@
 package io.balticrelay.protocol.handshake;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which links need a relay, and allocates one at a connected public member. */
@@ -58,12 +58,15 @@ public final class RelaySelector {
         && self.getTimeMillis() - lastFailureMillis < FAILURE_MEMORY_MILLIS;
   }
 
-  /** Asks a public member to relay {@code nonce}, if possible one whose uplink does not already serve this member. Returns its address, or null. */
+  /**
+   * Asks a public member to relay {@code nonce}, if possible one whose uplink does not already
+   * serve this member. Returns its address, or null.
+   */
   @Nullable InetSocketAddress allocateRelay(long nonce) {
     List<Session> candidates = sessions.getPublicSessions();
-List<Session> idle = new ArrayList<>(candidates);
-idle.removeIf(session -> session.getRole() == Session.Role.LINK);
-Session relay = self.pickRandom(idle.isEmpty() ? candidates : idle);
+    List<Session> idle = new ArrayList<>(candidates);
+    idle.removeIf(session -> session.getRole() == Session.Role.LINK);
+    Session relay = self.pickRandom(idle.isEmpty() ? candidates : idle);
     if (relay == null) {
       return null;
     }

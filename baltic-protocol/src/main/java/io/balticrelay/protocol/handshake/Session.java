@@ -48,7 +48,7 @@ public final class Session {
   private @Nullable InetSocketAddress observedAddress;
   private @Nullable InetSocketAddress reportedAddress;
   private boolean isPeerCongested;
-private boolean isClosed;
+  private boolean isClosed;
 
   Session(
       Connection connection, Role role, boolean isInitiator, boolean isRelayed, long startMillis) {
@@ -171,11 +171,15 @@ private boolean isClosed;
   }
 
   /** Returns what the peer's last heartbeat said about its access link. */
-public boolean isPeerCongested() { return isPeerCongested; }
+  public boolean isPeerCongested() {
+    return isPeerCongested;
+  }
 
-public void setPeerCongested(boolean isPeerCongested) { this.isPeerCongested = isPeerCongested; }
+  public void setPeerCongested(boolean isPeerCongested) {
+    this.isPeerCongested = isPeerCongested;
+  }
 
-/** Returns false if the peer has exceeded its rate of control frames. */
+  /** Returns false if the peer has exceeded its rate of control frames. */
   public boolean tryAcquireFrame(long nowMillis) {
     return frameBudget.tryAcquire(nowMillis, true);
   }

@@ -24,16 +24,16 @@ public final class SessionTable {
   public static final int LEASE_MILLIS = 4000;
 
   /** The lease while either end is congested: a new link would cost it more than waiting does. */
-private static final int CONGESTED_LEASE_MILLIS = 12_000;
+  private static final int CONGESTED_LEASE_MILLIS = 12_000;
 
-private static final int MAX_LEASE_EXTENSION_MILLIS = 4000;
+  private static final int MAX_LEASE_EXTENSION_MILLIS = 4000;
   private static final int MAX_CONTROL_QUEUE_BYTES = 1 << 20;
   private static final int INITIATOR_IDLE_MILLIS = 1500;
   private static final int ACCEPTOR_IDLE_MILLIS = 20_000;
 
   private final LocalMember self;
   private final Consumer<Session> closeListener;
-private final CongestionDetector congestion;
+  private final CongestionDetector congestion;
   private final Map<Connection, Session> sessionsByConnection = new LinkedHashMap<>();
   private final Map<MemberId, Session> links = new HashMap<>();
   private final Map<MemberId, Session> auxiliaries = new LinkedHashMap<>();
@@ -42,7 +42,7 @@ private final CongestionDetector congestion;
   public SessionTable(LocalMember self, Consumer<Session> closeListener) {
     this.self = self;
     this.closeListener = closeListener;
-this.congestion = new CongestionDetector(self);
+    this.congestion = new CongestionDetector(self);
   }
 
   /** Registers an established connection and greets its peer. */
@@ -135,15 +135,19 @@ this.congestion = new CongestionDetector(self);
   }
 
   /** Renews the lease of {@code session}, on which a frame has arrived. */
-public void renewLease(Session session) {
-if (!isResponsive(session) && !session.isPeerCongested()) { congestion.recordResumption(sessionsByConnection.size()); }
-session.setReceiveMillis(self.getTimeMillis());
-}
+  public void renewLease(Session session) {
+    if (!isResponsive(session) && !session.isPeerCongested()) {
+      congestion.recordResumption(sessionsByConnection.size());
+    }
+    session.setReceiveMillis(self.getTimeMillis());
+  }
 
-/** Returns whether this member's own access link has lately been overloaded. */
-public boolean isCongested() { return congestion.isCongested(); }
+  /** Returns whether this member's own access link has lately been overloaded. */
+  public boolean isCongested() {
+    return congestion.isCongested();
+  }
 
-/** Returns whether {@code session} has not missed two heartbeats. */
+  /** Returns whether {@code session} has not missed two heartbeats. */
   public boolean isResponsive(Session session) {
     return self.getTimeMillis() - session.getReceiveMillis() < LEASE_MILLIS / 2 + 500;
   }
@@ -161,7 +165,12 @@ public boolean isCongested() { return congestion.isCongested(); }
       if (stallMillis < LEASE_MILLIS) {
         session.setReceiveMillis(Math.min(nowMillis, session.getReceiveMillis() + stallMillis));
       }
-      long overdueMillis = nowMillis - session.getReceiveMillis() - (isCongested() || session.isPeerCongested() ? CONGESTED_LEASE_MILLIS : LEASE_MILLIS);
+      long overdueMillis =
+          nowMillis
+              - session.getReceiveMillis()
+              - (isCongested() || session.isPeerCongested()
+                  ? CONGESTED_LEASE_MILLIS
+                  : LEASE_MILLIS);
       if ((overdueMillis > 0
               && overdueMillis
                   > Math.min(MAX_LEASE_EXTENSION_MILLIS, connection.getRoundTripMillis()))

@@ -27,7 +27,7 @@ final class ActiveView {
   private static final int LAPTOP_BASE_CAPACITY = 25;
   private static final int CAPACITY_PER_CHANNEL = 5;
   private static final int MAX_CAPACITY = 512;
-private static final int CONGESTED_CAPACITY = 24;
+  private static final int CONGESTED_CAPACITY = 24;
 
   /** A public member's separate capacity for the members that can reach nobody else. */
   private static final int SYMMETRIC_CAPACITY = 192;
@@ -105,7 +105,10 @@ private static final int CONGESTED_CAPACITY = 24;
 
   /** Tells all neighbors what has changed since they were last told. A congested hub defers it. */
   void publishChanges() {
-    if (changedMembers.isEmpty() || (sessions.isCongested() && links.size() > CONGESTED_CAPACITY && changedMembers.size() < MAX_CAPACITY)) {
+    if (changedMembers.isEmpty()
+        || (sessions.isCongested()
+            && links.size() > CONGESTED_CAPACITY
+            && changedMembers.size() < MAX_CAPACITY)) {
       return;
     }
     List<PeerDescriptor> added = new ArrayList<>();
@@ -169,8 +172,12 @@ private static final int CONGESTED_CAPACITY = 24;
   /** Refuses an offer of low priority if no slot is free, and names neighbors to try instead. */
   @Nullable Refusal checkCapacity(Offer offer, PendingHandshakes pending) {
     PeerDescriptor peer = offer.offerer();
-    boolean hasRoom = countFreeSlots(peer) > pending.countReservedSlots(other -> sharesSlots(other, peer)) && (!sessions.isCongested() || usesSymmetricSlot(peer) || links.size() < CONGESTED_CAPACITY);
-if (offer.purpose() != Offer.Purpose.LOW_PRIORITY || links.containsKey(peer.id()) || hasRoom) {
+    boolean hasRoom =
+        countFreeSlots(peer) > pending.countReservedSlots(other -> sharesSlots(other, peer))
+            && (!sessions.isCongested()
+                || usesSymmetricSlot(peer)
+                || links.size() < CONGESTED_CAPACITY);
+    if (offer.purpose() != Offer.Purpose.LOW_PRIORITY || links.containsKey(peer.id()) || hasRoom) {
       return null;
     }
     List<PeerDescriptor> alternatives = new ArrayList<>();

@@ -154,22 +154,32 @@ final class ContactDialer {
   }
 
   /** Returns whether a contact is known that does not carry {@code channel}. */
-boolean knowsRelay(ChannelId channel) { return directory.getEntries().stream().anyMatch(entry -> isRelayFor(entry, channel)); }
+  boolean knowsRelay(ChannelId channel) {
+    return directory.getEntries().stream().anyMatch(entry -> isRelayFor(entry, channel));
+  }
 
-/** Returns whether a contact that is not a neighbor is connected, and dials one otherwise. */
-boolean prepareRelay(ChannelId channel) {
-if (sessions.getPublicSessions().stream().anyMatch(session -> session.getRole() != Session.Role.LINK)) { return true; }
-if (dials.values().stream().noneMatch(dial -> self.getTimeMillis() - dial.startMillis() < DIAL_DUE_MILLIS) && joins.isEmpty()) {
-List<ContactDirectory.Entry> entries = getDialableEntries();
-entries.removeIf(entry -> !isRelayFor(entry, channel));
-return dialFirst(entries, 1, Join.Purpose.ENTER) == 0;
-}
-return false;
-}
+  /** Returns whether a contact that is not a neighbor is connected, and dials one otherwise. */
+  boolean prepareRelay(ChannelId channel) {
+    if (sessions.getPublicSessions().stream()
+        .anyMatch(session -> session.getRole() != Session.Role.LINK)) {
+      return true;
+    }
+    if (dials.values().stream()
+            .noneMatch(dial -> self.getTimeMillis() - dial.startMillis() < DIAL_DUE_MILLIS)
+        && joins.isEmpty()) {
+      List<ContactDirectory.Entry> entries = getDialableEntries();
+      entries.removeIf(entry -> !isRelayFor(entry, channel));
+      return dialFirst(entries, 1, Join.Purpose.ENTER) == 0;
+    }
+    return false;
+  }
 
-private static boolean isRelayFor(ContactDirectory.Entry entry, ChannelId channel) { return entry.descriptor != null && !entry.isSuspected && !entry.carries(channel); }
+  private static boolean isRelayFor(ContactDirectory.Entry entry, ChannelId channel) {
+    return entry.descriptor != null && !entry.isSuspected && !entry.carries(channel);
+  }
 
-/** Expires dials, and starts the periodic ones of a member that has links.
+  /**
+   * Expires dials, and starts the periodic ones of a member that has links.
    *
    * @param isPunchingFailing whether new links probably need a relay
    */

@@ -12,7 +12,8 @@ import java.util.List;
  * @param leaderDistance the cost of the sender's route to the membership's leader
  * @param isCongested whether the sender's access link is overloaded, which lengthens the lease
  */
-record Heartbeat(List<Beacon> beacons, int leaderDistance, boolean isCongested) implements ControlFrame {
+record Heartbeat(List<Beacon> beacons, int leaderDistance, boolean isCongested)
+    implements ControlFrame {
   static final int TYPE = 16;
 
   /** The distance of a member that has no route. */
@@ -21,7 +22,8 @@ record Heartbeat(List<Beacon> beacons, int leaderDistance, boolean isCongested) 
   static Heartbeat readFrom(WireReader reader) {
     return new Heartbeat(
         reader.readList(PeerDescriptor.MAX_CHANNEL_COUNT + 1, Beacon::readFrom),
-        reader.readCount(MAX_DISTANCE), reader.readBoolean());
+        reader.readCount(MAX_DISTANCE),
+        reader.readBoolean());
   }
 
   @Override
@@ -33,6 +35,6 @@ record Heartbeat(List<Beacon> beacons, int leaderDistance, boolean isCongested) 
   public void writeTo(WireWriter writer) {
     writer.writeList(beacons, Beacon::writeTo);
     writer.writeVarint(leaderDistance);
-writer.writeBoolean(isCongested);
+    writer.writeBoolean(isCongested);
   }
 }

@@ -66,7 +66,8 @@ final class Heartbeats {
         parts.activeView.findNextHop(parts.election.getLeader(Scopes.MEMBERSHIP), List.of());
     PeerDescriptor own = parts.self.getDescriptor();
     int ownDistance =
-        (own.isLaptop() ? 1 : PHONE_DISTANCE) + (own.isSymmetric() || parts.sessions.isCongested() ? UNRELIABLE_DISTANCE : 0);
+        (own.isLaptop() ? 1 : PHONE_DISTANCE)
+            + (own.isSymmetric() || parts.sessions.isCongested() ? UNRELIABLE_DISTANCE : 0);
     return next == null
         ? Heartbeat.MAX_DISTANCE
         : Math.min(Heartbeat.MAX_DISTANCE, next.leaderDistance + ownDistance);
@@ -75,7 +76,9 @@ final class Heartbeats {
   private void send(Session session, int leaderDistance) {
     PeerDescriptor peer = session.getDescriptor();
     if (peer != null && session.getRole() == Session.Role.LINK) {
-      session.send(new Heartbeat(parts.election.getBeacons(peer), leaderDistance, parts.sessions.isCongested()));
+      session.send(
+          new Heartbeat(
+              parts.election.getBeacons(peer), leaderDistance, parts.sessions.isCongested()));
       return;
     }
     Beacon beacon =
@@ -83,12 +86,15 @@ final class Heartbeats {
             ? getStableBeacon()
             : null;
     session.send(
-        new Heartbeat(beacon == null ? List.of() : List.of(beacon), Heartbeat.MAX_DISTANCE, parts.sessions.isCongested()));
+        new Heartbeat(
+            beacon == null ? List.of() : List.of(beacon),
+            Heartbeat.MAX_DISTANCE,
+            parts.sessions.isCongested()));
   }
 
   void onHeartbeat(Session session, PeerDescriptor peer, Heartbeat heartbeat) {
     session.setPeerCongested(heartbeat.isCongested());
-Link link = session.getRole() == Session.Role.LINK ? parts.activeView.get(peer.id()) : null;
+    Link link = session.getRole() == Session.Role.LINK ? parts.activeView.get(peer.id()) : null;
     for (Beacon beacon : heartbeat.beacons()) {
       boolean isMembership = beacon.scope().equals(Scopes.MEMBERSHIP);
       if (link != null) {

@@ -100,8 +100,9 @@ final class LinkPlanner {
   /** Returns whether the scope is still waiting for preferred peers. */
   private boolean fillScope(ChannelId scope, List<PeerDescriptor> peers) {
     PeerDescriptor own = self.getDescriptor();
-    int target = sessions.isCongested() ? LinkTargets.MINIMUM_TARGET : LinkTargets.getTarget(own, scope);
-int totalTarget = Math.max(target, getRequestedCount(scope));
+    int target =
+        sessions.isCongested() ? LinkTargets.MINIMUM_TARGET : LinkTargets.getTarget(own, scope);
+    int totalTarget = Math.max(target, getRequestedCount(scope));
     LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
     if (sessions.getAll().isEmpty()
         || (coverage.backboneCount() >= target && coverage.totalCount() >= totalTarget)) {
@@ -121,10 +122,10 @@ int totalTarget = Math.max(target, getRequestedCount(scope));
     boolean needsHighPriority = !activeView.hasLink(scope);
     List<Route> candidates = findCandidates(scope);
     // The public carriers of a busy channel are shared by all its members behind symmetric NATs, so
-// further sources are reached through public members that do not carry it.
-boolean prefersRelay = own.isSymmetric() && totalTarget > target && dialer.knowsRelay(scope);
-int directTarget = prefersRelay ? target : totalTarget;
-int dialCount = 0;
+    // further sources are reached through public members that do not carry it.
+    boolean prefersRelay = own.isSymmetric() && totalTarget > target && dialer.knowsRelay(scope);
+    int directTarget = prefersRelay ? target : totalTarget;
+    int dialCount = 0;
     for (Tier tier : Tier.values()) {
       for (Route route : candidates) {
         if (getTier(route.member()) != tier) {
@@ -151,8 +152,10 @@ int dialCount = 0;
       if (tier == Tier.PREFERRED && own.isSymmetric()) {
         int missingCount =
             Math.max(target - coverage.backboneCount(), directTarget - coverage.totalCount());
-dialCount = dialer.dialCarriers(scope, missingCount, walker::isEligible);
-if (prefersRelay && coverage.totalCount() < totalTarget && !dialer.prepareRelay(scope)) { return true; }
+        dialCount = dialer.dialCarriers(scope, missingCount, walker::isEligible);
+        if (prefersRelay && coverage.totalCount() < totalTarget && !dialer.prepareRelay(scope)) {
+          return true;
+        }
       }
     }
     deficit.scannedLinkCount = coverage.totalCount();
@@ -261,7 +264,8 @@ if (prefersRelay && coverage.totalCount() < totalTarget && !dialer.prepareRelay(
   private List<PeerDescriptor> getLinkedPeers() {
     List<PeerDescriptor> peers = new ArrayList<>();
     for (Link link : activeView.getLinks()) {
-      if (sessions.isResponsive(link.session) || sessions.isCongested()) { peers.add(link.getDescriptor());
+      if (sessions.isResponsive(link.session) || sessions.isCongested()) {
+        peers.add(link.getDescriptor());
       }
     }
     return peers;

@@ -113,7 +113,9 @@ public final class MembershipService implements Membership, Overlay, Components.
     parts.dialer.onTick(
         parts.election.isLeader(Scopes.MEMBERSHIP), parts.relays.isPunchingFailing());
     if (!parts.activeView.isEmpty()) {
-      if (!parts.sessions.isCongested()) { parts.randomWalks.onTick(); }
+      if (!parts.sessions.isCongested()) {
+        parts.randomWalks.onTick();
+      }
       if (++tickCount % TICKS_PER_RELEASE == 0) {
         parts.planner.releaseSurplus();
         parts.directory.saveIfDue();

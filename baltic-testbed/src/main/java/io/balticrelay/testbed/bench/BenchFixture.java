@@ -9,6 +9,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.StoredMessage;
+import io.balticrelay.testbed.fleet.FileTrees;
 import io.balticrelay.testbed.history.HistoryCache;
 import io.balticrelay.testbed.jvm.NodeJvm;
 import io.balticrelay.testbed.workload.AccessLink;
@@ -21,6 +22,7 @@ import io.balticrelay.testbed.workload.Payloads;
 import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.WorkloadBuilder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -160,8 +162,10 @@ final class BenchFixture implements AutoCloseable {
 
   private synchronized void releaseResources() {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
-    if (Files.exists(directory)) {
-      Directories.deleteTree(directory);
+    try {
+      FileTrees.deleteTree(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.bench;
 
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.testbed.fleet.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,7 +71,9 @@ public record CatchUpBenchmark(
     Measurements measurements = Measurements.readFrom(receiver);
     Measurements.awaitExit(receiver);
     fixture.verifyStore(devices.get(devices.size() - 1));
-    devices.forEach(Directories::deleteTree);
+    for (Path device : devices) {
+      FileTrees.deleteTree(device);
+    }
     return measurements.addCount("verifiedCount", messageCount);
   }
 }

@@ -1,11 +1,10 @@
 package io.balticrelay.testbed.bench;
 
+import io.balticrelay.testbed.jvm.ProcessMemory;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -76,13 +75,9 @@ final class Measurements {
 
   /** Adds the peak resident set size of {@code process}, on Linux only. */
   Measurements addPeakRss(ProcessHandle process) throws IOException {
-    Path status = Path.of("/proc", Long.toString(process.pid()), "status");
-    if (Files.exists(status)) {
-      for (String line : Files.readAllLines(status)) {
-        if (line.startsWith("VmHWM:")) {
-          addCount("peakRssMiB", Long.parseLong(line.replaceAll("\\D", "")) / 1024);
-        }
-      }
+    long kilobytes = ProcessMemory.readPeakRssKilobytes(process);
+    if (kilobytes > 0) {
+      addCount("peakRssMiB", kilobytes / 1024);
     }
     return this;
   }
