@@ -20,11 +20,20 @@ public final class AccessLinkMonitor {
   /** One stall of the process inflates every round-trip estimate for a sample or two. */
   private static final int MIN_SAMPLE_COUNT = 3;
 
+  private static final int SATURATION_SAMPLE_COUNT = 2;
   private static final int OVERLOAD_SAMPLE_COUNT = 6;
   private static final int BEHIND_MESSAGE_COUNT = 128;
+
+  /** About 32 KB/s. With few channels, less live traffic than that does not explain the delay. */
+  private static final int SATURATING_SURPLUS_BYTES = 128 * 1024;
+
+  private static final int MANY_CHANNEL_COUNT = 8;
+  private static final int MIN_LOST_LINK_COUNT = 8;
   private static final int RECOVERY_MILLIS = 20_000;
 
   private double referenceMillis = Double.MAX_VALUE;
+  private boolean hasManyChannels;
+  private double usualLinkCount;
   private int consecutiveCount;
   private long lastCongestionMillis = Long.MIN_VALUE / 2;
   private long saturatedUntilMillis;
@@ -39,14 +48,26 @@ public final class AccessLinkMonitor {
   }
 
   /** Called once a second, with the messages that are announced and missing in all channels. */
-  public void sampleLinks(Collection<Link> links, long missingCount, long nowMillis) {
+  public void sampleLinks(
+      Collection<Link> links, int channelCount, long missingCount, long nowMillis) {
+    hasManyChannels = channelCount >= MANY_CHANNEL_COUNT;
     consecutiveCount = isQueueing(links) ? consecutiveCount + 1 : 0;
     lastSampleMillis = nowMillis;
     if (isCongested()) {
       lastCongestionMillis = nowMillis;
     }
-    if (missingCount > BEHIND_MESSAGE_COUNT
-        && (isSaturated() || (isOverloaded() && liveSurplusBytes > 0))) {
+
+    boolean isBehind = missingCount > BEHIND_MESSAGE_COUNT;
+    boolean isCausedByPushes =
+        hasManyChannels
+            ? liveSurplusBytes > 0
+            : isBehind && liveSurplusBytes > SATURATING_SURPLUS_BYTES;
+    // When most packets are lost, no round trip is measured, and links expire instead.
+    boolean isLosingLinks =
+        hasManyChannels && usualLinkCount - links.size() > MIN_LOST_LINK_COUNT + usualLinkCount / 8;
+    usualLinkCount += (links.size() - usualLinkCount) / 4;
+    if ((isSaturated() && isBehind)
+        || ((consecutiveCount >= SATURATION_SAMPLE_COUNT || isLosingLinks) && isCausedByPushes)) {
       saturatedUntilMillis = nowMillis + RECOVERY_MILLIS;
     }
     liveSurplusBytes -= liveSurplusBytes / 4;
@@ -56,6 +77,7 @@ public final class AccessLinkMonitor {
     int[] roundTripMillis = new int[links.size()];
     int index = 0;
     int backloggedCount = 0;
+
     for (Link link : links) {
       link.sampleRoundTrip();
       roundTripMillis[index++] = link.getNeighbor().getRoundTripMillis();
@@ -84,11 +106,19 @@ public final class AccessLinkMonitor {
 
   /**
    * Returns whether the link is too slow for the channels' live traffic, so that the device takes
-   * no pushes and requests at its own pace. This begins when pushes overload the link and the
-   * device is behind, and lasts until it has kept up for a while.
+   * no pushes and requests at its own pace. This begins when pushes overload the link, and lasts
+   * until the device has kept up for a while.
    */
   public boolean isSaturated() {
     return lastSampleMillis < saturatedUntilMillis;
+  }
+
+  /**
+   * Returns whether requests must leave room for the control traffic of many channels. With few,
+   * the lack of pushes is relief enough, and the delay may not be the link's.
+   */
+  public boolean isThrottled() {
+    return isSaturated() && hasManyChannels;
   }
 
   public boolean wasCongestedWithin(int millis) {

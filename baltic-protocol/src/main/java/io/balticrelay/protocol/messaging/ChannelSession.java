@@ -14,7 +14,6 @@ import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.channel.LeaveFrame;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.channel.PeerLimit;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.MemberId;
@@ -59,7 +58,7 @@ final class ChannelSession implements Publisher.Host {
   private final Publisher publisher;
   private final Recruiter recruiter;
   private final Handover handover;
-  private final PeerLimit peerLimit;
+
   private final HoldResponder holdResponder;
   private @Nullable DigestExchange digestExchange;
 
@@ -74,7 +73,7 @@ final class ChannelSession implements Publisher.Host {
     receiver = new RangeReceiver(channel, missingFeeds, shared.downloader(), this::onAppended);
     tracker = new CatchUpTracker(channel, missingFeeds, this::onSyncStateChanged);
     publisher = new Publisher(channel, this);
-    peerLimit = new PeerLimit(channel, publisher::hasPendingPosts);
+
     recruiter = new Recruiter(channel, publisher, shared.recruitBudget());
     handover = new Handover(channel, publisher, shared.carriedChannels());
     holdResponder = new HoldResponder(channel, shared.carriedChannels(), handover::isRunning);
@@ -121,13 +120,6 @@ final class ChannelSession implements Publisher.Host {
     return channel.isWritable() ? missingFeeds.getMissingCount() : 0;
   }
 
-  /** Opens the channel on {@code link}, unless either end is saturated and can do without. */
-  void invitePeer(Link link) {
-    if (peerLimit.allowsInvitation(link)) {
-      openPeer(link);
-    }
-  }
-
   /** Opens the channel on {@code link}, unless it is open. */
   ChannelPeer openPeer(Link link) {
     ChannelPeer peer = channel.findPeer(link);
@@ -167,7 +159,7 @@ final class ChannelSession implements Publisher.Host {
   /** Leaves the channel on every link. */
   void close() {
     for (ChannelPeer peer : new ArrayList<>(channel.getPeers())) {
-      peer.send(new LeaveFrame(channel.getId(), 0));
+      peer.send(new LeaveFrame(channel.getId()));
       closePeer(peer.getLink());
     }
     shared.downloader().removeDownload(channel);
@@ -182,10 +174,7 @@ final class ChannelSession implements Publisher.Host {
       case FrameTypes.GOSSIP -> onGossip(peer, (GossipFrame) frame);
       case FrameTypes.IHAVE -> onIHave(peer, (IHaveFrame) frame);
       case FrameTypes.STATUS -> onStatus(peer, (StatusFrame) frame);
-      case FrameTypes.LEAVE -> {
-        closePeer(link);
-        peerLimit.recordLeave(link, ((LeaveFrame) frame).retryMillis());
-      }
+      case FrameTypes.LEAVE -> closePeer(link);
       case FrameTypes.SUMMARY -> vectorExchange.onSummary(peer, (SummaryFrame) frame);
       case FrameTypes.HEADS -> {
         vectorExchange.onHeads(peer, (HeadsFrame) frame);
@@ -317,9 +306,7 @@ final class ChannelSession implements Publisher.Host {
 
   /** Runs the tasks of each second. Returns true if the channel need no longer be carried. */
   boolean runMaintenance() {
-    for (ChannelPeer peer : peerLimit.dismissSurplusPeers()) {
-      closePeer(peer.getLink());
-    }
+
     broadcaster.flushAnnouncements();
     onProgress();
     tree.updateTree();

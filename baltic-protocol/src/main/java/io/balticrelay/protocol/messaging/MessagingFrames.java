@@ -34,7 +34,7 @@ public final class MessagingFrames {
     ChannelId channel = ChannelId.readFrom(reader);
     return switch (type) {
       case FrameTypes.STATUS -> StatusFrame.readFrom(channel, reader);
-      case FrameTypes.LEAVE -> LeaveFrame.readFrom(channel, reader);
+      case FrameTypes.LEAVE -> new LeaveFrame(channel);
       case FrameTypes.SUMMARY -> SummaryFrame.readFrom(channel, reader);
       case FrameTypes.HEADS -> HeadsFrame.readFrom(channel, reader);
       case FrameTypes.REQUEST -> RequestFrame.readFrom(channel, reader);

@@ -186,7 +186,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     } else if (session != null) {
       session.onFrame(link, channelFrame);
     } else if (frame instanceof SummaryFrame && !link.isLiveLaneFull()) {
-      link.send(new LeaveFrame(channelFrame.channel(), 0));
+      link.send(new LeaveFrame(channelFrame.channel()));
     }
   }
 
@@ -253,7 +253,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     for (ChannelId channel : link.getNeighbor().getDescriptor().channels()) {
       ChannelSession session = sessions.get(channel);
       if (session != null) {
-        session.invitePeer(link);
+        session.openPeer(link);
       }
     }
   }
@@ -264,6 +264,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
         .getAccessLink()
         .sampleLinks(
             context.getLinks(),
+            sessions.size(),
             sessions.values().stream().mapToLong(ChannelSession::getMissingCount).sum(),
             context.getTimeMillis());
     shared.childBudget().updateLimit();

@@ -26,6 +26,8 @@ public final class CatchUpTracker {
   private static final int SYMMETRIC_SLOW_BACKLOG_SECONDS = 5;
 
   private static final int RAMP_SECONDS = 2;
+  private static final int LARGE_BACKLOG_COUNT = 4_096;
+  private static final int MIN_SOURCE_COUNT = 3;
   private static final int MAX_SOURCE_COUNT = 8;
   private static final int FULL_DOWNLINK_DELAY_MILLIS = 5;
 
@@ -95,7 +97,8 @@ public final class CatchUpTracker {
         && dueCount > fetchedCount * slowSeconds
         && channel.isWritable()
         && !isDownlinkFull()
-        && channel.getPeers().size() < MAX_SOURCE_COUNT) {
+        && channel.getPeers().size()
+            < (dueCount > LARGE_BACKLOG_COUNT ? MAX_SOURCE_COUNT : MIN_SOURCE_COUNT)) {
       context.getOverlay().requestLink(channel.getId());
     }
     previousDueCount = dueCount;

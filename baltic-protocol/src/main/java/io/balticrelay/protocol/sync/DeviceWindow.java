@@ -55,9 +55,9 @@ final class DeviceWindow {
             MIN_SATURATED_BYTES, Math.min(MAX_BYTES, getBytesPerMilli() * targetLatencyMillis));
   }
 
-  /** Returns how long all open requests take at the recent rate. None can be expected sooner. */
-  long getDrainMillis() {
-    return (long) (requestedBytes / getBytesPerMilli());
+  /** Returns how long the open requests other than {@code ownBytes} take at the recent rate. */
+  long getDrainMillis(int ownBytes) {
+    return (long) ((requestedBytes - ownBytes) / getBytesPerMilli());
   }
 
   private double getBytesPerMilli() {

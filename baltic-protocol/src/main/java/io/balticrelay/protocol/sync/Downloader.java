@@ -28,7 +28,9 @@ public final class Downloader {
   private static final int ABANDON_TIMEOUT_MILLIS = 30_000;
   private static final int SCARCE_COST_MILLIS = 100;
   private static final int RELAY_WORTHY_BYTES = 16 * 1024 * 1024;
-  private static final int MIN_DIRECT_SOURCE_COUNT = 2;
+
+  private static final int MIN_DIRECT_SOURCE_COUNT = 1;
+  private static final int EXEMPT_LIMIT_FACTOR = 3;
 
   private final NodeContext context;
   private final Map<Channel, Download> downloads = new LinkedHashMap<>();
@@ -135,11 +137,17 @@ public final class Downloader {
             || context.getAccessLink().isSaturated()
             || !(download.channel().isCaughtUp() || source.isRefusingBulk(nowMillis));
     int deviceLimit =
-        context.getAccessLink().isSaturated()
+        context.getAccessLink().isThrottled()
             ? deviceWindow.getSaturatedLimit(source.window.getTargetLatencyMillis())
             : deviceWindow.getLimit(source.getLoadedLatencyMillis(), nowMillis);
+    // Slow sources must not fill the device's window and keep a fast one from showing its rate.
+    boolean isExempt =
+        source.requests.isEmpty()
+            && !peer.getLink().getNeighbor().isRelayed()
+            && !context.getAccessLink().isThrottled()
+            && deviceWindow.getRequestedBytes() < EXEMPT_LIMIT_FACTOR * deviceLimit;
     if (!source.isAvailable(isBulk, nowMillis)
-        || (isBulk && deviceWindow.getRequestedBytes() >= deviceLimit)) {
+        || (isBulk && !isExempt && deviceWindow.getRequestedBytes() >= deviceLimit)) {
       return false;
     }
     int requestBytes = Math.min(source.window.getRequestBytes(), deviceLimit);
@@ -218,7 +226,9 @@ public final class Downloader {
         completeIfProcessed(source, request);
       } else if (!request.isOverdue
           && silenceMillis > source.getTimeoutMillis(request)
-          && (!request.frame.isBulk() || silenceMillis > 2 * deviceWindow.getDrainMillis())) {
+          && (!request.frame.isBulk()
+              || silenceMillis
+                  > 2 * deviceWindow.getDrainMillis(source.window.getRequestedBytes()))) {
         context.incrementCounter(Counter.REQUESTS_OVERDUE);
         request.isOverdue = true;
         request.releasePieces();

@@ -4,7 +4,9 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,8 @@ final class MissingFeed {
   /** The sort key among ready feeds, and this feed's share of the channel's missing messages. */
   long missingCount;
 
-  @Nullable BranchSearch branchSearch;
+  /** The search that each peer serves. Peers that offer the same head share one. */
+  final Map<ChannelPeer, BranchSearch> branchSearches = new LinkedHashMap<>(0);
 
   /** The most messages by which an answer has passed its span, to reach a stored signature. */
   private long maxOverrunCount;
@@ -109,13 +112,17 @@ final class MissingFeed {
   }
 
   /** Returns the first unclaimed span that {@code peer} can supply, or null. */
-  @Nullable FeedSpan findSpan(ChannelPeer peer, long maxMessageCount) {
+  @Nullable Piece findPiece(ChannelPeer peer, long maxMessageCount) {
     Offer offer = findOffer(peer);
     if (offer == null) {
       return null;
     }
     if (isForked || offer.head.sequence() <= storedSequence) {
-      return pieces.isEmpty() ? findBranchSpan(offer, maxMessageCount) : null;
+      if (!pieces.isEmpty()) {
+        return null;
+      }
+      BranchSearch search = findBranchSearch(offer);
+      return new Piece(this, search.getNextSpan(maxMessageCount), search);
     }
     long first = storedSequence + 1;
     long last = offer.head.sequence();
@@ -141,13 +148,16 @@ final class MissingFeed {
     Long nextHeld = heldRanges.higherKey(first);
     last = Math.min(last, nextHeld == null ? last : nextHeld - 1);
     last = Math.min(last, first + maxMessageCount - 1);
-    return first <= last ? new FeedSpan(offer.head, first, last) : null;
+    return first <= last ? new Piece(this, new FeedSpan(offer.head, first, last), null) : null;
   }
 
-  private @Nullable FeedSpan findBranchSpan(Offer offer, long maxMessageCount) {
-    if (branchSearch == null || findOffer(branchSearch.offer.peer) == null) {
-      branchSearch = new BranchSearch(offer, storedSequence);
+  private BranchSearch findBranchSearch(Offer offer) {
+    BranchSearch search = branchSearches.get(offer.peer);
+    for (BranchSearch other : branchSearches.values()) {
+      search = search == null && other.head.equals(offer.head) ? other : search;
     }
-    return branchSearch.offer.peer == offer.peer ? branchSearch.getNextSpan(maxMessageCount) : null;
+    search = search != null ? search : new BranchSearch(offer.head, storedSequence);
+    branchSearches.put(offer.peer, search);
+    return search;
   }
 }

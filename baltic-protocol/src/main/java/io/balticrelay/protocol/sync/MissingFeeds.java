@@ -180,6 +180,7 @@ public final class MissingFeeds {
     }
     detachFeed(feed);
     feed.storedSequence = channel.getFeedLength(feed.author);
+    feed.branchSearches.values().removeIf(search -> channel.getLog().contains(search.head));
     removeOffers(
         feed,
         offer ->
@@ -196,7 +197,7 @@ public final class MissingFeeds {
   /** Updates all feeds after the log has lost messages. */
   public void refreshAllFeeds() {
     for (MissingFeed feed : new ArrayList<>(feeds.values())) {
-      feed.branchSearch = null;
+      feed.branchSearches.clear();
       refreshFeed(feed.author);
     }
   }
@@ -212,6 +213,7 @@ public final class MissingFeeds {
   private void withdrawOffers(MissingFeed feed, Predicate<MissingFeed.Offer> condition) {
     detachFeed(feed);
     removeOffers(feed, condition);
+    feed.branchSearches.keySet().removeIf(peer -> feed.findOffer(peer) == null);
     feed.targetSequence = Math.min(feed.targetSequence, feed.getOfferedSequence());
     attachFeed(feed);
   }
@@ -244,9 +246,8 @@ public final class MissingFeeds {
     remaining -= selectPieces(readyFeeds.descendingSet(), peer, remaining, pieces);
     if (pieces.isEmpty() && isSplitAllowed) {
       for (MissingFeed feed : claimedFeeds) {
-        FeedSpan span = feed.findSpan(peer, Math.max(maxMessageCount, feed.getMinSplitCount()));
-        if (span != null) {
-          Piece piece = new Piece(feed, span);
+        Piece piece = feed.findPiece(peer, Math.max(maxMessageCount, feed.getMinSplitCount()));
+        if (piece != null) {
           feed.pieces.add(piece);
           return List.of(piece);
         }
@@ -263,13 +264,13 @@ public final class MissingFeeds {
       if (remaining == 0 || pieces.size() == RequestFrame.MAX_SPAN_COUNT) {
         break;
       }
-      FeedSpan span = feed.findSpan(peer, maxMessageCount);
-      if (span != null) {
-        if (span.getMessageCount() > remaining) {
+      Piece piece = feed.findPiece(peer, maxMessageCount);
+      if (piece != null) {
+        if (piece.span.getMessageCount() > remaining) {
           break; // Cutting the span would cost a further signature.
         }
-        pieces.add(new Piece(feed, span));
-        remaining -= span.getMessageCount();
+        pieces.add(piece);
+        remaining -= piece.span.getMessageCount();
       }
     }
     for (Piece piece : pieces.subList(firstIndex, pieces.size())) {
@@ -287,11 +288,13 @@ public final class MissingFeeds {
       return;
     }
     boolean isUnavailable = isAttempted && piece.nextSequence == piece.span.firstSequence();
-    BranchSearch search = feed.branchSearch;
+    BranchSearch search = piece.search;
     if (feed.pieces.remove(piece) && search != null && !piece.isDropped) {
-      boolean isStored = channel.getLog().contains(search.offer.head);
+      boolean isStored = channel.getLog().contains(search.head);
       isUnavailable |= !isStored && !search.advanceSearch(piece);
-      feed.branchSearch = isStored || isUnavailable ? null : search;
+      if (isStored || isUnavailable) {
+        feed.branchSearches.values().removeIf(other -> other == search);
+      }
     }
     FeedPosition withdrawnHead = isUnavailable ? piece.span.head() : null;
     withdrawOffers(feed, offer -> offer.peer == peer && offer.head.equals(withdrawnHead));
@@ -302,7 +305,7 @@ public final class MissingFeeds {
     MissingFeed feed = piece.feed;
     if (feeds.get(feed.author) == feed && feed.pieces.remove(piece)) {
       detachFeed(feed);
-      feed.branchSearch = null;
+
       attachFeed(feed);
     }
   }

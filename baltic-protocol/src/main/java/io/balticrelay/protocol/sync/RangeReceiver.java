@@ -128,7 +128,7 @@ public final class RangeReceiver {
       }
     } else if (feed != null) {
       feed.isForked |= incoming.range.firstSequence() <= feed.storedSequence + 1;
-      if (!feed.isForked && feed.branchSearch == null) {
+      if (!feed.isForked && (piece == null || piece.search == null)) {
         heldRanges.addRange(feed, incoming);
       } else if (piece != null && piece.detachedSequence == 0) {
         piece.detachedSequence = incoming.range.firstSequence();

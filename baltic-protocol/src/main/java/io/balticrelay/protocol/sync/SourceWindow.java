@@ -43,6 +43,10 @@ final class SourceWindow {
         Math.min(windowBytes / REQUESTS_PER_WINDOW, RequestFrame.MAX_BYTES_LIMIT / 2));
   }
 
+  int getRequestedBytes() {
+    return requestedBytes;
+  }
+
   long getDeliveredBytes() {
     return deliveredBytes;
   }

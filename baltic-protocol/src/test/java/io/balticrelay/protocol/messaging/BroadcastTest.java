@@ -175,7 +175,7 @@ class BroadcastTest {
     FakeFleet.storeRanges(laptops, fleet.createFeed(500, 100));
 
     for (int index = 0; index < 15; index++) {
-      laptops.get(0).postMessage();
+      laptops.get(0).service.post(FakeFleet.CHANNEL, fleet.createPost(60_000), failure -> {});
       fleet.advanceTime(1_000);
     }
     assertThat(phone.getStatus().eagerPeers()).isEmpty();

@@ -126,6 +126,25 @@ class CatchUpTest {
     laptops.forEach(laptop -> assertCaughtUp(laptop, phone));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void fetchesBranchFromOtherPeersIfTheFirstIsRelayedOrSilent(boolean isRelayed) {
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(phone.authenticator, null, 200, 500));
+    FakeFleet.storeRanges(List.of(phone), fleet.extendFeed(phone.authenticator, null, 5, 500));
+    fleet.linkDevices(phone, laptops.get(0));
+    phone.links.get(0).isRelayed = isRelayed;
+    fleet.advanceTime(45);
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(5);
+    if (!isRelayed) {
+      phone.links.get(0).filter = frame -> null;
+    }
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(3_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(205);
+  }
+
   @Test
   void refetchesMessagesAfterDamage() {
     storeHistory(5, 100, 100);

@@ -20,6 +20,7 @@ final class FakeLink implements Neighbor {
   final FakeDevice target;
   FakeLink reverse;
   boolean isOpen = true;
+  boolean isRelayed;
 
   /** Replaces each frame before it is sent; null drops it. */
   UnaryOperator<Frame> filter = frame -> frame;
@@ -84,7 +85,7 @@ final class FakeLink implements Neighbor {
 
   @Override
   public boolean isRelayed() {
-    return false;
+    return isRelayed;
   }
 
   <T> List<T> getSentFrames(Class<T> type) {
