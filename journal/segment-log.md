@@ -38,6 +38,9 @@ four faults. Each has a test now, and the header's two new fields made the forma
    key for another payload, and the store hid a saved message. The header now has each payload's CRC-32C.
 4. **A read error in a rebuildable index stopped the node.** Now only the outbox and the state file do that.
 
+Writing a test on real processes, I noticed a fifth: a read without `follow` ended at the damaged message as if the channel ended
+there. It now fails with `DAMAGED`.
+
 Jazzer found one more in its seed inputs: a body whose checksum was valid but whose author contradicted its header was
 served. The search itself then found nothing (one minute each, format 1): 14,816 indexes, 19,864 segments and 16,980
 outboxes; 3.6 million frames for the codec, 2.3 million for a linked node (three minutes), and 39,710 invites.

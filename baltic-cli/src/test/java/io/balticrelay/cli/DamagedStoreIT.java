@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,19 +52,37 @@ class DamagedStoreIT {
       }
       Files.write(segment, bytes);
 
-      TestClient client = fleet.startFollower("phone", contact).client();
-      TestClient.waitUntil(
-          "the store is repaired",
-          () -> {
-            List<JsonNode> messages = client.readMessages(ProcessFleet.CHANNEL);
-            assertThat(messages).isEqualTo(expected.subList(0, messages.size()));
-            return messages.size() == MESSAGE_COUNT;
-          });
+      TestClient client =
+          fleet
+              .startNode(
+                  "phone", "--offline", "--firewall", "cone", "--contact", contact.udpAddress())
+              .client();
+      String target = "/v1/channels/" + ProcessFleet.CHANNEL + "/messages";
+      assertThat(readStatusCode(client, target)).isZero();
+      assertThat(fleet.runCommand("tail", "--data", "phone", ProcessFleet.CHANNEL).exitCode())
+          .isEqualTo(1);
+      assertThat(
+              IntStream.range(0, MESSAGE_COUNT)
+                  .anyMatch(offset -> readStatusCode(client, target + "?after=" + offset) == 503))
+          .isTrue();
+
+      client.sendRequest("POST", "/v1/connect");
+      TestClient.waitUntil("the store is repaired", () -> readStatusCode(client, target) == 200);
+      assertThat(client.readMessages(ProcessFleet.CHANNEL)).isEqualTo(expected);
       client.saveMessage(ProcessFleet.CHANNEL, new byte[1]);
       List<JsonNode> messages =
           contact.client().awaitMessages(ProcessFleet.CHANNEL, MESSAGE_COUNT + 1);
       assertThat(messages.get(MESSAGE_COUNT).path("sequence").asInt())
           .isEqualTo(MESSAGE_COUNT / 2 + 1);
+    }
+  }
+
+  /** Returns 0 if the response ends before its last chunk. */
+  private static int readStatusCode(TestClient client, String target) {
+    try {
+      return client.sendRequest("GET", target).statusCode();
+    } catch (CompletionException e) {
+      return 0;
     }
   }
 }

@@ -31,6 +31,8 @@ public final class BalticException extends RuntimeException {
     UNKNOWN_MESSAGE,
     /** The offset no longer names the same message, because the store was restored or repaired. */
     OFFSET_MISMATCH,
+    /** The next message is damaged on the disk. Retry when a peer has supplied it again. */
+    DAMAGED,
     /** The node or the subscription is closed. */
     CLOSED
   }

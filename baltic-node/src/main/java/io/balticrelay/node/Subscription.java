@@ -62,7 +62,10 @@ public final class Subscription implements AutoCloseable {
     return requestBatch(false);
   }
 
-  /** Like {@link #readNext}, but returns an empty list instead of waiting for a new message. */
+  /**
+   * Like {@link #readNext}, but returns an empty list instead of waiting for a new message, and
+   * fails with {@link Reason#DAMAGED} instead of waiting for a repair.
+   */
   public CompletableFuture<List<Message>> readAvailable() {
     return requestBatch(true);
   }
@@ -136,8 +139,16 @@ public final class Subscription implements AutoCloseable {
       CompletableFuture<List<Message>> currentRequest, boolean mayBeEmpty) {
     try {
       ChannelReader reader = readerSupplier.get();
+      boolean hasMore = offset < reader.getMessageCount();
       List<Message> batch = readBatch(reader);
       if (batch.isEmpty()) {
+        if (mayBeEmpty && hasMore) {
+          throw new BalticException(
+              Reason.DAMAGED,
+              "the message at offset "
+                  + (offset + 1)
+                  + " is damaged on the disk, and no peer has supplied it again yet");
+        }
         if (mayBeEmpty) {
           currentRequest.complete(batch);
         }

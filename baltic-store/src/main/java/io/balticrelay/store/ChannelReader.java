@@ -30,11 +30,6 @@ public final class ChannelReader {
     return snapshot.messageCount();
   }
 
-  /** Returns the number of messages that are known to be damaged, until peers supply them again. */
-  public long getDamagedCount() {
-    return snapshot.slots().getDamagedCount();
-  }
-
   /**
    * Reads consecutive messages after {@code afterOffset}. The first may exceed {@code
    * maxPayloadBytes}. The result ends before a damaged message, and so may be empty although more

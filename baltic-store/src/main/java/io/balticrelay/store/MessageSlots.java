@@ -19,11 +19,6 @@ final class MessageSlots {
     return -repeated.getSize();
   }
 
-  /** Returns the number of damaged messages among the delivered ones. */
-  int getDamagedCount() {
-    return delivered.getDamagedCount();
-  }
-
   int getPrefixHash(int deliveredCount) {
     return delivered.getPrefixHash(deliveredCount);
   }

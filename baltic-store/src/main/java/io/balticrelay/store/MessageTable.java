@@ -17,14 +17,9 @@ final class MessageTable {
   private final List<long[]> chunks = new ArrayList<>();
 
   private int size;
-  private int damagedCount;
 
   synchronized int getSize() {
     return size;
-  }
-
-  synchronized int getDamagedCount() {
-    return damagedCount;
   }
 
   /** Returns the new slot. */
@@ -52,8 +47,7 @@ final class MessageTable {
   synchronized void setLocation(int slot, MessageLocation location) {
     long[] chunk = chunks.get(slot / CHUNK_SLOT_COUNT);
     int start = slot % CHUNK_SLOT_COUNT * WORDS_PER_SLOT;
-    damagedCount +=
-        (location.isDamaged() ? 1 : 0) - (chunk[start] == MessageLocation.DAMAGED ? 1 : 0);
+
     chunk[start] = location.position();
     chunk[start + 1] = location.postId();
     chunk[start + 2] =

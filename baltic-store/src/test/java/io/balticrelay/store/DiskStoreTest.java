@@ -188,7 +188,7 @@ class DiskStoreTest {
     SegmentDirectory segments = store.listSegments();
     Files.delete(segments.getSegmentPath(segments.getStartPositions()[1]));
     store.openStore();
-    assertThat(store.getReader().getDamagedCount()).isPositive();
+    assertThat(store.readMessages()).hasSizeLessThan(chain.size());
     store.appendChain(chain);
     store.assertDelivered(chain);
   }

@@ -110,12 +110,12 @@ class LogRecoveryTest {
     assertThat(store.damageCount).isEqualTo(1);
     assertThat(store.getLog().getHeads()).containsExactly(bob.get(1).getPosition());
     assertThat(store.getLog().findOwnPost(100)).isNull();
-    assertThat(store.getReader().getDamagedCount()).isEqualTo(2);
+
     assertThat(store.readMessages()).isEmpty();
 
     store.appendChain(records.get(0));
     assertThat(store.getLog().getHeads(ALICE)).containsExactly(alice.get(3).getPosition());
-    assertThat(store.getReader().getDamagedCount()).isZero();
+    store.assertDelivered(getMessages(records.size()));
   }
 
   @Test

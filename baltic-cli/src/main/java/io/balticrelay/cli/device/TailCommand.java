@@ -105,7 +105,10 @@ public final class TailCommand implements Callable<Integer> {
       return input.readLine();
     } catch (IOException e) {
       throw new IOException(
-          "the node has stopped, or no longer follows the channel (" + e.getMessage() + ")", e);
+          "the node has stopped, no longer follows the channel, or has a damaged message ("
+              + e.getMessage()
+              + ")",
+          e);
     }
   }
 

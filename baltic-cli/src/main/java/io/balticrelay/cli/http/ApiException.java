@@ -54,7 +54,7 @@ final class ApiException extends RuntimeException {
       case OFFSET_MISMATCH -> 410;
       case KEY_CONFLICT -> 422;
       case OVERLOADED -> 429;
-      case CLOSED -> 503;
+      case DAMAGED, CLOSED -> 503;
     };
   }
 

@@ -1,5 +1,6 @@
 package io.balticrelay.cli.http;
 
+import io.balticrelay.node.BalticException;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
 import io.netty.channel.Channel;
@@ -49,6 +50,10 @@ final class MessageStream {
         (messages, failure) -> {
           if (failure == null) {
             sendBatch(messages);
+          } else if (follows
+              && failure instanceof BalticException e
+              && e.getReason() == BalticException.Reason.DAMAGED) {
+            sendBatch(List.of()); // The next read waits for the repair.
           } else {
             sendFailure(failure);
           }
