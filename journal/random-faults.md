@@ -24,7 +24,7 @@ an idle frame rate.
 A seed is a weak regression test, as 2870 shows: any change of timing can steer it past the fault. So the causes also
 have scenarios that sweep the time of the fault (`HandshakeCrashTest`, `MessagingFieldFailureTest`).
 
-The trace of seed 788 showed something that no check flagged: hundreds of route changes a second. When the root of a
+The trace of seed 788 showed something that no check flagged: a storm of route changes. When the root of a
 channel's tree died, members adopted ever longer stale paths to it. With 200 laptops and uneven delays one death cost
 25 s, 126,000 route frames and 7,500 grafts. My first reduction had equal delays and passed; with uneven ones 100
 laptops made 2,269 grafts. `TreeStabilityTest` keeps both cases.

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The offers and answers that one member was an end of, as seen on its live connections. */
 final class TicketLedger {
-  private static final int MAX_EXCHANGE_COUNT = 256;
+  /** Far more than an overloaded contact sees within the lifetime of a ticket. */
+  private static final int MAX_EXCHANGE_COUNT = 16_384;
 
   /** An offer, and perhaps its answer, that passed over one connection. */
   static final class Exchange {
