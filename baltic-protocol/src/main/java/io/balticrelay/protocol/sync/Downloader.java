@@ -160,6 +160,9 @@ public final class Downloader {
     List<Piece> pieces =
         missingFeeds.claimPieces(peer, maxMessageCount, isBulk && heldRanges.hasRoomForSplit());
     if (pieces.isEmpty()) {
+      if (isBulk) {
+        overtakeSlowRequests(download, source);
+      }
       return false;
     }
     List<FeedSpan> spans = new ArrayList<>(pieces.size());
@@ -215,6 +218,26 @@ public final class Downloader {
     return (int) Math.min(meanBytes, Post.MAX_PAYLOAD_BYTES) + SourceWindow.MESSAGE_OVERHEAD_BYTES;
   }
 
+  private void markOverdue(OpenRequest request) {
+    context.incrementCounter(Counter.REQUESTS_OVERDUE);
+    request.isOverdue = true;
+    request.releasePieces();
+  }
+
+  /** The end game: a source with nothing left to claim takes over from those that trickle. */
+  private void overtakeSlowRequests(Download download, Source idleSource) {
+    for (Source source : sources.values()) {
+      for (OpenRequest request : source.requests) {
+        if (request.download.channel() == download.channel()
+            && !request.isOverdue
+            && !request.isAnswered
+            && idleSource.canOvertake(request, context.getTimeMillis())) {
+          markOverdue(request);
+        }
+      }
+    }
+  }
+
   private void releaseOverdueRequests(Source source) {
     for (OpenRequest request : new ArrayList<>(source.requests)) {
       long silenceMillis =
@@ -229,9 +252,7 @@ public final class Downloader {
           && (!request.frame.isBulk()
               || silenceMillis
                   > 2 * deviceWindow.getDrainMillis(source.window.getRequestedBytes()))) {
-        context.incrementCounter(Counter.REQUESTS_OVERDUE);
-        request.isOverdue = true;
-        request.releasePieces();
+        markOverdue(request);
       }
     }
   }

@@ -20,6 +20,9 @@ final class Source {
   private long lastBulkFrameMillis;
   private long usualRepairMillis;
 
+  /** How long the latest catch-up request took, or 0 before the first. */
+  private long lastLatencyMillis;
+
   /** The longest recent wait for a frame of an answer. */
   private long usualSilenceMillis = INITIAL_SILENCE_MILLIS;
 
@@ -51,6 +54,14 @@ final class Source {
             : nowMillis >= repairRetryMillis);
   }
 
+  /** Returns whether this source is idle, and would have answered {@code request} long ago. */
+  boolean canOvertake(OpenRequest request, long nowMillis) {
+    long usualMillis = Math.max(lastLatencyMillis, window.getTargetLatencyMillis());
+    return requests.isEmpty()
+        && lastLatencyMillis > 0
+        && nowMillis - request.sentMillis > 2 * usualMillis + TIMEOUT_MARGIN_MILLIS;
+  }
+
   /** Takes a frame of the answer to {@code request}. */
   void recordResponse(OpenRequest request, ResponseFrame response, long nowMillis) {
     if (!request.frame.isBulk()) {
@@ -66,7 +77,8 @@ final class Source {
           response.getPayloadBytes()
               + response.getPayloadCount() * SourceWindow.MESSAGE_OVERHEAD_BYTES);
       if (response.isLast()) {
-        window.addSample(request.deliveredBytesAtStart, nowMillis - request.sentMillis);
+        lastLatencyMillis = Math.max(1, nowMillis - request.sentMillis);
+        window.addSample(request.deliveredBytesAtStart, lastLatencyMillis);
       }
     }
   }

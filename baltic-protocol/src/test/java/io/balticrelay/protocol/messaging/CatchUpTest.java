@@ -69,6 +69,19 @@ class CatchUpTest {
   }
 
   @Test
+  void finishesWithoutWaitingForSourceThatTrickles() {
+    for (int index = 0; index < 400; index++) {
+      FakeFleet.storeRanges(laptops, fleet.createFeed(10, 1024));
+    }
+    fleet.linkToAll(phone, laptops);
+    laptops.get(1).findLink(phone).bulkBytesPerMilli = 80;
+
+    fleet.advanceTime(1_000);
+
+    assertCaughtUp(phone, laptops.get(0));
+  }
+
+  @Test
   void keepsLiveMessagesThatArriveBeyondTheGap() {
     FakeDevice author = laptops.get(0);
     FakeFleet.storeRanges(laptops, fleet.extendFeed(author.authenticator, null, 5_000, 1024));

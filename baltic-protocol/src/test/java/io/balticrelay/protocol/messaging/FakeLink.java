@@ -15,7 +15,6 @@ import java.util.function.UnaryOperator;
 /** One direction of a link with a fixed delay and rate. Frames pass through their wire format. */
 final class FakeLink implements Neighbor {
   private static final int DELAY_MILLIS = 10;
-  private static final int BULK_BYTES_PER_MILLI = 2_500;
 
   final FakeDevice target;
   FakeLink reverse;
@@ -26,6 +25,7 @@ final class FakeLink implements Neighbor {
   UnaryOperator<Frame> filter = frame -> frame;
 
   int roundTripMillis = 2 * DELAY_MILLIS;
+  int bulkBytesPerMilli = 2_500;
   long queuedLiveBytes;
   final List<Frame> sentFrames = new ArrayList<>();
 
@@ -56,7 +56,7 @@ final class FakeLink implements Neighbor {
     long nowMillis = scheduler.getTimeMillis();
     long delayMillis = DELAY_MILLIS;
     if (frame.getLane() == Lane.BULK) {
-      bulkIdleMillis = Math.max(bulkIdleMillis, nowMillis) + bytes.length / BULK_BYTES_PER_MILLI;
+      bulkIdleMillis = Math.max(bulkIdleMillis, nowMillis) + bytes.length / bulkBytesPerMilli;
       delayMillis += bulkIdleMillis - nowMillis;
     }
     Frame decoded =
@@ -74,7 +74,7 @@ final class FakeLink implements Neighbor {
   @Override
   public long getQueuedBytes(Lane lane) {
     return lane == Lane.BULK
-        ? Math.max(0, bulkIdleMillis - scheduler.getTimeMillis()) * BULK_BYTES_PER_MILLI
+        ? Math.max(0, bulkIdleMillis - scheduler.getTimeMillis()) * bulkBytesPerMilli
         : queuedLiveBytes;
   }
 
