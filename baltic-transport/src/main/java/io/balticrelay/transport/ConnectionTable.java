@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,12 @@ final class ConnectionTable {
   private final LongObjectMap<QuicConnection> connections = new LongObjectHashMap<>();
   private final Map<QuicConnection, Long> inboundHandshakeStartNanos = new LinkedHashMap<>();
   private final RecentMap<Boolean> usedIds = new RecentMap<>(MAX_USED_ID_COUNT);
+  private final LongSupplier nanoClock;
   private int inboundCount;
+
+  ConnectionTable(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
 
   static InetSocketAddress toVirtualAddress(long localId) {
     byte[] host =
@@ -72,7 +78,7 @@ final class ConnectionTable {
     }
     Map.Entry<QuicConnection, Long> oldest =
         inboundHandshakeStartNanos.entrySet().iterator().next();
-    if (System.nanoTime() - oldest.getValue() < MIN_HANDSHAKE_NANOS) {
+    if (nanoClock.getAsLong() - oldest.getValue() < MIN_HANDSHAKE_NANOS) {
       return false;
     }
     oldest.getKey().fail("a newer handshake needs its slot");
@@ -88,7 +94,7 @@ final class ConnectionTable {
     connections.put(connection.getLocalId(), connection);
     if (connection.isInboundSignaling()) {
       inboundCount++;
-      inboundHandshakeStartNanos.put(connection, System.nanoTime());
+      inboundHandshakeStartNanos.put(connection, nanoClock.getAsLong());
     }
   }
 

@@ -41,7 +41,7 @@ public final class QuicTransport implements Transport {
   private final EventLoop eventLoop;
   private final Function<ByteBuffer, Frame> frameDecoder;
   private final CredentialTrustManager trustManager;
-  private final ConnectionTable connections = new ConnectionTable();
+  private final ConnectionTable connections = new ConnectionTable(System::nanoTime);
   private final PacketRouter router = new PacketRouter(connections, this::acceptSignaling);
   private final ConnectionEvents events = new ConnectionEvents();
   private final SecureRandom random = new SecureRandom();

@@ -217,8 +217,8 @@ class QuicTransportTest {
   }
 
   @Test
-  void ignoresHandshakesBeyondLimit() {
-    ConnectionTable table = new ConnectionTable();
+  void ignoresInboundConnectionsBeyondLimit() {
+    ConnectionTable table = new ConnectionTable(System::nanoTime);
     for (long index = 1; index <= ConnectionTable.MAX_INBOUND_COUNT; index++) {
       long id = ConnectionIds.toPeerId(index);
       assertThat(table.admitInbound(id)).isTrue();
