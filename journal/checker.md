@@ -49,6 +49,8 @@ window is: a clean run of this size is weak evidence for that bug, and the power
 
 ## Readings that had to be chosen
 
+These are the first author's. The second reading, below, replaced the 30 s line and the category of pauses.
+
 - A holder that was reachable for 59 of the 60 s must not give an exemption, and one that appeared for the last second
   cannot be blamed. The line is 30 s, which is what promise 4 allows for a link.
 - `hubs` must need no exemption, yet it pauses five laptops and puts five on 0.5 Mbit/s under 1.6 Mbit/s of live
@@ -66,6 +68,28 @@ window is: a clean run of this size is weak evidence for that bug, and the power
   and the checker blamed members for not dialing an address that nobody could have told them. `MovedContacts` fixed it.
 - An isolation was labelled with its first cause, which for every return is the membership. Five crews that could not
   find each other looked like membership failures. The label is now the last cause.
+
+## Second reading
+
+Three rules were relaxed after failures, so a model that wrote none of the checker compared them, and three other
+readings, with the text of the promises.
+
+| Rule | Verdict | Change |
+| --- | --- | --- |
+| Live payloads count against the public uplinks | Right in principle: the promise names the member's *share*. Too lenient as built: it compared the total demand with 80% of the total supply, so a 1 KB backlog was exempt beside a large one, and live traffic was charged at 125%. | `SharedUplinks` computes the member's own max-min fair share, also for the followers' uplinks. |
+| A contact that rebinds is a route only for members that have met it since | Accepted. A contact at an unknown address is not reachable. The 5 s allowed for learning the address is lenient by that much for a direct neighbor. | None. |
+| A holder is not blamed for a disk lost between two kills | Accepted. Promise 1 needs a holder that returns with its disk. It misses a holder that loses its disk, acknowledges without a sync and is killed, all within 2 s of the post; the record has no time of the acknowledgement. | None. |
+| Exempt unless a holder was reachable for 30 of the 60 s | Rejected. The text exempts only when none was reachable, and does not borrow promise 4's 30 s. | One reachable sample, of one a second, ends the exemption. Capacity is counted for the reachable seconds. |
+| A pause is a warning | Rejected. Promise 4 lists it as an exemption, and every exemption is to be counted. The text also asks that `hubs` needs none, yet `hubs` pauses five laptops; no protocol can satisfy both, and the report should show that. | `paused_member` is an exemption. |
+| A saturated follower is a warning | Accepted as a category: promise 1 has no deadline, and promise 2 is checked without this rule. But one slow second hid every loss of the session. | It applies only if live traffic was still queued in the last 60 s. |
+
+Effect, simulated, with the same protocol on both sides. Random-fault seeds 1 to 1,500 pass under the stricter checker.
+Of six stress workloads, five kept their violations and their capacity and route exemptions. The sixth, 60 KB messages
+with overloaded public uplinks, went from 31 `uplink_capacity` and 34 `saturated_follower` to 27 and 31, with 4
+`incomplete_after_60_s` and 3 `lost`: symmetric devices that needed less than a fair share and did not get it.
+
+Two scripted tests now expect `incomplete_after_60_s`, because their phone could reach the holders for 4 s. The literal
+reading can blame a node for a holder that was up for less time than a handshake takes. No run has shown that yet.
 
 ## Speed of the merge
 

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Whether the links could have carried what a session had to receive. */
@@ -49,56 +49,64 @@ final class CapacityModel {
         Math.max(
             computeFollowerLoad(device, session.channel(), middle, competition, seconds),
             computePublicLoad(device, middle, competition, seconds));
-    return backlogs.countMissingBytes(session) > 0 && uplinkLoad > Limits.USABLE_CAPACITY
+    return backlogs.countMissingBytes(session) > 0 && uplinkLoad > 1
         ? Optional.of(Finding.UPLINK_CAPACITY)
         : Optional.empty();
   }
 
   /**
-   * Returns whether the mean live traffic ever exceeds the usable downlink in the session or,
-   * behind a symmetric NAT, whether the public uplinks were overloaded on average.
+   * Returns whether live traffic was queued for the downlink in the session's last 60 s or, behind
+   * a symmetric NAT, whether the session needed more than its share of the public uplinks.
    */
   boolean isSaturated(int device, Session session) {
-    long end = session.interval().endMicros();
-    Predicate<DeviceState> exceedsDownlink =
-        state ->
-            getLiveBytesPerSecond(state)
-                > Limits.USABLE_CAPACITY * state.link().getDownBytesPerSecond();
-    return run.getTimeline(device).findTime(session.interval().startMicros(), exceedsDownlink) < end
+    Interval interval = session.interval();
+    long end = interval.endMicros();
+    return findLastQueuedTime(device, interval) >= end - Limits.CATCH_UP_MICROS
         || computePublicLoad(
-                device,
-                end - 1,
-                session.interval(),
-                Micros.toSeconds(session.interval().getLengthMicros()))
-            > Limits.USABLE_CAPACITY;
+                device, end - 1, interval, Micros.toSeconds(interval.getLengthMicros()))
+            > 1;
+  }
+
+  /** Returns the last second in which the usable downlink was behind the mean live traffic. */
+  private long findLastQueuedTime(int device, Interval interval) {
+    long lastQueuedMicros = Long.MIN_VALUE;
+    double queuedBytes = 0;
+    for (long time = interval.startMicros(); time < interval.endMicros(); time += Micros.SECOND) {
+      DeviceState state = run.getTimeline(device).getState(time);
+      double usableBytes = Limits.USABLE_CAPACITY * state.link().getDownBytesPerSecond();
+      queuedBytes = Math.max(0, queuedBytes + getLiveBytesPerSecond(state) - usableBytes);
+      if (queuedBytes > 0) {
+        lastQueuedMicros = time;
+      }
+    }
+    return lastQueuedMicros;
   }
 
   /**
-   * Divides the payload rate that symmetric devices need, for live traffic and to finish the
-   * returns in {@code competition} within {@code seconds}, by the public uplinks, through which all
-   * of it flows. Returns 0 unless {@code device} is symmetric and can reach a public one.
+   * Returns the load on the public uplinks, which carry the live traffic of the symmetric devices
+   * and their returns in {@code competition}. Returns 0 unless {@code device} is symmetric.
    */
   private double computePublicLoad(
       int device, long timeMicros, Interval competition, double seconds) {
     if (!isSymmetric(device)) {
       return 0;
     }
-    double supply = 0;
-    double demand = 0;
+    IntToDoubleFunction getDemand =
+        member ->
+            getLiveBytesPerSecond(run.getTimeline(member).getState(timeMicros))
+                + computeBacklogDemand(member, competition, channel -> true, seconds);
+    SharedUplinks uplinks = new SharedUplinks(getDemand.applyAsDouble(device));
     for (Device other : run.workload.getDevices()) {
       if (other.natType() != NatType.CONE
           && availability.canReach(device, other.index(), timeMicros)) {
-        DeviceState state = run.getTimeline(other.index()).getState(timeMicros);
         if (other.isPublic()) {
-          supply += state.link().getUpBytesPerSecond();
+          uplinks.addSupply(getLink(other.index(), timeMicros));
         } else {
-          demand +=
-              getLiveBytesPerSecond(state)
-                  + countBacklogBytes(other.index(), competition, channel -> true) / seconds;
+          uplinks.addDemand(getDemand.applyAsDouble(other.index()));
         }
       }
     }
-    return supply == 0 ? 0 : demand / supply;
+    return uplinks.getLoad();
   }
 
   private double computeMeanDownlink(int device, long startMicros, long lengthMicros) {
@@ -109,35 +117,37 @@ final class CapacityModel {
         .orElse(0);
   }
 
-  /**
-   * Divides the payload rate that the returns to a channel need by the uplinks of its other
-   * reachable followers, or returns 0 if there are none.
-   */
+  /** Returns the load that the returns to a channel put on its other reachable followers. */
   private double computeFollowerLoad(
       int device, int channel, long timeMicros, Interval competition, double seconds) {
-    double supply = 0;
-    long demandBytes = 0;
+    IntToDoubleFunction getDemand =
+        member -> computeBacklogDemand(member, competition, each -> each == channel, seconds);
+    SharedUplinks uplinks = new SharedUplinks(getDemand.applyAsDouble(device));
     for (int other : run.getFollowers(channel)) {
       if (availability.canReach(device, other, timeMicros)) {
-        long backlogBytes = countBacklogBytes(other, competition, each -> each == channel);
-        demandBytes += backlogBytes;
-        if (backlogBytes == 0
+        double demand = getDemand.applyAsDouble(other);
+        uplinks.addDemand(demand);
+        if (demand == 0
             && run.getTimeline(other).getState(timeMicros).channels().contains(channel)) {
-          supply += getLink(other, timeMicros).getUpBytesPerSecond();
+          uplinks.addSupply(getLink(other, timeMicros));
         }
       }
     }
-    return supply == 0 ? 0 : demandBytes / seconds / supply;
+    return uplinks.getLoad();
   }
 
-  private long countBacklogBytes(int device, Interval starts, IntPredicate isChannelIncluded) {
-    return run.getDevices().get(device).sessions().stream()
-        .filter(
-            session ->
-                starts.contains(session.interval().startMicros())
-                    && isChannelIncluded.test(session.channel()))
-        .mapToLong(backlogs::countMissingBytes)
-        .sum();
+  /** Returns the capacity, in bytes per second, that finishes the returns in {@code seconds}. */
+  private double computeBacklogDemand(
+      int device, Interval starts, IntPredicate isChannelIncluded, double seconds) {
+    long backlogBytes =
+        run.getDevices().get(device).sessions().stream()
+            .filter(
+                session ->
+                    starts.contains(session.interval().startMicros())
+                        && isChannelIncluded.test(session.channel()))
+            .mapToLong(backlogs::countMissingBytes)
+            .sum();
+    return backlogBytes / seconds / Limits.USABLE_CAPACITY;
   }
 
   private double getLiveBytesPerSecond(DeviceState state) {

@@ -41,7 +41,7 @@ final class CompletenessChecker {
     }
   }
 
-  /** Promise 2. A holder must be reachable for as long as promise 4 allows for linking to it. */
+  /** Promise 2. The capacity exemptions cover only the time in which a holder was reachable. */
   private void checkDeadline(int device, Session session) {
     long start = session.interval().startMicros();
     Interval window = new Interval(start, start + Limits.CATCH_UP_MICROS);
@@ -50,7 +50,7 @@ final class CompletenessChecker {
       return;
     }
     Finding finding = Finding.NO_REACHABLE_HOLDER;
-    if (witness.availableMicros() >= Limits.ISOLATION_MICROS) {
+    if (witness.availableMicros() > 0) {
       // A capacity exemption requires the node to admit that it is behind.
       finding =
           capacity

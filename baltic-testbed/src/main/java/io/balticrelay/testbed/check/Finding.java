@@ -14,7 +14,7 @@ public enum Finding {
   HALF_DONE(Category.VIOLATION),
   UNTICKETED_LINK(Category.VIOLATION),
 
-  /** No member with a missing message was online and reachable for long enough. */
+  /** No member with a missing message was online and reachable. */
   NO_REACHABLE_HOLDER(Category.EXEMPTION),
   /** The missing bytes exceed 80% of what the member's downlink carries. */
   DOWNLINK_CAPACITY(Category.EXEMPTION),
@@ -22,6 +22,8 @@ public enum Finding {
   UPLINK_CAPACITY(Category.EXEMPTION),
   /** No chain of brokers and no contact joined a member to the largest part of the fleet. */
   NO_ROUTE(Category.EXEMPTION),
+  /** A member was paused. */
+  PAUSED_MEMBER(Category.EXEMPTION),
 
   /** A return ended, or reached the end of the run, before it had caught up. */
   CATCH_UP_UNFINISHED(Category.WARNING),
@@ -36,9 +38,7 @@ public enum Finding {
   /**
    * A follower fell behind because traffic exceeds 80% of its downlink or of the public uplinks.
    */
-  SATURATED_FOLLOWER(Category.WARNING),
-  /** A member was paused. It does not count as online meanwhile. */
-  PAUSED_MEMBER(Category.WARNING);
+  SATURATED_FOLLOWER(Category.WARNING);
 
   /** Whether a finding breaks a promise, is excluded by one, or is outside their scope. */
   public enum Category {

@@ -10,7 +10,7 @@ final class Limits {
   /** Promise 2: the share of a link's capacity that catch-up is expected to use. */
   static final double USABLE_CAPACITY = 0.8;
 
-  /** Promise 4. It also bounds a one-sided link, and the time to link to a holder. */
+  /** Promise 4. It also bounds a one-sided link. */
   static final long ISOLATION_MICROS = 30 * Micros.SECOND;
 
   /** A post that is delivered sooner than this leaves no trace but its latency. */

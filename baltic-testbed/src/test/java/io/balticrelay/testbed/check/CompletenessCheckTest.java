@@ -129,7 +129,10 @@ class CompletenessCheckTest {
     assertThat(report.at("/examples/lost/0/device").asText()).isEqualTo("d4");
   }
 
-  /** Only the author and its holders, devices 0 to 3, and possibly device 4 have the post. */
+  /**
+   * Only the author and its holders, devices 0 to 3, and possibly device 4 have the post. The phone
+   * can reach the holders for its first 4 s, so its catch-up is never exempt.
+   */
   private static ScriptedRun createRunWithHoldersDown(
       Event.@Nullable Disk returningDisk, boolean hasOtherCopy) {
     WorkloadBuilder builder = ScriptedRun.createBuilder().addPost(toMicros(10), 2, CHANNEL, SIZE);
@@ -150,14 +153,17 @@ class CompletenessCheckTest {
 
   @Test
   void exemptsMessageWhoseHoldersNeverReturn() {
-    assertFindings(createRunWithHoldersDown(null, false).createReport(), "no_reachable_holder");
+    assertFindings(
+        createRunWithHoldersDown(null, false).createReport(),
+        "no_reachable_holder",
+        "incomplete_after_60_s");
   }
 
   @Test
   void expectsTheMessageFromOneHolderThatReturnsWithItsDisk() {
     assertFindings(
         createRunWithHoldersDown(Event.Disk.INTACT, false).createReport(),
-        "no_reachable_holder",
+        "incomplete_after_60_s",
         "lost");
   }
 
@@ -186,6 +192,45 @@ class CompletenessCheckTest {
     JsonNode report = run.createReport();
     assertFindings(report);
     assertThat(report.at("/warnings/saturated_follower").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void findsLossAfterASaturatedDownlinkHasRecovered() {
+    WorkloadBuilder builder = ScriptedRun.createBuilder().addPost(toMicros(10), 2, CHANNEL, 65_536);
+    builder.addEvent(new Event.LinkChange(toMicros(10), 4, new AccessLink(0.003, 1, 0, 0)));
+    builder.addEvent(new Event.LinkChange(toMicros(100), 4, AccessLink.IDEAL));
+    ScriptedRun run = new ScriptedRun(builder.build());
+    run.deliveryRule = (device, index, time) -> device == 4 ? Micros.NEVER : time;
+    assertFindings(run.createReport(), "lost");
+  }
+
+  @Test
+  void exemptsCatchUpThatNeverHasAHolder() {
+    WorkloadBuilder builder = ScriptedRun.createBuilder();
+    IntStream.range(0, 5)
+        .forEach(
+            device ->
+                builder.addEvent(new Event.Offline(toMicros(15), device, Event.OfflineMode.KILL)));
+    ScriptedRun run =
+        new ScriptedRun(builder.addOnline(toMicros(20), 5, Event.Disk.INTACT).build());
+    run.deliveryRule = (device, index, time) -> Micros.NEVER;
+    JsonNode report = run.createReport();
+    assertFindings(report, "no_reachable_holder");
+    assertThat(report.at("/examples/no_reachable_holder/0/t").asDouble()).isEqualTo(80);
+  }
+
+  @Test
+  void doesNotExemptASmallBacklogBesideALargeOne() {
+    WorkloadBuilder builder =
+        ScriptedRun.createBuilder(SLOW_LINK, AccessLink.IDEAL)
+            .addEvent(new Event.Offline(toMicros(5), 4, Event.OfflineMode.KILL));
+    addPostAndReturn(builder).addOnline(toMicros(20), 4, Event.Disk.INTACT);
+    ScriptedRun run = new ScriptedRun(builder.build());
+    run.deliveryRule = (device, index, time) -> device >= 4 ? toMicros(90) : time;
+    JsonNode report = run.createReport();
+    assertFindings(report, "uplink_capacity", "incomplete_after_60_s");
+    assertThat(report.at("/examples/incomplete_after_60_s").findValuesAsText("device"))
+        .containsExactly("d4");
   }
 
   @Test

@@ -91,11 +91,11 @@ class LinkCheckTest {
   }
 
   @Test
-  void doesNotCountAPausedMemberAsIsolated() {
+  void exemptsAPausedMember() {
     builder.addEvent(new Event.Pause(toMicros(10), 4)).addEvent(new Event.Resume(toMicros(100), 4));
     JsonNode report = new ScriptedRun(builder.build()).createReport();
-    assertFindings(report);
-    assertThat(report.at("/warnings/paused_member").asLong()).isEqualTo(1);
+    assertFindings(report, "paused_member");
+    assertThat(report.at("/exemptions/paused_member").asLong()).isEqualTo(1);
   }
 
   @Test
