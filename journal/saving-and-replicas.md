@@ -1,0 +1,45 @@
+# Saving, replicas and an author's own feed
+
+## Acknowledgements name exact positions
+
+A cumulative acknowledgement is shorter, but after a fork it no longer says which branch it covers. Exact positions cost
+14 bytes a post and are plainly right. An acknowledgement is dropped when its link goes down, because the holder may
+return with another disk. In a simulated burst of 5,000 posts, repeating 1,024 positions to every peer each second took a
+tenth of the author's uplink, so large backlogs repeat only every 4 s.
+
+## Bursts
+
+Posts that share a sync are appended and pushed as one range, with one signature check for each receiver. With 64 KB
+posts the author then outran the 256 KiB limit of its live lanes, and each post waited for a retry: 135 to 206 saved a
+second on loopback (`baltic bench api --payload-bytes 65536`, real processes, loaded machine). Sending the hold requests
+in spite of a full lane gave 182 to 255. Waiting up to 250 ms for the holders' queues gave 394 in one run, and is used.
+
+## Retiring without losing a message
+
+| Option | Outcome |
+| --- | --- |
+| Carry a channel for ever | Safe, but unfollowing would save no traffic. |
+| Drop it once three others hold the log | The first version. A review showed that it breaks the promise that one holder suffices. |
+| Wake on a search for the channel | Written, then removed: searches stopped flooding, so a retired holder no longer sees them. |
+| Wake after connecting and every 4 to 6 minutes, fetch nothing, and repeat the handover | Chosen. |
+
+The cost is a delay of up to 6 minutes if a retired holder stays online while every other copy is lost.
+
+## When to recruit
+
+A replica fetches the whole history, so recruiting in a large channel is costly, and it happens exactly when the
+recruiter's own link is in trouble. Waiting 15 s in channels with three laptops made crews of two wait that long for 5% of
+their posts (simulated save p99 15.7 s), as their own replicas counted. With five laptops as the mark of a large channel
+it is 2.6 s. The device-wide budget is in broadcast-tree.md.
+
+## Avoiding forks
+
+Each rule came from a random-fault seed or a review:
+
+- One peer that is itself behind says nothing about the own feed. Posts wait for a peer that is caught up, for a
+  conclusive search, or for 10 s.
+- An author that knows of lost own messages, from before damage or from a peer's digest, waits for them for 5 minutes of
+  online time. Waiting for ever would block its posts if every holder is gone.
+- After a fork it extends the branch that its own disk began, not the longest. Otherwise two posts of one process could be
+  delivered in the wrong order.
+- A known post id with another payload is published, and not reported as saved.
