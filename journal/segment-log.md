@@ -43,7 +43,11 @@ there. It now fails with `DAMAGED`.
 
 Jazzer found one more in its seed inputs: a body whose checksum was valid but whose author contradicted its header was
 served. The search itself then found nothing (one minute each, format 1): 14,816 indexes, 19,864 segments and 16,980
-outboxes; 3.6 million frames for the codec, 2.3 million for a linked node (three minutes), and 39,710 invites.
+outboxes; 3.6 million frames for the codec, 2.3 million for a linked node (three minutes), and 39,710 invites. A
+second search on format 2 found nothing either: about 24,000 inputs for each file, and 2.5 million frames.
+
+I also filled a real 8 MiB file system under one of four node processes, once. Its own post got 507, and it acknowledged
+no other. After space was freed, posts were saved again and it had every message, without a restart.
 
 ## Sharing history between test devices
 
