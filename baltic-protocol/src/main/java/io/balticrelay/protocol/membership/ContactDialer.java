@@ -41,7 +41,8 @@ final class ContactDialer {
   private static final int STANDBY_RETRY_MILLIS = 5000;
   private static final int STANDBY_FREE_SLOT_COUNT = 6;
   private static final int LEADER_PROBE_MILLIS = 2000;
-  private static final int CONTACT_PROBE_MILLIS = 6000;
+  private static final int ISLAND_PROBE_COUNT = 6;
+private static final int CONTACT_PROBE_MILLIS = 6000;
 
   private record Dial(
       InetSocketAddress address,
@@ -63,6 +64,7 @@ final class ContactDialer {
   private long nextEntryMillis;
   private long nextStandbyMillis;
   private long nextProbeMillis;
+private long replyMillis;
   private int seniority;
 
   ContactDialer(
@@ -196,7 +198,10 @@ final class ContactDialer {
       return;
     }
     PeerDescriptor own = self.getDescriptor();
-    if ((isMembershipLeader || own.isPublic()) && nowMillis >= nextProbeMillis) {
+    if (isMembershipLeader && nowMillis - replyMillis > DIAL_TIMEOUT_MILLIS) {
+// Most contacts are dead or unreachable, and this island has 30 s to find one that is not.
+dialLeastRecent(ISLAND_PROBE_COUNT);
+} else if ((isMembershipLeader || own.isPublic()) && nowMillis >= nextProbeMillis) {
       nextProbeMillis =
           nowMillis
               + self.addJitter(isMembershipLeader ? LEADER_PROBE_MILLIS : CONTACT_PROBE_MILLIS);
@@ -336,7 +341,8 @@ final class ContactDialer {
     if (dial == null) {
       return;
     }
-    reply.contacts().forEach(directory::add);
+    replyMillis = self.getTimeMillis();
+reply.contacts().forEach(directory::add);
     directory.trim();
     if (reply.retryAfterMillis() == 0) {
       seniority = 0;

@@ -105,7 +105,7 @@ final class LinkPlanner {
     int totalTarget = Math.max(target, getRequestedCount(scope));
     LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
     if (sessions.getAll().isEmpty()
-        || (coverage.backboneCount() >= target && coverage.totalCount() >= totalTarget)) {
+        || ((coverage.backboneCount() >= target || sessions.isCongested()) && coverage.totalCount() >= totalTarget)) {
       deficits.remove(scope);
       return false;
     }

@@ -107,7 +107,8 @@ public final class MembershipService implements Membership, Overlay, Components.
     parts.natDiscovery.updateSuspicion(parts.relays.isPunchingFailing(), !publicSessions.isEmpty());
     applyNatType();
     parts.election.onTick(stallMillis);
-    parts.activeView.publishChanges();
+    if (parts.sessions.isCongested()) { parts.activeView.shedLinks(); }
+parts.activeView.publishChanges();
     heartbeats.sendToAll();
     getNeighborListener().onHeartbeat();
     parts.dialer.onTick(
@@ -182,7 +183,7 @@ public final class MembershipService implements Membership, Overlay, Components.
     getNeighborListener().onNeighborUp(link);
     if (handshake.getPurpose() == Offer.Purpose.MERGE) {
       link.pinnedUntilMillis = scheduler.getTimeMillis() + PIN_MILLIS;
-      parts.randomWalks.onMerged(link);
+      if (!parts.sessions.isCongested()) { parts.randomWalks.onMerged(link); }
     }
     parts.activeView.evictForLink(link);
     requestMaintenance();
