@@ -231,10 +231,8 @@ List<Link> candidates = select(link -> !usesSymmetricSlot(link.getDescriptor()))
 int excessCount = candidates.size() - CONGESTED_CAPACITY;
 if (excessCount <= 0) { return; }
 Map<ChannelId, Integer> linkCounts = new HashMap<>();
-for (Link link : candidates) {
-Scopes.getSharedChannels(own, link.getDescriptor()).forEach(channel -> linkCounts.merge(channel, 1, Integer::sum));
-}
-candidates.sort(Comparator.comparingInt(link -> link.session.isPeerCongested() || !link.getDescriptor().isLaptop() ? 0 : 1 + Scopes.getSharedChannels(own, link.getDescriptor()).size()));
+for (Link link : candidates) { Scopes.getSharedChannels(own, link.getDescriptor()).forEach(channel -> linkCounts.merge(channel, 1, Integer::sum)); }
+candidates.sort(Comparator.comparingInt(link -> link.session.isPeerCongested() || !link.getDescriptor().isLaptop() || !sessions.isResponsive(link.session) ? 0 : 1 + Scopes.getSharedChannels(own, link.getDescriptor()).size()));
 for (Link link : candidates) {
 List<ChannelId> shared = Scopes.getSharedChannels(own, link.getDescriptor());
 if (excessCount > 0 && link.pinnedUntilMillis <= self.getTimeMillis() && shared.stream().allMatch(channel -> linkCounts.getOrDefault(channel, 0) > LinkTargets.MINIMUM_TARGET)) {

@@ -33,9 +33,9 @@ final class Heartbeats {
     }
   }
 
-  /** Sends the links a heartbeat ahead of the tick. */
+  /** Sends the links a heartbeat ahead of the tick, unless the access link is congested. */
   void trigger() {
-    if (isTriggered) {
+    if (isTriggered || parts.sessions.isCongested()) {
       return;
     }
     isTriggered = true;

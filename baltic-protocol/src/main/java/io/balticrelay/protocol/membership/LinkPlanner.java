@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import java.util.Comparator;
 import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Offer;
@@ -119,7 +120,7 @@ final class LinkPlanner {
     }
     deficit.nextScanMillis = nowMillis + deficit.scanIntervalMillis;
     deficit.scanIntervalMillis = Math.min(MAX_SCAN_INTERVAL_MILLIS, 2 * deficit.scanIntervalMillis);
-    boolean needsHighPriority = !activeView.hasLink(scope);
+    boolean needsHighPriority = activeView.select(link -> Scopes.includes(link.getDescriptor(), scope) && !link.session.isPeerCongested()).isEmpty();
     List<Route> candidates = findCandidates(scope);
     // The public carriers of a busy channel are shared by all its members behind symmetric NATs, so
     // further sources are reached through public members that do not carry it.
@@ -218,11 +219,16 @@ final class LinkPlanner {
       }
     }
     Collections.shuffle(routes, self.getRandom());
-    routes.sort((first, second) -> first.brokers().size() - second.brokers().size());
+    routes.sort(Comparator.comparingInt(this::getCost));
     return routes;
   }
 
-  private boolean isCandidate(PeerDescriptor member, ChannelId scope) {
+  private int getCost(Route route) {
+Link first = route.brokers().isEmpty() ? null : activeView.get(route.brokers().get(0));
+return route.brokers().size() + (first != null && first.session.isPeerCongested() ? Route.MAX_LENGTH : 0);
+}
+
+private boolean isCandidate(PeerDescriptor member, ChannelId scope) {
     return Scopes.includes(member, scope)
         && activeView.get(member.id()) == null
         && !member.id().equals(self.getId());
@@ -264,8 +270,8 @@ final class LinkPlanner {
   private List<PeerDescriptor> getLinkedPeers() {
     List<PeerDescriptor> peers = new ArrayList<>();
     for (Link link : activeView.getLinks()) {
-      if (sessions.isResponsive(link.session) || sessions.isCongested()) {
-        peers.add(link.getDescriptor());
+      // A congested peer may itself be cut off, so it does not count towards a target.
+if ((sessions.isResponsive(link.session) || sessions.isCongested()) && !link.session.isPeerCongested()) { peers.add(link.getDescriptor());
       }
     }
     return peers;
