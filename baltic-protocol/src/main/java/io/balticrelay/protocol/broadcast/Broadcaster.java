@@ -75,7 +75,7 @@ public final class Broadcaster {
   }
 
   private boolean push(ChannelPeer peer, GossipFrame gossip) {
-    if (peer.getLink().isLiveLaneFull()) {
+    if (peer.getLink().isLiveLaneFull() || peer.getLink().getNeighbor().isCongested()) {
       channel.getContext().incrementCounter(Counter.PUSH_OVERFLOWS);
       return false;
     }

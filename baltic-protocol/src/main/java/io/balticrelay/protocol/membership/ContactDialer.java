@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class ContactDialer {
   private static final int DIAL_TIMEOUT_MILLIS = 6000;
   private static final int MAX_DIAL_COUNT = 48;
+  private static final int REDIAL_MILLIS = 1500;
+  private static final int MAX_REDIAL_MILLIS = 6000;
 
   /** A dial that takes longer continues, but another contact is tried as well. */
   private static final int DIAL_DUE_MILLIS = 1000;
@@ -42,7 +44,7 @@ final class ContactDialer {
   private static final int STANDBY_FREE_SLOT_COUNT = 6;
   private static final int LEADER_PROBE_MILLIS = 2000;
   private static final int ISLAND_PROBE_COUNT = 6;
-private static final int CONTACT_PROBE_MILLIS = 6000;
+  private static final int CONTACT_PROBE_MILLIS = 6000;
 
   private record Dial(
       InetSocketAddress address,
@@ -64,7 +66,7 @@ private static final int CONTACT_PROBE_MILLIS = 6000;
   private long nextEntryMillis;
   private long nextStandbyMillis;
   private long nextProbeMillis;
-private long replyMillis;
+  private long replyMillis;
   private int seniority;
 
   ContactDialer(
@@ -81,6 +83,9 @@ private long replyMillis;
     dials.clear();
     for (ContactDirectory.Entry entry : directory.getEntries()) {
       entry.isSuspected = false;
+      if (entry.unansweredCount > 0) {
+        entry.forgetSilence();
+      }
     }
     isolationStartMillis = self.getTimeMillis();
     nextEntryMillis = 0;
@@ -199,9 +204,9 @@ private long replyMillis;
     }
     PeerDescriptor own = self.getDescriptor();
     if (isMembershipLeader && nowMillis - replyMillis > DIAL_TIMEOUT_MILLIS) {
-// Most contacts are dead or unreachable, and this island has 30 s to find one that is not.
-dialLeastRecent(ISLAND_PROBE_COUNT);
-} else if ((isMembershipLeader || own.isPublic()) && nowMillis >= nextProbeMillis) {
+      // Most contacts are dead or unreachable, and this island has 30 s to find one that is not.
+      dialLeastRecent(ISLAND_PROBE_COUNT);
+    } else if ((isMembershipLeader || own.isPublic()) && nowMillis >= nextProbeMillis) {
       nextProbeMillis =
           nowMillis
               + self.addJitter(isMembershipLeader ? LEADER_PROBE_MILLIS : CONTACT_PROBE_MILLIS);
@@ -281,6 +286,11 @@ dialLeastRecent(ISLAND_PROBE_COUNT);
         Math.max(0, Math.min(Math.min(limit, entries.size()), MAX_DIAL_COUNT - dials.size()));
     for (ContactDirectory.Entry entry : entries.subList(0, dialCount)) {
       entry.dialMillis = self.getTimeMillis();
+      // The silence may be overload, which repeated handshakes would prolong.
+      entry.retryMillis =
+          entry.dialMillis
+              + self.addJitter(
+                  Math.min(MAX_REDIAL_MILLIS, REDIAL_MILLIS * ++entry.unansweredCount));
       entry.isSuspected = true;
       startDial(new Dial(entry.address, entry, purpose, self.getTimeMillis()));
     }
@@ -317,17 +327,13 @@ dialLeastRecent(ISLAND_PROBE_COUNT);
   }
 
   void onClosed(Connection connection) {
-    Dial dial = dials.remove(connection);
-    if (dial != null && dial.entry() != null) {
-      dial.entry().retryMillis = self.getTimeMillis() + DIAL_DUE_MILLIS;
-    }
+    dials.remove(connection);
   }
 
   void onSessionClosed(Session session) {
     Dial dial = joins.remove(session);
     if (dial != null && dial.entry() != null) {
       dial.entry().isSuspected = true;
-      dial.entry().retryMillis = self.getTimeMillis() + self.addJitter(DIAL_DUE_MILLIS);
     }
   }
 
@@ -342,7 +348,10 @@ dialLeastRecent(ISLAND_PROBE_COUNT);
       return;
     }
     replyMillis = self.getTimeMillis();
-reply.contacts().forEach(directory::add);
+    if (dial.entry() != null) {
+      dial.entry().forgetSilence();
+    }
+    reply.contacts().forEach(directory::add);
     directory.trim();
     if (reply.retryAfterMillis() == 0) {
       seniority = 0;

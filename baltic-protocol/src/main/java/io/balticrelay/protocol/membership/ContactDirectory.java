@@ -41,12 +41,20 @@ final class ContactDirectory {
     long dialMillis = -1;
     long retryMillis;
 
+    /** The dials since the contact last replied. */
+    int unansweredCount;
+
     /** Whether the last dial has not succeeded. */
     boolean isSuspected;
 
     Entry(InetSocketAddress address, boolean isConfigured) {
       this.address = address;
       this.isConfigured = isConfigured;
+    }
+
+    void forgetSilence() {
+      unansweredCount = 0;
+      retryMillis = 0;
     }
 
     boolean carries(ChannelId scope) {

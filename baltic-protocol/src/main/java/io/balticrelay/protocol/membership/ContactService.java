@@ -29,7 +29,8 @@ final class ContactService {
 
   private static final int MAX_STANDBY_COUNT = 96;
   private static final int MAX_STANDBY_MILLIS = 240_000;
-  private static final int JOIN_RETRY_MILLIS = 1000;
+  private static final int MIN_JOIN_RETRY_MILLIS = 1000;
+  private static final int MAX_JOIN_RETRY_MILLIS = 10_000;
   private static final int STANDBY_RETRY_MILLIS = 120_000;
   private static final int CANDIDATES_PER_SCOPE = 6;
 
@@ -37,7 +38,9 @@ final class ContactService {
   private final SessionTable sessions;
   private final ContactDirectory directory;
   private final TokenBucket budget = new TokenBucket(JOINS_PER_SECOND, 2 * JOINS_PER_SECOND);
+  private final Set<Session> admitted = new HashSet<>();
   private final Set<Session> standbys = new HashSet<>();
+  private long lastRetryMillis;
 
   ContactService(LocalMember self, SessionTable sessions, ContactDirectory directory) {
     this.self = self;
@@ -51,28 +54,49 @@ final class ContactService {
 
   void onSessionClosed(Session session) {
     standbys.remove(session);
+    admitted.remove(session);
   }
 
   void onJoin(Session session, PeerDescriptor joiner, Join join) {
     standbys.removeIf(standby -> standby.getRole() != Session.Role.SIGNALING);
-    int retryAfterMillis = 0;
+    admitted.removeIf(other -> other.getRole() != Session.Role.SIGNALING);
     if (join.purpose() == Join.Purpose.STANDBY && standbys.size() >= MAX_STANDBY_COUNT) {
-      retryAfterMillis = self.addJitter(STANDBY_RETRY_MILLIS);
-    } else if (sessions.getAuxiliaries().size() > MAX_SIGNALING_COUNT
+      refuse(session, joiner, self.addJitter(STANDBY_RETRY_MILLIS));
+      return;
+    }
+    if (admitted.size() >= MAX_SIGNALING_COUNT
         || !budget.tryAcquire(
             self.getTimeMillis(), join.purpose() == Join.Purpose.ENTER && join.seniority() > 0)) {
-      retryAfterMillis = self.addJitter(JOIN_RETRY_MILLIS);
+      refuse(session, joiner, reserveRetryMillis());
+      return;
     }
-    self.increment(retryAfterMillis == 0 ? Counter.JOINS_ACCEPTED : Counter.JOINS_REFUSED);
-    if (retryAfterMillis == 0 && join.purpose() == Join.Purpose.STANDBY) {
+    self.increment(Counter.JOINS_ACCEPTED);
+    admitted.add(session);
+    if (join.purpose() == Join.Purpose.STANDBY) {
       standbys.add(session);
       session.keepOpenUntil(self.getTimeMillis() + MAX_STANDBY_MILLIS);
     }
-    session.send(
-        new JoinReply(
-            retryAfterMillis,
-            retryAfterMillis == 0 ? selectCandidates(joiner) : List.of(),
-            directory.selectFor(joiner)));
+    session.send(new JoinReply(0, selectCandidates(joiner), directory.selectFor(joiner)));
+  }
+
+  /**
+   * Returns a delay that spreads the refused joiners out at the rate at which they are admitted.
+   */
+  private int reserveRetryMillis() {
+    long nowMillis = self.getTimeMillis();
+    lastRetryMillis =
+        Math.min(
+            nowMillis + MAX_JOIN_RETRY_MILLIS,
+            Math.max(nowMillis, lastRetryMillis) + 1000 / JOINS_PER_SECOND);
+    return self.addJitter(Math.max(MIN_JOIN_RETRY_MILLIS, (int) (lastRetryMillis - nowMillis)));
+  }
+
+  private void refuse(Session session, PeerDescriptor joiner, int retryAfterMillis) {
+    self.increment(Counter.JOINS_REFUSED);
+    session.send(new JoinReply(retryAfterMillis, List.of(), directory.selectFor(joiner)));
+    if (session.getRole() == Session.Role.SIGNALING) {
+      sessions.close(session);
+    }
   }
 
   /** Returns a few connected members for each of the joiner's scopes, the most suitable first. */

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -41,7 +42,10 @@ final class Link implements Neighbor {
 
   int leaderDistance;
 
-  Link(Session session, String brokerName, long openMillis) {
+  private final SessionTable sessions;
+
+  Link(SessionTable sessions, Session session, String brokerName, long openMillis) {
+    this.sessions = sessions;
     this.session = session;
     this.brokerName = brokerName;
     this.openMillis = openMillis;
@@ -69,6 +73,11 @@ final class Link implements Neighbor {
   @Override
   public int getRoundTripMillis() {
     return session.getConnection().getRoundTripMillis();
+  }
+
+  @Override
+  public boolean isCongested() {
+    return session.isPeerCongested() || !sessions.isResponsive(session);
   }
 
   @Override

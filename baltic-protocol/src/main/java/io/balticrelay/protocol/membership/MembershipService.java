@@ -107,8 +107,10 @@ public final class MembershipService implements Membership, Overlay, Components.
     parts.natDiscovery.updateSuspicion(parts.relays.isPunchingFailing(), !publicSessions.isEmpty());
     applyNatType();
     parts.election.onTick(stallMillis);
-    if (parts.sessions.isCongested()) { parts.activeView.shedLinks(); }
-parts.activeView.publishChanges();
+    if (parts.sessions.isCongested()) {
+      parts.activeView.shedLinks();
+    }
+    parts.activeView.publishChanges();
     heartbeats.sendToAll();
     getNeighborListener().onHeartbeat();
     parts.dialer.onTick(
@@ -169,7 +171,8 @@ parts.activeView.publishChanges();
 
   @Override
   public void onLinkOpened(Session session, Handshake handshake) {
-    Link link = new Link(session, handshake.getBrokerName(), scheduler.getTimeMillis());
+    Link link =
+        new Link(parts.sessions, session, handshake.getBrokerName(), scheduler.getTimeMillis());
     if (parts.activeView.isEmpty()) {
       parts.randomWalks.onJoined();
       parts.search.restart();
@@ -183,7 +186,9 @@ parts.activeView.publishChanges();
     getNeighborListener().onNeighborUp(link);
     if (handshake.getPurpose() == Offer.Purpose.MERGE) {
       link.pinnedUntilMillis = scheduler.getTimeMillis() + PIN_MILLIS;
-      if (!parts.sessions.isCongested()) { parts.randomWalks.onMerged(link); }
+      if (!parts.sessions.isCongested()) {
+        parts.randomWalks.onMerged(link);
+      }
     }
     parts.activeView.evictForLink(link);
     requestMaintenance();
@@ -274,6 +279,11 @@ parts.activeView.publishChanges();
   @Override
   public PeerDescriptor getDescriptor() {
     return parts.self.getDescriptor();
+  }
+
+  @Override
+  public boolean isCongested() {
+    return parts.sessions.isCongested();
   }
 
   @Override

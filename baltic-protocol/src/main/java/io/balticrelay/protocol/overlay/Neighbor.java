@@ -20,6 +20,11 @@ public interface Neighbor {
 
   boolean isRelayed();
 
+  /** Returns whether the peer has missed heartbeats, or says that its access link is overloaded. */
+  default boolean isCongested() {
+    return false;
+  }
+
   /** Receives the active view's events, never from within a call to {@link Overlay}. */
   interface Listener {
     /** Reports a new link, before any of its frames. The peer's end may come up slightly later. */
