@@ -43,7 +43,7 @@ public final class Answerer {
   }
 
   /** Returns the refusal of a peer that gets no link. */
-  public static Refusal reject(Offer offer) {
+  public static Refusal createRejection(Offer offer) {
     return Refusal.of(offer, Refusal.Reason.REJECTED, REJECTED_RETRY_MILLIS);
   }
 
@@ -59,11 +59,11 @@ public final class Answerer {
       relay = offer.endpoint().relay();
       if (relay == null && RelaySelector.needsRelay(peer, self.getDescriptor())) {
         relay = relays.allocateRelay(offer.nonce());
-        refusal = relay == null ? refuse(offer, Refusal.Reason.NO_RELAY) : null;
+        refusal = relay == null ? createRefusal(offer, Refusal.Reason.NO_RELAY) : null;
       }
     }
     if (refusal != null) {
-      self.increment(Counter.OFFERS_REFUSED_AS_TARGET);
+      self.incrementCounter(Counter.OFFERS_REFUSED_AS_TARGET);
       source.send(refusal);
       return;
     }
@@ -88,17 +88,17 @@ public final class Answerer {
     if (answeredNonces.contains(offer.nonce())
         || pending.get(offer.nonce()) != null
         || peer.equals(self.getId())) {
-      return reject(offer);
+      return createRejection(offer);
     }
     if (source.getPeer().equals(peer)
         && !(reusesConnection && source.getRole() == Session.Role.SIGNALING)) {
-      return refuse(offer, Refusal.Reason.NO_ROUTE);
+      return createRefusal(offer, Refusal.Reason.NO_ROUTE);
     }
     if (self.getId().compareTo(peer) < 0
         && !pending
             .select(other -> other.isOfferer && other.broker != null && isCompeting(other, offer))
             .isEmpty()) {
-      return refuse(offer, Refusal.Reason.CROSSED);
+      return createRefusal(offer, Refusal.Reason.CROSSED);
     }
     Refusal refusal = admission.checkOffer(offer);
     if (refusal != null) {
@@ -107,7 +107,7 @@ public final class Answerer {
     boolean isAdmitted =
         pending.size() < MAX_PENDING_COUNT
             && budget.tryAcquire(self.getTimeMillis(), offer.isPrivileged());
-    return isAdmitted ? null : refuse(offer, Refusal.Reason.BUSY);
+    return isAdmitted ? null : createRefusal(offer, Refusal.Reason.BUSY);
   }
 
   private static boolean isCompeting(Handshake handshake, Offer offer) {
@@ -116,7 +116,7 @@ public final class Answerer {
             == (offer.purpose() == Offer.Purpose.TRANSIT);
   }
 
-  private Refusal refuse(Offer offer, Refusal.Reason reason) {
+  private Refusal createRefusal(Offer offer, Refusal.Reason reason) {
     return Refusal.of(offer, reason, self.addJitter(RETRY_MILLIS));
   }
 }

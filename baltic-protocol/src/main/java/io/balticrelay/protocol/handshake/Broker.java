@@ -29,12 +29,12 @@ public final class Broker {
     sessions.keepOpen(source);
     Session target = sessions.find(offer.target());
     if (target == null || !sessions.isResponsive(target)) {
-      refuse(source, offer, Refusal.Reason.NO_ROUTE);
+      refuseOffer(source, offer, Refusal.Reason.NO_ROUTE);
     } else if (!canForward(source, target)
         || !budget.tryAcquire(self.getTimeMillis(), offer.isPrivileged())) {
-      refuse(source, offer, Refusal.Reason.BROKER_BUSY);
+      refuseOffer(source, offer, Refusal.Reason.BROKER_BUSY);
     } else {
-      self.increment(Counter.OFFERS_BROKERED);
+      self.incrementCounter(Counter.OFFERS_BROKERED);
       target.send(offer.withObservedAddress(source.getPeerAddress()));
     }
   }
@@ -59,7 +59,7 @@ public final class Broker {
     if (self.getDescriptor().isPublic()
         && source.tryAcquireRequest(self.getTimeMillis())
         && self.getPorts().transport().openRelay(request.nonce())) {
-      self.increment(Counter.RELAYS_OPENED);
+      self.incrementCounter(Counter.RELAYS_OPENED);
     } else {
       source.send(
           new Refusal(
@@ -77,8 +77,8 @@ public final class Broker {
         && target.getConnection().getQueuedBytes(Lane.CONTROL) < MAX_QUEUED_BYTES;
   }
 
-  private void refuse(Session source, Offer offer, Refusal.Reason reason) {
-    self.increment(Counter.OFFERS_REFUSED_AS_BROKER);
+  private void refuseOffer(Session source, Offer offer, Refusal.Reason reason) {
+    self.incrementCounter(Counter.OFFERS_REFUSED_AS_BROKER);
     source.send(Refusal.of(offer, reason, self.addJitter(RETRY_MILLIS)));
   }
 }

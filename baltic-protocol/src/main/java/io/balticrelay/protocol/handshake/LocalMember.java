@@ -93,7 +93,7 @@ public final class LocalMember {
   }
 
   @SuppressWarnings("EnumOrdinal") // An index into counts only.
-  public void increment(Counter counter) {
+  public void incrementCounter(Counter counter) {
     counts[counter.ordinal()]++;
   }
 

@@ -60,7 +60,7 @@ public final class Offerer {
     Handshake handshake = new Handshake(offer, true, broker, self.getTimeMillis());
     handshake.callback = callback;
     pending.add(handshake, timeoutMillis);
-    self.increment(Counter.OFFERS_SENT);
+    self.incrementCounter(Counter.OFFERS_SENT);
     sessions.keepOpen(broker);
     broker.send(offer);
   }
@@ -102,7 +102,7 @@ public final class Offerer {
       return;
     }
     if (handshake.isOfferer) {
-      self.increment(Counter.HANDSHAKES_REFUSED);
+      self.incrementCounter(Counter.HANDSHAKES_REFUSED);
       seniority = Math.min(Offer.MAX_SENIORITY, seniority + 1);
     }
     pending.fail(handshake, refusal);

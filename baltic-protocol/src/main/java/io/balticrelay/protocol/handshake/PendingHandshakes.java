@@ -190,9 +190,9 @@ public final class PendingHandshakes {
 
   private void expire(Handshake handshake) {
     if (handshake.isOfferer) {
-      self.increment(Counter.HANDSHAKES_TIMED_OUT);
+      self.incrementCounter(Counter.HANDSHAKES_TIMED_OUT);
       if (handshake.peer != null && handshake.connection != null && !handshake.isRelayed) {
-        self.increment(Counter.PUNCH_FAILURES);
+        self.incrementCounter(Counter.PUNCH_FAILURES);
         relays.recordPunch(handshake.peer, false);
       }
     }
@@ -207,7 +207,7 @@ public final class PendingHandshakes {
       linkListener.accept(session, handshake);
     }
     if (handshake.callback != null) {
-      self.increment(Counter.HANDSHAKES_COMPLETED);
+      self.incrementCounter(Counter.HANDSHAKES_COMPLETED);
       handshake.callback.onConnected(session);
     }
   }

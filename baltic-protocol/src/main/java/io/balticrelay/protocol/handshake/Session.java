@@ -109,11 +109,13 @@ public final class Session {
     this.descriptor = descriptor;
   }
 
-  /** Records where the peer sees this member, and returns where it did before, or null. */
-  public @Nullable InetSocketAddress replaceObservedAddress(InetSocketAddress address) {
-    InetSocketAddress previous = observedAddress;
+  /** Returns where the peer last said that it sees this member, or null. */
+  public @Nullable InetSocketAddress getObservedAddress() {
+    return observedAddress;
+  }
+
+  public void setObservedAddress(InetSocketAddress address) {
     observedAddress = address;
-    return previous;
   }
 
   /** Sends {@code descriptor} and the peer's address. */

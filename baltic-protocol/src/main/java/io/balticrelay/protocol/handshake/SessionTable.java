@@ -175,7 +175,7 @@ public final class SessionTable {
               && overdueMillis
                   > Math.min(MAX_LEASE_EXTENSION_MILLIS, connection.getRoundTripMillis()))
           || connection.getQueuedBytes(Lane.CONTROL) > MAX_CONTROL_QUEUE_BYTES) {
-        self.increment(Counter.LEASES_EXPIRED);
+        self.incrementCounter(Counter.LEASES_EXPIRED);
         close(session);
       } else if (session.getRole() != Session.Role.LINK
           && nowMillis > session.getExpiryMillis()

@@ -1,7 +1,5 @@
 package io.balticrelay.protocol.membership;
 
-import java.util.HashMap;
-import java.util.Comparator;
 import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Offer;
@@ -15,6 +13,8 @@ import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -214,37 +214,53 @@ final class ActiveView {
                 !link.equals(added) && sharesSlots(link.getDescriptor(), added.getDescriptor()));
     List<Link> redundant = new ArrayList<>(candidates);
     redundant.removeIf(link -> !isRedundant(link));
-    Link victim = self.pickRandom(redundant.isEmpty() ? candidates : redundant);
-    if (victim != null) {
-      self.increment(Counter.LINKS_EVICTED);
-      disconnect(victim, self.addJitter(FULL_RETRY_MILLIS));
+    Link evictedLink = self.pickRandom(redundant.isEmpty() ? candidates : redundant);
+    if (evictedLink != null) {
+      self.incrementCounter(Counter.LINKS_EVICTED);
+      disconnect(evictedLink, self.addJitter(FULL_RETRY_MILLIS));
     }
   }
 
   /**
- * Drops the links that no channel needs for its minimum, those with the fewest shared channels
- * first. On a congested hub, the heartbeats alone may exceed the bandwidth.
- */
-void shedLinks() {
-PeerDescriptor own = self.getDescriptor();
-List<Link> candidates = select(link -> !usesSymmetricSlot(link.getDescriptor()));
-int excessCount = candidates.size() - CONGESTED_CAPACITY;
-if (excessCount <= 0) { return; }
-Map<ChannelId, Integer> linkCounts = new HashMap<>();
-for (Link link : candidates) { Scopes.getSharedChannels(own, link.getDescriptor()).forEach(channel -> linkCounts.merge(channel, 1, Integer::sum)); }
-candidates.sort(Comparator.comparingInt(link -> link.session.isPeerCongested() || !link.getDescriptor().isLaptop() || !sessions.isResponsive(link.session) ? 0 : 1 + Scopes.getSharedChannels(own, link.getDescriptor()).size()));
-for (Link link : candidates) {
-List<ChannelId> shared = Scopes.getSharedChannels(own, link.getDescriptor());
-if (excessCount > 0 && link.pinnedUntilMillis <= self.getTimeMillis() && shared.stream().allMatch(channel -> linkCounts.getOrDefault(channel, 0) > LinkTargets.MINIMUM_TARGET)) {
-excessCount--;
-shared.forEach(channel -> linkCounts.merge(channel, -1, Integer::sum));
-self.increment(Counter.LINKS_RELEASED);
-disconnect(link, self.addJitter(FULL_RETRY_MILLIS));
-}
-}
-}
+   * Drops the links that no channel needs for its minimum, those with the fewest shared channels
+   * first. On a congested hub, the heartbeats alone may exceed the bandwidth.
+   */
+  void shedLinks() {
+    PeerDescriptor own = self.getDescriptor();
+    List<Link> candidates = select(link -> !usesSymmetricSlot(link.getDescriptor()));
+    int excessCount = candidates.size() - CONGESTED_CAPACITY;
+    if (excessCount <= 0) {
+      return;
+    }
+    Map<ChannelId, Integer> linkCounts = new HashMap<>();
+    for (Link link : candidates) {
+      Scopes.getSharedChannels(own, link.getDescriptor())
+          .forEach(channel -> linkCounts.merge(channel, 1, Integer::sum));
+    }
+    candidates.sort(
+        Comparator.comparingInt(
+            link ->
+                link.session.isPeerCongested()
+                        || !link.getDescriptor().isLaptop()
+                        || !sessions.isResponsive(link.session)
+                    ? 0
+                    : 1 + Scopes.getSharedChannels(own, link.getDescriptor()).size()));
+    for (Link link : candidates) {
+      List<ChannelId> shared = Scopes.getSharedChannels(own, link.getDescriptor());
+      if (excessCount > 0
+          && link.pinnedUntilMillis <= self.getTimeMillis()
+          && shared.stream()
+              .allMatch(
+                  channel -> linkCounts.getOrDefault(channel, 0) > LinkTargets.MINIMUM_TARGET)) {
+        excessCount--;
+        shared.forEach(channel -> linkCounts.merge(channel, -1, Integer::sum));
+        self.incrementCounter(Counter.LINKS_RELEASED);
+        disconnect(link, self.addJitter(FULL_RETRY_MILLIS));
+      }
+    }
+  }
 
-/** Returns whether the link is not pinned, and its peer has two others in every shared scope. */
+  /** Returns whether the link is not pinned, and its peer has two others in every shared scope. */
   boolean isRedundant(Link link) {
     if (link.pinnedUntilMillis > self.getTimeMillis()) {
       return false;

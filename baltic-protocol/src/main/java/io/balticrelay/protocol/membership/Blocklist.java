@@ -44,7 +44,7 @@ final class Blocklist {
   }
 
   void rejectMember(MemberId member) {
-    self.increment(Counter.PEERS_REJECTED);
+    self.incrementCounter(Counter.PEERS_REJECTED);
     rejectedMembers.add(member, REJECTION_MILLIS);
   }
 

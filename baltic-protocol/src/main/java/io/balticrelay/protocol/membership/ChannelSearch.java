@@ -52,7 +52,7 @@ final class ChannelSearch {
   }
 
   /** Starts over, because there is a new rendezvous. */
-  void restart() {
+  void restartSearches() {
     progressByChannel.clear();
   }
 
@@ -63,7 +63,7 @@ final class ChannelSearch {
   }
 
   /** Withdraws from {@code channel}, which this member no longer leads or carries. */
-  void withdraw(ChannelId channel) {
+  void withdrawSearch(ChannelId channel) {
     Progress progress = progressByChannel.remove(channel);
     if (progress != null && progress.isRegistered) {
       sendSearch(channel, Search.Purpose.WITHDRAW);
@@ -79,7 +79,7 @@ final class ChannelSearch {
     for (ChannelId channel : self.getDescriptor().channels()) {
       boolean hasLink = activeView.hasLink(channel);
       if (hasLink && !election.isLeader(channel)) {
-        withdraw(channel);
+        withdrawSearch(channel);
         continue;
       }
       Search.Purpose purpose = hasLink ? Search.Purpose.LEAD : Search.Purpose.ENTER;
@@ -117,7 +117,7 @@ final class ChannelSearch {
   }
 
   private void sendSearch(ChannelId channel, Search.Purpose purpose) {
-    self.increment(Counter.SEARCHES_SENT);
+    self.incrementCounter(Counter.SEARCHES_SENT);
     onSearch(
         new Search(
             channel, purpose, self.getDescriptor().withChannels(List.of(channel)), List.of()));
@@ -146,7 +146,7 @@ final class ChannelSearch {
               isLeader ? Offer.Purpose.MERGE : Offer.Purpose.HIGH_PRIORITY,
               Link.Origin.DISTANT)
           && isLeader) {
-        self.increment(Counter.MERGES_STARTED);
+        self.incrementCounter(Counter.MERGES_STARTED);
       }
       isWalking |= walker.isLinking(route.member().id());
     }

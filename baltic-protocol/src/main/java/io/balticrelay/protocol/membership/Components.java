@@ -54,9 +54,10 @@ final class Components {
 
   Components(MembershipConfig config, Ports ports, Events events) {
     self = new LocalMember(ports, config.deviceClass());
-    natDiscovery = new NatDiscovery(self, config.reachability());
-    self.setDescriptor(natDiscovery.getNatType(), List.of());
     sessions = new SessionTable(self, events::onSessionClosed);
+    natDiscovery = new NatDiscovery(self, sessions, config.reachability());
+    self.setDescriptor(natDiscovery.getNatType(), List.of());
+
     blocklist = new Blocklist(self);
     activeView = new ActiveView(self, sessions);
     passiveView = new PassiveView(self, sessions);
@@ -87,7 +88,7 @@ final class Components {
 
   private @Nullable Refusal checkOffer(Offer offer) {
     return blocklist.isBlocked(offer.offerer().id())
-        ? Answerer.reject(offer)
+        ? Answerer.createRejection(offer)
         : activeView.checkCapacity(offer, pending);
   }
 }

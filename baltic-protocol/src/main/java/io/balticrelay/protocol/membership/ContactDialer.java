@@ -253,7 +253,7 @@ final class ContactDialer {
     }
   }
 
-  /** Dials a member that wants to know whether unsolicited packets reach it. */
+  /** Dials a member that asks whether unsolicited packets reach it. */
   void probeAddress(InetSocketAddress address) {
     if (dials.isEmpty()) {
       startDial(new Dial(address, null, Join.Purpose.PROBE, self.getTimeMillis()));
@@ -298,7 +298,7 @@ final class ContactDialer {
   }
 
   private void startDial(Dial dial) {
-    self.increment(Counter.CONTACT_DIALS);
+    self.incrementCounter(Counter.CONTACT_DIALS);
     dials.put(self.getPorts().transport().dialContact(dial.address()), dial);
   }
 
@@ -352,7 +352,7 @@ final class ContactDialer {
       dial.entry().forgetSilence();
     }
     reply.contacts().forEach(directory::add);
-    directory.trim();
+    directory.trimEntries();
     if (reply.retryAfterMillis() == 0) {
       seniority = 0;
       session.updateView(reply.candidates(), List.of());

@@ -165,7 +165,7 @@ final class ContactDirectory {
   }
 
   /** Drops the least useful contacts above the capacity: suspected, of other channels, or old. */
-  void trim() {
+  void trimEntries() {
     PeerDescriptor own = self.getDescriptor();
     int excessCount = entries.size() - (own.isPublic() ? CONTACT_CAPACITY : MEMBER_CAPACITY);
     if (excessCount <= 0) {
@@ -204,7 +204,7 @@ final class ContactDirectory {
         || (self.getTimeMillis() < nextSaveMillis && entries.size() > SHARED_RANDOM_COUNT)) {
       return;
     }
-    trim();
+    trimEntries();
     nextSaveMillis = self.getTimeMillis() + SAVE_INTERVAL_MILLIS;
     List<ContactRecord> records = new ArrayList<>();
     for (Entry entry : entries.values()) {

@@ -61,16 +61,16 @@ final class ContactService {
     standbys.removeIf(standby -> standby.getRole() != Session.Role.SIGNALING);
     admitted.removeIf(other -> other.getRole() != Session.Role.SIGNALING);
     if (join.purpose() == Join.Purpose.STANDBY && standbys.size() >= MAX_STANDBY_COUNT) {
-      refuse(session, joiner, self.addJitter(STANDBY_RETRY_MILLIS));
+      refuseJoin(session, joiner, self.addJitter(STANDBY_RETRY_MILLIS));
       return;
     }
     if (admitted.size() >= MAX_SIGNALING_COUNT
         || !budget.tryAcquire(
             self.getTimeMillis(), join.purpose() == Join.Purpose.ENTER && join.seniority() > 0)) {
-      refuse(session, joiner, reserveRetryMillis());
+      refuseJoin(session, joiner, reserveRetryMillis());
       return;
     }
-    self.increment(Counter.JOINS_ACCEPTED);
+    self.incrementCounter(Counter.JOINS_ACCEPTED);
     admitted.add(session);
     if (join.purpose() == Join.Purpose.STANDBY) {
       standbys.add(session);
@@ -91,8 +91,8 @@ final class ContactService {
     return self.addJitter(Math.max(MIN_JOIN_RETRY_MILLIS, (int) (lastRetryMillis - nowMillis)));
   }
 
-  private void refuse(Session session, PeerDescriptor joiner, int retryAfterMillis) {
-    self.increment(Counter.JOINS_REFUSED);
+  private void refuseJoin(Session session, PeerDescriptor joiner, int retryAfterMillis) {
+    self.incrementCounter(Counter.JOINS_REFUSED);
     session.send(new JoinReply(retryAfterMillis, List.of(), directory.selectFor(joiner)));
     if (session.getRole() == Session.Role.SIGNALING) {
       sessions.close(session);

@@ -5,7 +5,9 @@ import io.balticrelay.protocol.handshake.Refusal;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 
-/** HyParView's DISCONNECT: the sender drops the link, and wants no offer for a while. */
+/**
+ * HyParView's DISCONNECT: the sender drops the link, and asks for a delay before the next offer.
+ */
 record Disconnect(int retryAfterMillis) implements ControlFrame {
   static final int TYPE = 18;
 

@@ -188,7 +188,7 @@ final class FrameRouter implements Transport.Listener {
       onPathReply(session, reply);
     } else if (frame instanceof ContactMove move) {
       parts.directory.addAndAnnounce(move.contact());
-      parts.directory.trim();
+      parts.directory.trimEntries();
     } else if (frame instanceof RevocationList list) {
       onRevocations(session, list);
     }

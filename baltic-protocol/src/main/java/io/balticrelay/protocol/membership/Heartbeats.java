@@ -34,7 +34,7 @@ final class Heartbeats {
   }
 
   /** Sends the links a heartbeat ahead of the tick, unless the access link is congested. */
-  void trigger() {
+  void triggerHeartbeat() {
     if (isTriggered || parts.sessions.isCongested()) {
       return;
     }
@@ -115,7 +115,7 @@ final class Heartbeats {
         && own.comparePrecedence(contactBeacon) != 0
         && parts.walker.startLink(
             new Route(contact, List.of()), Offer.Purpose.MERGE, Link.Origin.DISTANT)) {
-      parts.self.increment(Counter.MERGES_STARTED);
+      parts.self.incrementCounter(Counter.MERGES_STARTED);
     }
   }
 

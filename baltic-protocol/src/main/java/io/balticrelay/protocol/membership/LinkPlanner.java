@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.membership;
 
-import java.util.Comparator;
 import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Offer;
@@ -10,6 +9,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +106,8 @@ final class LinkPlanner {
     int totalTarget = Math.max(target, getRequestedCount(scope));
     LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
     if (sessions.getAll().isEmpty()
-        || ((coverage.backboneCount() >= target || sessions.isCongested()) && coverage.totalCount() >= totalTarget)) {
+        || ((coverage.backboneCount() >= target || sessions.isCongested())
+            && coverage.totalCount() >= totalTarget)) {
       deficits.remove(scope);
       return false;
     }
@@ -120,7 +121,12 @@ final class LinkPlanner {
     }
     deficit.nextScanMillis = nowMillis + deficit.scanIntervalMillis;
     deficit.scanIntervalMillis = Math.min(MAX_SCAN_INTERVAL_MILLIS, 2 * deficit.scanIntervalMillis);
-    boolean needsHighPriority = activeView.select(link -> Scopes.includes(link.getDescriptor(), scope) && !link.session.isPeerCongested()).isEmpty();
+    boolean needsHighPriority =
+        activeView
+            .select(
+                link ->
+                    Scopes.includes(link.getDescriptor(), scope) && !link.session.isPeerCongested())
+            .isEmpty();
     List<Route> candidates = findCandidates(scope);
     // The public carriers of a busy channel are shared by all its members behind symmetric NATs, so
     // further sources are reached through public members that do not carry it.
@@ -224,11 +230,12 @@ final class LinkPlanner {
   }
 
   private int getCost(Route route) {
-Link first = route.brokers().isEmpty() ? null : activeView.get(route.brokers().get(0));
-return route.brokers().size() + (first != null && first.session.isPeerCongested() ? Route.MAX_LENGTH : 0);
-}
+    Link first = route.brokers().isEmpty() ? null : activeView.get(route.brokers().get(0));
+    return route.brokers().size()
+        + (first != null && first.session.isPeerCongested() ? Route.MAX_LENGTH : 0);
+  }
 
-private boolean isCandidate(PeerDescriptor member, ChannelId scope) {
+  private boolean isCandidate(PeerDescriptor member, ChannelId scope) {
     return Scopes.includes(member, scope)
         && activeView.get(member.id()) == null
         && !member.id().equals(self.getId());
@@ -259,7 +266,7 @@ private boolean isCandidate(PeerDescriptor member, ChannelId scope) {
     for (Link.Origin origin : List.of(Link.Origin.LOCAL, Link.Origin.DISTANT)) {
       for (Link link : releasable) {
         if (link.origin == origin && activeView.isRedundant(link)) {
-          self.increment(Counter.LINKS_RELEASED);
+          self.incrementCounter(Counter.LINKS_RELEASED);
           activeView.disconnect(link, MIN_LINK_AGE_MILLIS);
           return;
         }
@@ -271,7 +278,9 @@ private boolean isCandidate(PeerDescriptor member, ChannelId scope) {
     List<PeerDescriptor> peers = new ArrayList<>();
     for (Link link : activeView.getLinks()) {
       // A congested peer may itself be cut off, so it does not count towards a target.
-if ((sessions.isResponsive(link.session) || sessions.isCongested()) && !link.session.isPeerCongested()) { peers.add(link.getDescriptor());
+      if ((sessions.isResponsive(link.session) || sessions.isCongested())
+          && !link.session.isPeerCongested()) {
+        peers.add(link.getDescriptor());
       }
     }
     return peers;

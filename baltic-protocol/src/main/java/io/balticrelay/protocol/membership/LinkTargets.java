@@ -4,7 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.List;
 
-/** How many links a member wants in each scope, and which peers count towards that. */
+/** How many links a member needs in each scope, and which peers count towards that. */
 final class LinkTargets {
   private static final int CHANNEL_TARGET = 4;
   private static final int MEMBERSHIP_TARGET = 5;

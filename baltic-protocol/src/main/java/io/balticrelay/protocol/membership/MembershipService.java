@@ -104,6 +104,7 @@ public final class MembershipService implements Membership, Overlay, Components.
         session -> parts.pending.isInUse(session) || parts.dialer.isAwaitingReply(session));
     List<Session> publicSessions = parts.sessions.getPublicSessions();
     publicSessions.forEach(parts.directory::addPeer);
+    parts.natDiscovery.compareObservations();
     parts.natDiscovery.updateSuspicion(parts.relays.isPunchingFailing(), !publicSessions.isEmpty());
     applyNatType();
     parts.election.onTick(stallMillis);
@@ -175,7 +176,7 @@ public final class MembershipService implements Membership, Overlay, Components.
         new Link(parts.sessions, session, handshake.getBrokerName(), scheduler.getTimeMillis());
     if (parts.activeView.isEmpty()) {
       parts.randomWalks.onJoined();
-      parts.search.restart();
+      parts.search.restartSearches();
     }
 
     parts.activeView.add(link);
@@ -224,10 +225,10 @@ public final class MembershipService implements Membership, Overlay, Components.
   @Override
   public void onLeaderChanged(ChannelId scope) {
     if (scope.equals(Scopes.MEMBERSHIP)) {
-      parts.search.restart();
+      parts.search.restartSearches();
       requestMaintenance();
     }
-    heartbeats.trigger();
+    heartbeats.triggerHeartbeat();
   }
 
   /** Publishes the discovered NAT type, if it has changed. */
@@ -265,7 +266,7 @@ public final class MembershipService implements Membership, Overlay, Components.
     updateDescriptor(sorted);
     for (ChannelId channel : previous.channels()) {
       if (!getDescriptor().carries(channel)) {
-        parts.search.withdraw(channel);
+        parts.search.withdrawSearch(channel);
       }
     }
     for (Link link : parts.activeView.getLinks()) {
@@ -279,11 +280,6 @@ public final class MembershipService implements Membership, Overlay, Components.
   @Override
   public PeerDescriptor getDescriptor() {
     return parts.self.getDescriptor();
-  }
-
-  @Override
-  public boolean isCongested() {
-    return parts.sessions.isCongested();
   }
 
   @Override

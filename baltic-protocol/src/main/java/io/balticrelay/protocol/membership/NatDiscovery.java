@@ -2,35 +2,36 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.handshake.SessionTable;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.wire.WireReader;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Infers this member's NAT type from the addresses at which its peers see it. */
 final class NatDiscovery {
-  /**
-   * After a rebind, the peers that still reach this member report its new address within a tick.
-   */
-  private static final int REBIND_WINDOW_MILLIS = 2000;
-
   /** How long failed punches are taken as a symmetric NAT, before punching is tried again. */
   private static final int SUSPICION_MILLIS = 300_000;
 
-  private record Observation(Session observer, InetSocketAddress address, long timeMillis) {}
-
   private final LocalMember self;
   private final MembershipConfig.Reachability reachability;
+  private final SessionTable sessions;
   private final StateFile file;
   private NatType natType;
-  private @Nullable Observation last;
+  private @Nullable InetSocketAddress lastAddress;
   private long suspectedUntilMillis;
 
   /** Whether {@link #natType} is what two peers have seen, and not the last process's guess. */
   private boolean isConfirmed;
 
-  NatDiscovery(LocalMember self, MembershipConfig.Reachability reachability) {
+  NatDiscovery(
+      LocalMember self, SessionTable sessions, MembershipConfig.Reachability reachability) {
+    this.sessions = sessions;
     this.self = self;
     this.reachability = reachability;
     this.file = new StateFile(self.getPorts().store(), "nat");
@@ -51,41 +52,53 @@ final class NatDiscovery {
         : natType;
   }
 
-  /** Compares the port that the peer of {@code observer} sees with the previous observer's. */
+  /** Records where the peer of {@code observer} sees this member. */
   void onObservation(Session observer, InetSocketAddress address) {
-    InetSocketAddress earlierAddress = observer.replaceObservedAddress(address);
     // A peer on the same private network sees nothing of the NAT.
-    if (address.equals(earlierAddress)
-        || (isPrivate(address) && last != null && !isPrivate(last.address()))) {
+    if (address.equals(observer.getObservedAddress())
+        || (isPrivate(address) && lastAddress != null && !isPrivate(lastAddress))) {
       return;
     }
     if (natType == NatType.PUBLIC
         && reachability == MembershipConfig.Reachability.UNKNOWN
-        && last != null
-        && !last.address().equals(address)
+        && lastAddress != null
+        && !lastAddress.equals(address)
         && !isLocal(address)) {
       // The device has moved behind a NAT, or only its private network has reached it.
       natType = NatType.CONE;
     }
+    observer.setObservedAddress(address);
     self.setExternalAddress(address);
-    Observation previous = last;
-    last = new Observation(observer, address, self.getTimeMillis());
-    if (natType == NatType.PUBLIC
-        || previous == null
-        || previous.observer().getPeer().equals(observer.getPeer())
-        || !previous.address().getAddress().equals(address.getAddress())) {
+    lastAddress = address;
+    compareObservations();
+  }
+
+  /**
+   * Compares the ports at which the responsive peers see this member. It runs at each tick too, so
+   * a conclusion from a mix of observations before and after a rebind does not last.
+   */
+  void compareObservations() {
+    if (natType == NatType.PUBLIC || lastAddress == null) {
       return;
     }
-    // The previous observation may be of another network.
-    if (earlierAddress == null
-        ? previous.observer().getReceiveMillis() < observer.getStartMillis()
-        : self.getTimeMillis() - previous.timeMillis() > REBIND_WINDOW_MILLIS) {
+    Map<MemberId, Integer> portsByPeer = new HashMap<>();
+    for (Session session : sessions.getAll()) {
+      InetSocketAddress address = session.getObservedAddress();
+      if (address != null
+          && address.getAddress().equals(lastAddress.getAddress())
+          && sessions.isResponsive(session)) {
+        portsByPeer.put(session.getPeer(), address.getPort());
+      }
+    }
+    if (portsByPeer.size() < 2) {
       return;
     }
     isConfirmed = true;
     suspectedUntilMillis = 0;
     NatType observed =
-        previous.address().getPort() == address.getPort() ? NatType.CONE : NatType.SYMMETRIC;
+        new HashSet<>(portsByPeer.values()).size() < portsByPeer.size()
+            ? NatType.CONE
+            : NatType.SYMMETRIC;
     if (observed != natType) {
       natType = observed;
       file.write(writer -> writer.writeBoolean(observed == NatType.SYMMETRIC));
@@ -114,7 +127,7 @@ final class NatDiscovery {
   boolean onUnsolicitedConnection(InetSocketAddress source) {
     if (natType != NatType.PUBLIC
         && (reachability == MembershipConfig.Reachability.FIREWALLED
-            || (isPrivate(source) && last != null && !isPrivate(last.address())))) {
+            || (isPrivate(source) && lastAddress != null && !isPrivate(lastAddress)))) {
       return false;
     }
     natType = NatType.PUBLIC;
@@ -127,7 +140,7 @@ final class NatDiscovery {
         reachability == MembershipConfig.Reachability.UNKNOWN
             && natType == NatType.CONE
             && self.getDescriptor().isLaptop();
-    return isCandidate && last != null && isLocal(last.address()) ? last.address() : null;
+    return isCandidate && lastAddress != null && isLocal(lastAddress) ? lastAddress : null;
   }
 
   private boolean isLocal(InetSocketAddress address) {

@@ -93,7 +93,7 @@ final class RandomWalks {
       nextShuffleMillis = nowMillis + self.addJitter(SHUFFLE_INTERVAL_MILLIS);
       Link first = pickNextHop(Scopes.MEMBERSHIP, List.of());
       if (first != null) {
-        self.increment(Counter.SHUFFLES_SENT);
+        self.incrementCounter(Counter.SHUFFLES_SENT);
         first.send(
             new Shuffle(List.of(self.getId()), sampleEntries(), natDiscovery.getProbeAddress()));
       }
@@ -101,7 +101,7 @@ final class RandomWalks {
   }
 
   private void startForwardJoin(ChannelId scope, Link first) {
-    self.increment(Counter.FORWARD_JOINS_SENT);
+    self.incrementCounter(Counter.FORWARD_JOINS_SENT);
     expectedReplyCount++;
     first.send(new ForwardJoin(scope, self.getDescriptor(), List.of(self.getId())));
   }

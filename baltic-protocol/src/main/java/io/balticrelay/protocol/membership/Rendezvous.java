@@ -73,7 +73,7 @@ final class Rendezvous {
         && path.size() < MAX_PATH_LENGTH
         && forwardBudget.tryAcquire(
             self.getTimeMillis(), search.purpose() == Search.Purpose.ENTER)) {
-      self.increment(Counter.SEARCHES_FORWARDED);
+      self.incrementCounter(Counter.SEARCHES_FORWARDED);
       next.send(new Search(search.channel(), search.purpose(), search.origin(), path));
     }
     return null;

@@ -8,11 +8,6 @@ public interface Overlay {
   /** Returns this member's descriptor. */
   PeerDescriptor getDescriptor();
 
-  /** Returns whether heartbeats have lately stalled on many of this member's links at once. */
-  default boolean isCongested() {
-    return false;
-  }
-
   /**
    * Sets the channels that this member follows or replicates. The membership keeps about four links
    * to other carriers of each, laptops first, and joins the channel's islands.

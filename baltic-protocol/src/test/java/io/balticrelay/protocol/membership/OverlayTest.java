@@ -130,6 +130,31 @@ class OverlayTest {
   }
 
   @Test
+  void staysConeWhenANewLinkOpensJustAfterARebind() {
+    for (int rebindMillis = 0; rebindMillis < 1000; rebindMillis += 100) {
+      TestNetwork network = new TestNetwork(rebindMillis);
+      network.addMember(PUBLIC, LAPTOP);
+      TestMember member = network.addMember(CONE, PHONE);
+      network.runFor(10_000 + rebindMillis);
+      member.portOffset = 5000;
+      network.addMember(PUBLIC, LAPTOP);
+      network.runFor(5000);
+      assertThat(member.getPeers()).hasSize(2);
+      assertThat(member.membership.getNatType()).isEqualTo(CONE);
+    }
+  }
+
+  @Test
+  void admitsEveryJoinerOfACrowdAboveTheContactsLimits() {
+    TestNetwork network = new TestNetwork(1);
+    TestMember contact = network.addMember(PUBLIC, LAPTOP);
+    List<TestMember> crowd = network.addMembers(1200, CONE, PHONE);
+    network.runFor(ISOLATION_LIMIT_MILLIS);
+    assertThat(contact.getCounter("joins_refused")).isPositive();
+    assertThat(crowd).allMatch(member -> !member.getPeers().isEmpty());
+  }
+
+  @Test
   void readmitsRestartedMemberBeforeItsOldLeasesExpire() {
     TestNetwork network = new TestNetwork(1);
     network.addMember(PUBLIC, LAPTOP, "alpha");

@@ -43,6 +43,9 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   boolean isRunning;
   int partition;
 
+  /** Added to the port that peers see, as after a rebind that the connections survive. */
+  int portOffset;
+
   private final TestNetwork network;
   private final Credential credential;
   private final Map<String, byte[]> state = new HashMap<>();

@@ -153,7 +153,8 @@ final class TestTransport implements Transport {
       TestMember peer = remote.getTransport().owner;
       return peer.natType == NatType.SYMMETRIC
           ? new InetSocketAddress(peer.address.getAddress(), 30_000 + owner.address.getPort())
-          : peer.address;
+          : new InetSocketAddress(
+              peer.address.getAddress(), peer.address.getPort() + peer.portOffset);
     }
 
     @Override

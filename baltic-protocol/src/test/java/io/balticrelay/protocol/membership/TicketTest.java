@@ -127,14 +127,14 @@ class TicketTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void leavesNothingHalfDoneWheneverAMemberDies(int victimIndex) {
+  void leavesNothingHalfDoneWheneverAMemberDies(int crashIndex) {
     for (int deathMillis = 0; deathMillis < 1200; deathMillis += TestNetwork.DELAY_MILLIS / 2) {
       TestNetwork trial = new TestNetwork(deathMillis);
       trial.addMember(PUBLIC, LAPTOP);
       trial.addMembers(2, CONE, LAPTOP);
       trial.runFor(deathMillis);
-      TestMember victim = trial.members.get(victimIndex);
-      victim.isRunning = false;
+      TestMember crashedMember = trial.members.get(crashIndex);
+      crashedMember.isRunning = false;
       trial.runFor(20_000);
       List<TestMember> survivors =
           trial.members.stream().filter(member -> member.isRunning).toList();
@@ -143,7 +143,7 @@ class TicketTest {
           .allMatch(
               member ->
                   member.membership.getPendingHandshakeCount() == 0
-                      && !member.getPeers().contains(victim.id));
+                      && !member.getPeers().contains(crashedMember.id));
       assertThat(survivors.get(0).getPeers()).hasSameSizeAs(survivors.get(1).getPeers());
     }
   }
