@@ -135,8 +135,8 @@ class NodeProcessIT {
         "device", "revoke", "--deployment", "authority", "--data", "laptop1", revoked.id());
 
     waitUntil("no link", () -> revoked.getPeers().isEmpty());
-    Node newcomer = fleet.startFollower("phone2", contact);
-    assertThat(newcomer.client().awaitMessages(CHANNEL, 1).get(0).path("id").asText())
+    Node joiner = fleet.startFollower("phone2", contact);
+    assertThat(joiner.client().awaitMessages(CHANNEL, 1).get(0).path("id").asText())
         .isEqualTo(messageId);
     assertThat(revoked.getPeers()).isEmpty();
   }

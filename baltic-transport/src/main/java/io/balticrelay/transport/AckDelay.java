@@ -46,7 +46,7 @@ final class AckDelay {
   boolean tryWait(EventExecutor executor) {
     if (packetCount > 0 && packetCount < MAX_PACKET_COUNT && delayMillis >= MIN_DELAY_MILLIS) {
       if (timer == null) {
-        timer = executor.schedule(this::expire, delayMillis, TimeUnit.MILLISECONDS);
+        timer = executor.schedule(this::expireWait, delayMillis, TimeUnit.MILLISECONDS);
       }
       return true;
     }
@@ -59,7 +59,7 @@ final class AckDelay {
     return false;
   }
 
-  private void expire() {
+  private void expireWait() {
     timer = null;
     endWait();
     onTimeout.run();

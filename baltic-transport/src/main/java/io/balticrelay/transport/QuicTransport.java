@@ -184,12 +184,12 @@ public final class QuicTransport implements Transport {
     if (ConnectionIds.isAcceptor(localId)) {
       path.probeCandidates();
     } else {
-      dial(connection);
+      dialPeer(connection);
     }
     return connection;
   }
 
-  private void dial(QuicConnection connection) {
+  private void dialPeer(QuicConnection connection) {
     ByteBuffer id = ByteBuffer.allocate(ConnectionIds.ID_BYTES).putLong(0, connection.getLocalId());
     QuicChannel.newBootstrap(socket)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)

@@ -58,7 +58,7 @@ final class CompletenessChecker {
               .filter(exemption -> session.claimMicros() >= window.endMicros())
               .orElse(Finding.INCOMPLETE_AFTER_60_S);
     }
-    report(finding, window.endMicros(), device, session, witness);
+    reportFinding(finding, window.endMicros(), device, session, witness);
   }
 
   /** Promise 1. A message is lost to a follower that leaves without it after 60 s within reach. */
@@ -83,7 +83,7 @@ final class CompletenessChecker {
       finding =
           capacity.findExemption(device, session, witness.availableMicros()).orElse(Finding.LOST);
     }
-    report(finding, end, device, session, witness);
+    reportFinding(finding, end, device, session, witness);
   }
 
   private void countUndelivered(int device, Session session) {
@@ -145,7 +145,7 @@ final class CompletenessChecker {
     return best;
   }
 
-  private void report(
+  private void reportFinding(
       Finding finding, long timeMicros, int device, Session session, Witness witness) {
     String detail =
         String.format(

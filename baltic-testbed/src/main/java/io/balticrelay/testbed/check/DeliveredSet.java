@@ -84,7 +84,7 @@ final class DeliveredSet {
     delivered.set(index - initialCount);
     int author = messages.getAuthor(index);
     if (!skipTimes.isEmpty() && skipTimes.remove(index) != null) {
-      report(Finding.ORDER, nowMicros, index, "arrived after a later message of its author");
+      reportFinding(Finding.ORDER, nowMicros, index, "arrived after a later message of its author");
     } else if (context.workload().getTimeline(author).hasDiskLoss()) {
       checkForkableFeed(nowMicros, index, sequence);
     } else {
@@ -101,7 +101,7 @@ final class DeliveredSet {
       return;
     }
     if (sequence != expected) {
-      report(
+      reportFinding(
           sequence > expected ? Finding.GAP : Finding.ORDER,
           nowMicros,
           index,
@@ -121,7 +121,7 @@ final class DeliveredSet {
     findSkipped(index, diskStart).forEach(skip -> skipTimes.put(skip, nowMicros));
     long maxSequence = maxSequences.computeIfAbsent(author, unused -> findInitialSequence(index));
     if (sequence < 1 || sequence > maxSequence + 1) {
-      report(
+      reportFinding(
           Finding.GAP,
           nowMicros,
           index,
@@ -156,7 +156,7 @@ final class DeliveredSet {
     return previous < 0 ? 0 : messages.getSequence(previous);
   }
 
-  private void report(Finding finding, long nowMicros, int index, String problem) {
+  private void reportFinding(Finding finding, long nowMicros, int index, String problem) {
     context
         .findings()
         .add(

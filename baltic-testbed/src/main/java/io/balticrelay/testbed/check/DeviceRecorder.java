@@ -69,7 +69,7 @@ final class DeviceRecorder implements DeviceObserver {
     if (stream != null) {
       stream.recordDelivery(nowMicros, offset, author, sequence, postId, size);
     } else if (nowMicros <= endMicros) {
-      report(
+      reportFinding(
           Finding.CORRUPT,
           nowMicros,
           channel,
@@ -98,7 +98,7 @@ final class DeviceRecorder implements DeviceObserver {
     OwnPost post = createPost(postId, nowMicros, others);
     posts.put(postId, post);
     if (others.size() < HOLDER_COUNT) {
-      report(
+      reportFinding(
           Finding.LOST,
           nowMicros,
           post.channel(),
@@ -160,7 +160,7 @@ final class DeviceRecorder implements DeviceObserver {
 
   @Override
   public void onUnticketedLink(long nowMicros, int peer) {
-    report(
+    reportFinding(
         Finding.UNTICKETED_LINK,
         nowMicros,
         Findings.NO_CHANNEL,
@@ -219,7 +219,7 @@ final class DeviceRecorder implements DeviceObserver {
     } else if (pendingSinceMicros == Micros.NEVER) {
       pendingSinceMicros = nowMicros;
     } else if (nowMicros - pendingSinceMicros > MAX_PENDING_MICROS) {
-      report(
+      reportFinding(
           Finding.HALF_DONE,
           nowMicros,
           Findings.NO_CHANNEL,
@@ -245,7 +245,7 @@ final class DeviceRecorder implements DeviceObserver {
     return position < 0 || nowMicros > endMicros ? null : streams[position];
   }
 
-  private void report(Finding finding, long nowMicros, int channel, String detail) {
+  private void reportFinding(Finding finding, long nowMicros, int channel, String detail) {
     context.findings().add(finding, nowMicros, context.device(), channel, detail);
   }
 }

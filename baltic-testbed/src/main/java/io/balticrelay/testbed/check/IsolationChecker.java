@@ -104,7 +104,7 @@ final class IsolationChecker {
               states.length,
               edges.stream().filter(edge -> edge.interval().contains(time)));
       overlaySamples.add(
-          meter.measure(time, (int) Stream.of(isolations).filter(Objects::nonNull).count()));
+          meter.measureOverlay(time, (int) Stream.of(isolations).filter(Objects::nonNull).count()));
     }
   }
 

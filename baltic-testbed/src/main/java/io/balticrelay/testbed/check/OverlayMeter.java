@@ -27,7 +27,7 @@ final class OverlayMeter {
         });
   }
 
-  RunResult.OverlaySample measure(long timeMicros, int isolatedCount) {
+  RunResult.OverlaySample measureOverlay(long timeMicros, int isolatedCount) {
     var degrees =
         IntStream.of(activeDevices).map(device -> neighbors.get(device).size()).summaryStatistics();
     return new RunResult.OverlaySample(

@@ -64,7 +64,7 @@ final class StreamRecorder {
     advanceTime(nowMicros);
     checkDiskGeneration(nowMicros);
     if (newStoredCount < lastOffset) {
-      report(
+      reportFinding(
           Finding.LOST,
           nowMicros,
           "the store ends at offset " + newStoredCount + " after it delivered " + lastOffset);
@@ -89,20 +89,20 @@ final class StreamRecorder {
     }
     int index = messages.findIndex(postId);
     if (index < 0) {
-      report(
+      reportFinding(
           Finding.CORRUPT,
           nowMicros,
           "offset " + offset + " has post id " + postId + ", which nobody posted here");
       return;
     }
     if (author != messages.getAuthor(index) || size != messages.getSize(index)) {
-      report(
+      reportFinding(
           Finding.CORRUPT,
           nowMicros,
           describeMessage(index) + " arrived with author index " + author + " and size " + size);
     }
     if (delivered.contains(index)) {
-      report(
+      reportFinding(
           Finding.DUPLICATE,
           nowMicros,
           describeMessage(index) + " arrived again at offset " + offset);
@@ -153,7 +153,7 @@ final class StreamRecorder {
   private boolean advanceOffset(long nowMicros, long offset, long postId) {
     boolean isNext = offset == readOffset + 1;
     if (!isNext) {
-      report(
+      reportFinding(
           offset > readOffset ? Finding.GAP : Finding.ORDER,
           nowMicros,
           "offset " + offset + " follows offset " + readOffset);
@@ -172,7 +172,7 @@ final class StreamRecorder {
 
   private void checkLastPostId(long nowMicros, long postId) {
     if (lastPostId != 0 && postId != lastPostId) {
-      report(
+      reportFinding(
           Finding.ORDER,
           nowMicros,
           "offset " + lastOffset + " has another message after a restart");
@@ -233,7 +233,7 @@ final class StreamRecorder {
     return context.workload().describeMessage(channel, index);
   }
 
-  private void report(Finding finding, long nowMicros, String detail) {
+  private void reportFinding(Finding finding, long nowMicros, String detail) {
     context.findings().add(finding, nowMicros, context.device(), channel, detail);
   }
 }

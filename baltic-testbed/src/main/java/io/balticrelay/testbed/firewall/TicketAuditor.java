@@ -13,11 +13,9 @@ import io.balticrelay.testbed.firewall.TicketLedger.Carrier;
 import io.balticrelay.testbed.firewall.TicketLedger.Exchange;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,6 @@ public final class TicketAuditor implements Transport {
   private final Consumer<MemberId> onUnticketedLink;
   private final LongConsumer onNonceAllowed;
   private final Map<Connection, AuditedConnection> connections = new HashMap<>();
-  private final Set<MemberId> invitedPeers = new HashSet<>();
   private final long[] payloadCounts = new long[Lane.values().length];
   private long connectionCount;
 
@@ -62,11 +59,6 @@ public final class TicketAuditor implements Transport {
     this.onNonceAllowed = onNonceAllowed;
   }
 
-  /** Exempts one link to {@code peer}, whose offer and answer were passed by hand. */
-  public void allowInvite(MemberId peer) {
-    invitedPeers.add(peer);
-  }
-
   /** Returns the number of message payloads received on {@code lane}, duplicates included. */
   public long getReceivedPayloadCount(Lane lane) {
     return payloadCounts[lane.ordinal()];
@@ -84,18 +76,18 @@ public final class TicketAuditor implements Transport {
 
   @Override
   public Connection dialContact(InetSocketAddress address) {
-    return register(transport.dialContact(address), true);
+    return registerConnection(transport.dialContact(address), true);
   }
 
   @Override
   public Connection openLink(Ticket ticket) {
     Exchange exchange = ledger.consumeForNewLink(ticket);
-    if (exchange != null || invitedPeers.remove(ticket.peer())) {
+    if (exchange != null) {
       onNonceAllowed.accept(ticket.nonce());
     } else {
       onUnticketedLink.accept(ticket.peer());
     }
-    AuditedConnection connection = register(transport.openLink(ticket), false);
+    AuditedConnection connection = registerConnection(transport.openLink(ticket), false);
     connection.exchange = exchange;
     connection.ticketPeer = ticket.peer();
     return connection;
@@ -108,7 +100,7 @@ public final class TicketAuditor implements Transport {
     return transport.openRelay(nonce);
   }
 
-  private AuditedConnection register(Connection inner, boolean isSignaling) {
+  private AuditedConnection registerConnection(Connection inner, boolean isSignaling) {
     AuditedConnection connection = new AuditedConnection(inner, isSignaling);
     connections.put(inner, connection);
     return connection;
@@ -156,7 +148,7 @@ public final class TicketAuditor implements Transport {
       }
     }
 
-    void unregister() {
+    void unregisterConnection() {
       carrier = null;
       connections.remove(inner);
     }
@@ -189,7 +181,7 @@ public final class TicketAuditor implements Transport {
 
     @Override
     public void close() {
-      unregister();
+      unregisterConnection();
       inner.close();
     }
   }
@@ -204,7 +196,7 @@ public final class TicketAuditor implements Transport {
     @Override
     public void onConnected(Connection inner) {
       AuditedConnection known = connections.get(inner);
-      AuditedConnection connection = known == null ? register(inner, true) : known;
+      AuditedConnection connection = known == null ? registerConnection(inner, true) : known;
       connection.auditEstablishment();
       listener.onConnected(connection);
     }
@@ -220,7 +212,7 @@ public final class TicketAuditor implements Transport {
     @Override
     public void onClosed(Connection inner) {
       AuditedConnection connection = getRegistered(inner);
-      connection.unregister();
+      connection.unregisterConnection();
       listener.onClosed(connection);
     }
 

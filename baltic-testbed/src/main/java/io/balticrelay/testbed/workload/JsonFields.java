@@ -23,7 +23,13 @@ record JsonFields(JsonNode node) {
   }
 
   static String toText(JsonNode value, String name) {
-    return requireType(value, JsonNode::isTextual, name, "a string").textValue();
+    String text = requireType(value, JsonNode::isTextual, name, "a string").textValue();
+    require(
+        text.chars().noneMatch(Character::isISOControl),
+        "%s must not contain a control character, got %s",
+        name,
+        value);
+    return text;
   }
 
   static int toInt(JsonNode value, String name) {

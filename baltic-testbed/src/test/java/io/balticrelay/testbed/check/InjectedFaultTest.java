@@ -24,7 +24,7 @@ class InjectedFaultTest {
   private static final String CHANNEL = "crew";
   private static final int PHONE = 6;
 
-  private static JsonNode simulate(double faultSeconds, Predicate<Frame> isDropped) {
+  private static JsonNode runSimulation(double faultSeconds, Predicate<Frame> isDropped) {
     Scenario scenario = new Scenario("injected", 1, 120);
     List<Integer> laptops =
         IntStream.range(0, PHONE)
@@ -47,26 +47,26 @@ class InjectedFaultTest {
 
   @Test
   void findsNothingWithoutAFault() {
-    assertFindings(simulate(0, frame -> false));
+    assertFindings(runSimulation(0, frame -> false));
   }
 
   @Test
   void findsReturnThatGetsNoPayloads() {
-    JsonNode report = simulate(0, frame -> frame.getPayloadCount() > 0);
+    JsonNode report = runSimulation(0, frame -> frame.getPayloadCount() > 0);
     assertThat(report.at("/violations/incomplete_after_60_s").asLong()).isEqualTo(1);
     assertThat(report.at("/catch_up_unfinished_count").asLong()).isEqualTo(1);
   }
 
   @Test
   void findsLiveMessagesThatNeverArrive() {
-    JsonNode report = simulate(20, frame -> frame.getPayloadCount() > 0);
+    JsonNode report = runSimulation(20, frame -> frame.getPayloadCount() > 0);
     assertThat(report.at("/examples/lost").findValuesAsText("device")).containsExactly("d6");
     assertThat(report.at("/violations/incomplete_after_60_s").asLong()).isZero();
   }
 
   @Test
   void findsMemberThatCannotLinkAgain() {
-    JsonNode report = simulate(20, frame -> true);
+    JsonNode report = runSimulation(20, frame -> true);
     assertThat(report.at("/examples/isolated_over_30_s").findValuesAsText("device"))
         .containsOnly("d6");
   }

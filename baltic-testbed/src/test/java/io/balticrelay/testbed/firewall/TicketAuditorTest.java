@@ -69,17 +69,17 @@ class TicketAuditorTest {
     network.listener.onFrame(connection.inner(), frame);
   }
 
-  private static PeerDescriptor describe(MemberId id) {
+  private static PeerDescriptor createDescriptor(MemberId id) {
     return new PeerDescriptor(id, DeviceClass.PHONE, NatType.CONE, List.of());
   }
 
   private static Offer createOffer(MemberId offerer, MemberId target) {
     return new Offer(
-        NONCE, describe(offerer), target, Offer.Purpose.LOW_PRIORITY, 0, 1000, ENDPOINT);
+        NONCE, createDescriptor(offerer), target, Offer.Purpose.LOW_PRIORITY, 0, 1000, ENDPOINT);
   }
 
   private static Answer createAnswer(MemberId answerer, MemberId target) {
-    return new Answer(NONCE, describe(answerer), target, ENDPOINT);
+    return new Answer(NONCE, createDescriptor(answerer), target, ENDPOINT);
   }
 
   private void exchangeAsOfferer(Ends broker) {
@@ -131,11 +131,7 @@ class TicketAuditorTest {
   }
 
   @Test
-  void countsLinkWithoutExchangeUnlessInvited() {
-    auditor.allowInvite(PEER);
-    openLink(true);
-    assertThat(violations).isEmpty();
-
+  void countsLinkWithoutExchange() {
     openLink(true);
 
     assertThat(violations).containsExactly(PEER);

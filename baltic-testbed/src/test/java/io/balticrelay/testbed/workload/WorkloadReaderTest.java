@@ -91,6 +91,7 @@ class WorkloadReaderTest {
           {"type":"offline","t":1,"device":"a","mode":"crash"}          | mode must be one of
           {"type":"link","t":1,"device":"a","up_mbit_s":0}              | up_mbit_s must be positive
           {"type":"partition","t":1,"groups":[["a"],["a"]]}             | twice
+          {"type":"follow","t":1,"device":"a","channel":"x\\u001B"}      | channel must not contain a control character
           {"type":"reboot","t":1}                                       | unexpected record type
           {"type":"heal","t":}                                          | invalid JSON
           [1]                                                           | expected a JSON object
