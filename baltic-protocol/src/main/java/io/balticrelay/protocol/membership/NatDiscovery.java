@@ -56,7 +56,10 @@ final class NatDiscovery {
   void onObservation(Session observer, InetSocketAddress address) {
     // A peer on the same private network sees nothing of the NAT.
     if (address.equals(observer.getObservedAddress())
-        || (isPrivate(address) && lastAddress != null && !isPrivate(lastAddress))) {
+        || (isPrivate(address)
+            && isLocal(address)
+            && lastAddress != null
+            && !isPrivate(lastAddress))) {
       return;
     }
     if (natType == NatType.PUBLIC
