@@ -86,7 +86,7 @@ public final class ExperimentCommand {
       printRow(
           "%d%% | %.1f%% | %s | %.1f s | %.1f%% | %.1f | %.5f | %.2f | %.1f",
           failedPercent,
-          100 * row.strandedShare(),
+          100 * row.unlinkedShare(),
           row.reliabilities().stream()
               .map(share -> String.format(Locale.ROOT, "%.1f%%", 100 * share))
               .collect(Collectors.joining(", ")),

@@ -28,7 +28,7 @@ public final class FailureExperiment {
    *
    * @param overlay the overlay before the failure
    * @param offersPerLink the tickets that were needed to build it, for each of its links
-   * @param strandedShare the survivors that lost every neighbor, and so every broker
+   * @param unlinkedShare the survivors that lost every neighbor, and so every broker
    * @param reliabilities the share of the deliveries done by each of {@link #CHECK_SECONDS}
    * @param healingSeconds until all survivors that have a route were in one component
    * @param unreachableShare the survivors outside the main component at the end
@@ -38,7 +38,7 @@ public final class FailureExperiment {
       boolean areContactsKilled,
       RunResult.OverlaySample overlay,
       double offersPerLink,
-      double strandedShare,
+      double unlinkedShare,
       List<Double> reliabilities,
       double healingSeconds,
       double unreachableShare,
@@ -66,8 +66,8 @@ public final class FailureExperiment {
           simulation.getDevices().stream()
               .mapToLong(device -> device.getCounters().get("offers_sent"))
               .sum();
-      long strandedCount =
-          survivors.stream().filter(node -> isStranded(simulation, node, survivors)).count();
+      long unlinkedCount =
+          survivors.stream().filter(node -> hasLostAllLinks(simulation, node, survivors)).count();
       List<Double> reliabilities = new ArrayList<>();
       for (int seconds : CHECK_SECONDS) {
         simulation.runUntil(Micros.fromSeconds(FAILURE_SECONDS + seconds));
@@ -81,7 +81,7 @@ public final class FailureExperiment {
           areContactsKilled,
           overlay,
           offerCount / (overlay.meanDegree() * nodes.size() / 2),
-          (double) strandedCount / survivors.size(),
+          (double) unlinkedCount / survivors.size(),
           reliabilities,
           result.faultIsolations().stream()
               .mapToDouble(interval -> Micros.toSeconds(interval.endMicros()) - FAILURE_SECONDS)
@@ -98,7 +98,7 @@ public final class FailureExperiment {
     }
   }
 
-  private static boolean isStranded(Simulation simulation, int node, Set<Integer> survivors) {
+  private static boolean hasLostAllLinks(Simulation simulation, int node, Set<Integer> survivors) {
     return simulation.getDevice(node).getMembership().getLinks().stream()
         .noneMatch(link -> survivors.contains(simulation.getDirectory().findDevice(link.peer())));
   }

@@ -27,7 +27,7 @@ class HandshakeCrashTest {
 
   @ParameterizedTest
   @CsvSource({"0, true", "0, false", "1, true", "1, false", "5, true", "5, false"})
-  void crashAtAnyStepLeavesNothingHalfDone(int victim, boolean restartsAtOnce) {
+  void crashAtAnyStepLeavesNothingHalfDone(int failedDevice, boolean restartsAtOnce) {
     Set<Integer> linkCountsAtCrash = new HashSet<>();
     for (int millis = 500; millis < 1150; millis += STEP_MILLIS) {
       double crashSeconds = millis / 1000.0;
@@ -37,8 +37,9 @@ class HandshakeCrashTest {
       assertThat(addOfflinePhone(scenario, CREW)).isEqualTo(OFFERER);
       scenario.addPosts(0, 30, 1, laptops, CREW);
       scenario.addOnline(0, OFFERER, Event.Disk.INTACT);
-      scenario.addOffline(crashSeconds + 0.001, victim, Event.OfflineMode.KILL);
-      scenario.addOnline(restartsAtOnce ? crashSeconds + 0.002 : 20, victim, Event.Disk.INTACT);
+      scenario.addOffline(crashSeconds + 0.001, failedDevice, Event.OfflineMode.KILL);
+      scenario.addOnline(
+          restartsAtOnce ? crashSeconds + 0.002 : 20, failedDevice, Event.Disk.INTACT);
       try (Simulation simulation = createSimulation(scenario)) {
         runUntil(simulation, crashSeconds + 0.0005);
         linkCountsAtCrash.add(getLinkedDevices(simulation, OFFERER).size());

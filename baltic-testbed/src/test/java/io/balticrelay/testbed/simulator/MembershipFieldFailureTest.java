@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Failures of links and membership that users have reported in similar systems. */
 class MembershipFieldFailureTest {
-  /** Partisan issue 75. With 400 joiners the contact must refuse some. */
+  /** With 400 joiners the contact must refuse some. */
   @ParameterizedTest
   @CsvSource({"9, 30, 0", "200, 1, 0", "400, 1, 1"})
   void simultaneousJoinsThroughOneContactFormOneOverlay(
@@ -47,7 +47,7 @@ class MembershipFieldFailureTest {
     }
   }
 
-  /** iroh-gossip issue 152. The second half has its own contact, or none. */
+  /** The second half has its own contact, or none. */
   @ParameterizedTest
   @CsvSource({"PUBLIC", "CONE"})
   void halvesMergeAfterPartitionAndThenStopChangingLinks(NatType secondHalfNat) {
@@ -72,7 +72,7 @@ class MembershipFieldFailureTest {
     }
   }
 
-  /** Partisan pull request 16. A delay of 3 s holds the old links' closing packets back. */
+  /** A delay of 3 s holds the old links' closing packets back. */
   @Test
   void lateDisconnectDoesNotRemoveTheNewLink() {
     Scenario scenario = new Scenario("late-disconnect", 1, 40);
@@ -96,7 +96,7 @@ class MembershipFieldFailureTest {
     }
   }
 
-  /** y-webrtc pull request 39. Two members that start to follow one channel look for each other. */
+  /** Two members that start to follow one channel look for each other. */
   @Test
   void simultaneousOffersYieldExactlyOneLink() {
     Map<Boolean, Integer> crossingCountsBySameBroker = new HashMap<>();
@@ -123,7 +123,7 @@ class MembershipFieldFailureTest {
     assertThat(crossingCountsBySameBroker).containsKeys(true, false);
   }
 
-  /** iroh-gossip issue 10. The old links' leases run until about t = 5 s. */
+  /** The old links' leases run until about t = 5 s. */
   @Test
   void restartedMemberIsAdmittedBeforeItsOldLinksExpire() {
     Scenario scenario = new Scenario("restart", 1, 40);
@@ -143,44 +143,42 @@ class MembershipFieldFailureTest {
     }
   }
 
-  /** iroh-gossip issue 86. */
   @Test
-  void channelOutlivesItsFounder() {
+  void channelOutlivesItsFirstMember() {
     Scenario scenario = new Scenario("founder", 1, 60);
-    int founder = scenario.addLaptop(NatType.PUBLIC, CREW);
+    int firstContact = scenario.addLaptop(NatType.PUBLIC, CREW);
     int otherContact = scenario.addLaptop(NatType.PUBLIC, CREW);
     List<Integer> members = addLaptops(scenario, 9, CREW);
-    int newcomer = addOfflinePhone(scenario, CREW);
-    int strandedNewcomer = addOfflinePhone(scenario, CREW);
-    scenario.addHistory(CREW, List.of(founder), 100);
-    scenario.addOffline(1, founder, Event.OfflineMode.KILL);
-    scenario.addOnline(10, newcomer, Event.Disk.INTACT);
-    scenario.addOnline(10, strandedNewcomer, Event.Disk.INTACT);
+    int joiner = addOfflinePhone(scenario, CREW);
+    int isolatedJoiner = addOfflinePhone(scenario, CREW);
+    scenario.addHistory(CREW, List.of(firstContact), 100);
+    scenario.addOffline(1, firstContact, Event.OfflineMode.KILL);
+    scenario.addOnline(10, joiner, Event.Disk.INTACT);
+    scenario.addOnline(10, isolatedJoiner, Event.Disk.INTACT);
     scenario.addPosts(20, 50, 1, members, CREW);
     try (Simulation simulation = createSimulation(scenario)) {
-      simulation.getDevice(newcomer).setContacts(List.of(simulation.getDevice(otherContact)));
-      simulation.getDevice(strandedNewcomer).setContacts(List.of(simulation.getDevice(founder)));
+      simulation.getDevice(joiner).setContacts(List.of(simulation.getDevice(otherContact)));
+      simulation.getDevice(isolatedJoiner).setContacts(List.of(simulation.getDevice(firstContact)));
 
       runUntil(simulation, 60);
 
-      assertThat(getCrewStatus(simulation, newcomer).messageCount()).isEqualTo(130);
-      assertThat(getCrewStatus(simulation, newcomer).isCaughtUp()).isTrue();
-      assertThat(getCrewStatus(simulation, strandedNewcomer).isCaughtUp()).isFalse();
-      assertThat(simulation.getDevice(strandedNewcomer).getMembership().getState())
+      assertThat(getCrewStatus(simulation, joiner).messageCount()).isEqualTo(130);
+      assertThat(getCrewStatus(simulation, joiner).isCaughtUp()).isTrue();
+      assertThat(getCrewStatus(simulation, isolatedJoiner).isCaughtUp()).isFalse();
+      assertThat(simulation.getDevice(isolatedJoiner).getMembership().getState())
           .isEqualTo(Membership.State.JOINING);
     }
   }
 
-  /** ssb-server issue 93. */
   @Test
   void memberRejoinsAfterSleepingWithoutABurstOfHandshakes() {
     Scenario scenario = new Scenario("sleep", 1, 680);
     scenario.addLaptop(NatType.PUBLIC, CREW);
-    int sleeper = scenario.addLaptop(NatType.CONE, CREW);
+    int pausedDevice = scenario.addLaptop(NatType.CONE, CREW);
     List<Integer> others = addLaptops(scenario, 12, CREW);
-    scenario.addPause(1, 601, sleeper);
-    scenario.addOffline(2, sleeper, Event.OfflineMode.SILENT);
-    scenario.addOnline(606, sleeper, Event.Disk.INTACT);
+    scenario.addPause(1, 601, pausedDevice);
+    scenario.addOffline(2, pausedDevice, Event.OfflineMode.SILENT);
+    scenario.addOnline(606, pausedDevice, Event.Disk.INTACT);
     scenario.addPosts(0, 600, 0.5, others, CREW);
     for (int device : others) {
       scenario.addOffline(40.7 * device, device, Event.OfflineMode.KILL);
@@ -188,12 +186,13 @@ class MembershipFieldFailureTest {
     }
     try (Simulation simulation = createSimulation(scenario)) {
       runUntil(simulation, 600);
-      long offerCount = getCounter(simulation, sleeper, "offers_sent");
+      long offerCount = getCounter(simulation, pausedDevice, "offers_sent");
       runUntil(simulation, 611);
 
-      assertThat(getCrewStatus(simulation, sleeper).messageCount())
+      assertThat(getCrewStatus(simulation, pausedDevice).messageCount())
           .isEqualTo(getCrewStatus(simulation, others.get(0)).messageCount());
-      assertThat(getCounter(simulation, sleeper, "offers_sent") - offerCount).isBetween(1L, 20L);
+      assertThat(getCounter(simulation, pausedDevice, "offers_sent") - offerCount)
+          .isBetween(1L, 20L);
       finishCleanly(simulation);
     }
   }

@@ -35,7 +35,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class MessagingFieldFailureTest {
   private static final int BACKLOG_COUNT = 115_000;
 
-  /** iroh-gossip pull request 143. */
   @Test
   void frozenNeighborDelaysNobodyElse() {
     RunResult usual = runBusyLaptop(false);
@@ -45,7 +44,7 @@ class MessagingFieldFailureTest {
     assertThat(getLiveMillis(withFrozenNeighbor, 100)).isLessThan(1500);
   }
 
-  /** VerneMQ pull request 535. Messages wait in the log, and not in any connection's queue. */
+  /** Messages wait in the log, and not in any connection's queue. */
   @Test
   void longOutageLeavesNoGrowingQueueAndLosesNothing() {
     Scenario scenario = new Scenario("outage", 1, 680);
@@ -73,7 +72,7 @@ class MessagingFieldFailureTest {
     }
   }
 
-  /** Manyverse issue 111. The author posts before its process has a link. */
+  /** The author posts before its process has a link. */
   @ParameterizedTest
   @EnumSource(names = {"SNAPSHOT", "EMPTY"})
   void restoredAuthorDoesNotForkItsFeed(Event.Disk disk) {
@@ -144,7 +143,7 @@ class MessagingFieldFailureTest {
     }
   }
 
-  /** ssb-ebt issue 22. A run is deterministic, so an earlier one tells whom the phone will ask. */
+  /** A run is deterministic, so an earlier one tells whom the phone will ask. */
   @Test
   void catchUpSurvivesTheLossOfTwoSources() {
     int silentSource = findBusiestSource(createBacklogScenario(), 7);
@@ -170,7 +169,7 @@ class MessagingFieldFailureTest {
     }
   }
 
-  /** bitchat issue 458. The protocol's only clock is monotonic, from any origin in each process. */
+  /** The protocol's only clock is monotonic, from any origin in each process. */
   @Test
   void clocksThatDifferByDaysChangeNothing() {
     Scenario scenario = new Scenario("clocks", 1, 100);

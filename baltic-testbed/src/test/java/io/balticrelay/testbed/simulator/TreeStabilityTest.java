@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class TreeStabilityTest {
   private static final int MEMBER_COUNT = 100;
 
-  /** riak_core issue 378. Flooding would send at least four copies of each message. */
+  /** Flooding would send at least four copies of each message. */
   @Test
   void overlappingBroadcastsDoNotBreakTheTree() {
     Scenario scenario = new Scenario("overlap", 1, 320);

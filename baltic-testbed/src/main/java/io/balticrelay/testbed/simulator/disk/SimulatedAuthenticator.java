@@ -42,11 +42,6 @@ public final class SimulatedAuthenticator implements Authenticator {
     return new Credential(publicKey, new byte[Credential.SIGNATURE_BYTES]);
   }
 
-  /** Returns the revocation of {@code member} that the simulated authority signs. */
-  public static Revocation createRevocation(MemberId member) {
-    return new Revocation(member, createSignature(member.value()));
-  }
-
   @Override
   public Credential getCredential() {
     return credential;
@@ -96,23 +91,23 @@ public final class SimulatedAuthenticator implements Authenticator {
 
   static Hash hashMessage(
       ChannelId channel, MemberId author, long sequence, Hash previousHash, Post post) {
-    long state = mix(previousHash.word0() + channel.value());
-    state = mix(state + author.value());
-    state = mix(state + post.id());
-    state = mix(state + (sequence << Integer.SIZE) + post.payload().remaining());
+    long state = mixBits(previousHash.word0() + channel.value());
+    state = mixBits(state + author.value());
+    state = mixBits(state + post.id());
+    state = mixBits(state + (sequence << Integer.SIZE) + post.payload().remaining());
     return new Hash(state, ~state, state + MIX_INCREMENT, state - MIX_INCREMENT);
   }
 
   static byte[] createSignature(long signedValue) {
-    return ByteBuffer.allocate(Credential.SIGNATURE_BYTES).putLong(mix(signedValue)).array();
+    return ByteBuffer.allocate(Credential.SIGNATURE_BYTES).putLong(mixBits(signedValue)).array();
   }
 
   private static boolean isSignatureOf(long signedValue, byte[] signature) {
-    return ByteBuffer.wrap(signature).getLong() == mix(signedValue);
+    return ByteBuffer.wrap(signature).getLong() == mixBits(signedValue);
   }
 
   /** The SplitMix64 finalizer. */
-  private static long mix(long value) {
+  private static long mixBits(long value) {
     long mixed = value + MIX_INCREMENT;
     mixed = (mixed ^ (mixed >>> 30)) * 0xBF58476D1CE4E5B9L;
     mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;

@@ -60,7 +60,7 @@ final class SimulatedLog implements ChannelLog {
   }
 
   /** Loses a random suffix of a random feed. The log must have no unsynced writes. */
-  boolean damage(Random random) {
+  boolean damageFeed(Random random) {
     List<StoredMessage> allHeads = heads.getAllHeads();
     if (allHeads.isEmpty()) {
       return false;

@@ -40,7 +40,7 @@ public final class SimulatedStore implements MessageStore {
     sync(
         failure -> {
           disk.writeCache.commitUntil(Long.MAX_VALUE);
-          if (disk.openLog(channel).damage(random)) {
+          if (disk.openLog(channel).damageFeed(random)) {
             process.schedule(0, () -> damageListener.accept(channel));
           }
         });

@@ -22,7 +22,7 @@ final class EventQueue {
     }
     int index = size++;
     while (index > 0 && !isBefore((index - 1) / 2, event.timeMicros, event)) {
-      move((index - 1) / 2, index);
+      moveEvent((index - 1) / 2, index);
       index = (index - 1) / 2;
     }
     times[index] = event.timeMicros;
@@ -40,10 +40,10 @@ final class EventQueue {
       if (!isBefore(child, times[last], events[last])) {
         break;
       }
-      move(child, index);
+      moveEvent(child, index);
       index = child;
     }
-    move(last, index);
+    moveEvent(last, index);
     events[last] = null;
     return first;
   }
@@ -54,7 +54,7 @@ final class EventQueue {
         : events[index].order < event.order;
   }
 
-  private void move(int sourceIndex, int targetIndex) {
+  private void moveEvent(int sourceIndex, int targetIndex) {
     times[targetIndex] = times[sourceIndex];
     events[targetIndex] = events[sourceIndex];
   }

@@ -44,7 +44,7 @@ public final class VirtualProcess implements Scheduler {
    * Returns whether {@code event} may run now. While the process is paused, the event is kept and
    * scheduled again by {@link #resume}.
    */
-  public boolean admit(Event event) {
+  public boolean admitEvent(Event event) {
     if (isAlive && isPaused) {
       deferredEvents.add(event);
     }
@@ -87,7 +87,7 @@ public final class VirtualProcess implements Scheduler {
 
     @Override
     protected void run() {
-      if (task != null && admit(this)) {
+      if (task != null && admitEvent(this)) {
         task.run();
       }
     }

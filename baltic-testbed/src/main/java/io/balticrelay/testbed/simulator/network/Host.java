@@ -108,7 +108,7 @@ public final class Host {
     }
     if (transport == null) {
       packet.onLost(this, packet.ipBytes);
-    } else if (transport.process.admit(packet)) {
+    } else if (transport.process.admitEvent(packet)) {
       transport.receive(packet);
     }
   }

@@ -4,6 +4,7 @@ package io.balticrelay.testbed.simulator.network;
 final class LinkQueue {
   static final long DROPPED = Long.MIN_VALUE;
 
+  /** The two limits match those of the firewall in front of real processes. */
   private static final long MAX_DELAY_MICROS = 100_000;
 
   /** A slow link still queues this much. */

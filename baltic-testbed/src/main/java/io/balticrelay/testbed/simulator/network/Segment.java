@@ -62,7 +62,7 @@ final class Segment extends Packet {
   protected void run() {
     if (phase != Phase.LOSS) {
       super.run();
-    } else if (sender.transport.process.admit(this)) {
+    } else if (sender.transport.process.admitEvent(this)) {
       sender.streamSender.onLost(this);
     }
   }
