@@ -37,7 +37,7 @@ requests were overdue by age, which in overload is all of them.
 | Version | Live p99, s | Slowest return's excess, s | Messages fetched |
 | --- | --- | --- | --- |
 | Each post a range of its own | 38 | 37 | 805,519 |
-| Bursts as ranges (looked like a regression) | 83 | 76 | 907,849 |
+| Bursts as ranges, with the changes to announcements and timeouts | 83 | 76 | 907,849 |
 | Three client slots on a phone, no recruiting while posts are being saved | 65 | 68 | 956,159 |
 | Splits of at least four overruns; overdue only after silence; public uplinks spared | 25 | 20 | 670,449 |
 
@@ -46,7 +46,8 @@ showed nine peers fetching the same bytes in lockstep, and the counters showed m
 
 **Too few sources for the eight-hour phone.** It asked for more only below four laptops. Asking while the backlog needs
 more than 15 s at the present rate (5 s behind a symmetric NAT) took `overnight` at 4,000 devices from an excess p99 of
-6.2 s and a maximum of 8.5 s to 3.6 and 4.1 s.
+6.2 s and a maximum of 8.5 s to 3.6 and 4.1 s. For short backlogs the further links only cost: asking from 64,000
+messages instead of 4,096 took the excess p99 of `churn30` at 2,000 devices from 6.4 to 5.5 s.
 
 **Too many sources for a slow downlink.** That same change raised the violations from 45 to 75 on phones with 2 Mbit/s
 and a backlog of 46 s. Twelve minimum windows overflowed the queue, heartbeats were lost, and the delay looked like
@@ -77,6 +78,8 @@ processes found that.
 
 ## Not solved
 
+- `churn30` at 2,000 devices depends on how many public members survive. With seed 7, 14 do, five of them in one channel,
+  and symmetric phones had an excess of up to 16 s (before the last change above).
 - With a backlog of 77% of what the downlink carries in 60 s, some returns take up to 61 s at 2 Mbit/s, and longer by
   satellite, where joining takes 5 s and slow start loses 4 s more. The promise allows 80%. Announcing instead of pushing
   to a device that is catching up would return up to 5% on the slow links; not tried.

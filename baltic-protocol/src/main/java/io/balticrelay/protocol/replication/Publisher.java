@@ -194,7 +194,7 @@ public final class Publisher {
         + (peer.isEager() ? 0 : 20)
         + (link.isScarce() ? 50 : 0)
         + (link.isLaptop() ? 0 : 200)
-        + (peer.isCaughtUp() ? 0 : 400);
+        + (peer.isCaughtUp() && !link.getNeighbor().isCongested() ? 0 : 400);
   }
 
   private static int getHedgeDelayMillis(List<ChannelPeer> holders) {

@@ -26,7 +26,10 @@ public final class CatchUpTracker {
   private static final int SYMMETRIC_SLOW_BACKLOG_SECONDS = 5;
 
   private static final int RAMP_SECONDS = 2;
-  private static final int LARGE_BACKLOG_COUNT = 4_096;
+
+  /** A shorter backlog is over before further links repay their handshakes and digests. */
+  private static final int LARGE_BACKLOG_COUNT = 64_000;
+
   private static final int MIN_SOURCE_COUNT = 3;
   private static final int MAX_SOURCE_COUNT = 8;
   private static final int FULL_DOWNLINK_DELAY_MILLIS = 5;
