@@ -4,11 +4,9 @@ import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.store.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -18,8 +16,6 @@ import java.util.function.Function;
  * the store. Each is UTF-8 text with one entry per line.
  */
 public final class NodeConfiguration {
-  private static final int MAX_FILE_BYTES = 1 << 20;
-
   private final Path channelsFile;
   private final Path contactsFile;
 
@@ -55,34 +51,7 @@ public final class NodeConfiguration {
   }
 
   private static <T> List<T> readEntries(Path file, Function<String, T> parser) throws IOException {
-    List<T> entries = new ArrayList<>();
-    int lineNumber = 0;
-    for (String line : readText(file).split("\r\n|\r|\n", -1)) {
-      lineNumber++;
-      try {
-        if (!line.isBlank()) {
-          entries.add(parser.apply(line.strip()));
-        }
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            file + ", line " + lineNumber + ": " + e.getMessage(), e);
-      }
-    }
-    return entries;
-  }
-
-  private static String readText(Path file) throws IOException {
-    if (Files.notExists(file)) {
-      return "";
-    }
-    if (Files.size(file) > MAX_FILE_BYTES) {
-      throw new IllegalArgumentException(file + " exceeds " + MAX_FILE_BYTES + " bytes");
-    }
-    try {
-      return Files.readString(file).replace("\uFEFF", "");
-    } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException(file + " is not UTF-8 text", e);
-    }
+    return Files.notExists(file) ? List.of() : LineFiles.readEntries(file, parser);
   }
 
   private static void writeEntries(Path file, Collection<String> entries) {
