@@ -21,7 +21,8 @@ FAULT_END_S = 115
 # Longer than the 30 s of isolation, and the 60 s of catch-up, that the promises allow.
 OUTAGE_DURATION_S = 38
 RECOVERY_DURATION_S = 64
-HANDOVER_DURATION_S = 8
+# The time before the loss of the other disks at which the survivor is selected.
+HANDOVER_DURATION_S = 45
 NODE_FAULT_KINDS = [
     "kill",
     "kill_and_start_offline",
@@ -157,9 +158,14 @@ class Scenario:
             self._start_nodes()
             self._start_clients()
             self._inject_faults()
-            self._wait_for_recovery()
-            self._keep_one_disk()
-            self._wait_for_recovery()
+            survivor_delay_s = self._generator.choice([0, 10, 10])
+            time.sleep(RECOVERY_DURATION_S - HANDOVER_DURATION_S)
+            survivor, channel = self._select_survivor()
+            time.sleep(HANDOVER_DURATION_S)
+            self._read_checkpoint()
+            self._keep_one_disk(survivor, channel, survivor_delay_s)
+            time.sleep(RECOVERY_DURATION_S)
+            self._read_checkpoint()
             self._recorder.add_event("end")
         finally:
             self._stop_event.set()
@@ -207,8 +213,7 @@ class Scenario:
 
         run_concurrently([inject_partition, *(partial(inject_node_faults, node) for node in self._nodes)])
 
-    def _wait_for_recovery(self) -> None:
-        time.sleep(RECOVERY_DURATION_S)
+    def _read_checkpoint(self) -> None:
         self._recorder.add_event("checkpoint")
         for node in self._nodes:
             read_snapshots(node, "checkpoint")
@@ -230,12 +235,9 @@ class Scenario:
         node_index, channel = self._generator.choice(sorted(candidates))
         if not is_replica:
             self._nodes[node_index].unfollow_channel(channel)
-            time.sleep(HANDOVER_DURATION_S)
         return self._nodes[node_index], channel
 
-    def _keep_one_disk(self) -> None:
-        survivor_delay_s = self._generator.choice([0, 10, 10])
-        survivor, channel = self._select_survivor()
+    def _keep_one_disk(self, survivor: Node, channel: str, survivor_delay_s: float) -> None:
         self._recorder.add_event("survivor", node=survivor.index, held_channel=channel)
         # With a seed that is divisible by 4, the survivor gets no restart that could prompt it to look for peers.
         keeps_running = self._seed % 4 == 0

@@ -117,16 +117,11 @@ class StreamChecker:
         ids = event["ids"]
         if len(set(ids)) != len(ids):
             self._report("duplicate", event, "a read from offset 0 repeats an id")
-        # Until peers have repaired a damaged disk, a read ends at the first damaged message.
-        may_end_early = (
-            event["purpose"] == "resume" and (self._node, event["generation"]) in self._timeline.damaged_disks
-        )
         for offset, (message_id, claim_time) in self._offset_claims[event["generation"]].items():
-            is_missing = offset > len(ids) and claim_time < event["start_time"] and not may_end_early
+            is_missing = offset > len(ids) and claim_time < event["start_time"]
             if is_missing or (offset <= len(ids) and ids[offset - 1] != message_id):
                 self._report("unstable_offset", event, f"offset {offset} of {len(ids)} is no longer {message_id}")
                 break
         prefix_ids, claim_time = self._prefix_claims.get(event["generation"], (set(), 0))
-        is_short = len(ids) < len(prefix_ids) and not may_end_early
-        if claim_time < event["start_time"] and (is_short or not prefix_ids.issuperset(ids[: len(prefix_ids)])):
+        if claim_time < event["start_time"] and set(ids[: len(prefix_ids)]) != prefix_ids:
             self._report("missing_410", event, f"a cursor at offset {len(prefix_ids)} was accepted for other messages")

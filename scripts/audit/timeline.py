@@ -58,7 +58,6 @@ class Timeline:
         for event in events:
             if event["kind"] in ("state", "status", "partition"):
                 self._histories[event["kind"], event.get("node")].append(event)
-        self.damaged_disks = {(event["node"], event["generation"] + 1) for event in select_events(events, "damage")}
         self.end_time: float = select_events(events, "end")[0]["time"]
         self.ticks = [self._build_tick(index * TICK_S) for index in range(int(self.end_time / TICK_S))]
 
