@@ -67,7 +67,7 @@ class NodeState:
 
 
 class Node:
-    def __init__(self, config: NodeConfig, launcher: Path, output_directory: Path, recorder: Recorder):
+    def __init__(self, config: NodeConfig, launcher: Path, output_directory: Path, recorder: Recorder) -> None:
         self.config = config
         self.index = config.index
         self.state = NodeState()

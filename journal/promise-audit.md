@@ -1,0 +1,108 @@
+# An independent audit of the promises
+
+The testbed's checker was written with the product, and most of its runs are simulated. This audit was written by a
+model that wrote none of the product, from the brief and the docs. It uses only the command line and the HTTP API.
+
+```sh
+sudo scripts/audit_promises.py run /tmp/audit-5 --seed 5   # about 4.5 minutes; exits with 1 on a violation
+scripts/audit_promises.py check /tmp/audit-5               # checks the record again
+scripts/audit_promises.py mutate /tmp/audit-5              # 16 altered records, each of which must fail
+```
+
+## A run
+
+Fourteen `node run` processes (3 public, 7 cone, 4 symmetric) follow four channels, one of them a crew of two phones.
+Each node has its own loopback address and its own tmpfs, in private namespaces. Each follower of a channel has a client
+that posts 0 to 65,536 bytes with idempotency keys and retries, and a reader that resumes by cursor. The status of each
+node is sampled every 0.5 s. A run has about 8,000 saved posts and 100,000 deliveries.
+
+1. For 105 s: an nftables partition of 38 s, the death of all contacts for 38 s, and three each of kill, kill with an
+   offline start, pause, disconnect, empty disk, old disk, corrupted disk, full disk, start on a full disk and unfollow.
+2. 64 s without faults, and a full read of every stream.
+3. All disks but that of one listed holder are emptied. With an odd seed the survivor is a replica of the crew. With an
+   even seed it has unfollowed the channel 45 s earlier. It returns at once or after 10 s, by when the authors have
+   forked their feeds. With a seed that is divisible by 4 it keeps running.
+4. 64 s without faults, and a full read of every stream.
+
+The seed fixes the schedule and the payloads. Keys and thread timing differ between runs.
+
+## Promises and checks
+
+| Promise | Check | Violation |
+| --- | --- | --- |
+| 1. `saved` lists three other members | They are distinct, enrolled, and were online during the request | `invalid_holders` |
+| 1. A holder has the message | After a kill it starts offline, and its stream has every message that lists it | `holder_without_copy` |
+| 1. One holder's disk is enough, also a non-follower's | Each follower delivers a saved message once a copy has been within reach for 60 s | `lost`, `late` |
+| 2. Catch-up in 60 s | A session of 60 s has all earlier saved messages, unless no copy was within reach for 30 s of it | `lost`, `late`, `not_caught_up` |
+| 3. Author order | The post that the same disk stored before a message precedes it | `order` |
+| 3. No gaps or duplicates | Offsets are consecutive, each sequence number has its predecessor, ids are unique | `gap`, `duplicate` |
+| 3. Both branches of a fork | The same checks; a sequence number may go back only after its author has lost a disk | `lost`, `order` |
+| 3. Stable offsets | An intact disk never gives 410, and a read from 0 after each resume agrees with the reader | `unstable_offset` |
+| 3. 410 after a restore | An accepted `cursor` or `after_id` agrees with a read from 0 | `missing_410`, `unstable_offset` |
+| 4. No isolation over 30 s | Each pair with a route is in one component, of the membership and of each shared channel | `isolation` |
+| 5. Nothing half done | No link without a working other end for 30 s; no handshake pending for 60 s | `one_sided_link`, `pending_handshake` |
+| Every link has a broker | It is a third member, online and on that side in the ticket's lifetime, or `self` with a public end; both ends agree | `impossible_broker`, `broker_conflict` |
+| Payload and author are the posted ones | By hash | `corrupt` |
+| A retry posts nothing new | One id for each key, across restarts and restores | `idempotency`, `duplicate` |
+| 202 is durable, and is saved later | The id stays known, and is saved after 60 s without faults | `stored_post_unknown`, `never_saved` |
+| Following is persistent; 409, 507 and `Retry-After` | Restarts pass no `--follow`; an error status needs its cause | `unexpected_response` |
+| A node survives a full or corrupted disk | It neither exits nor stays unreadable | `unexpected_exit`, `unreadable_stream` |
+
+The audit does not see these:
+
+- **Syncs.** SIGKILL keeps the page cache, so a missing `fsync` passes. [power-loss.md](power-loss.md) covers that.
+- **Overload and slow links.** Fourteen nodes on loopback reach no admission limit, so retry hints, starvation and the
+  capacity exemptions are untested here.
+- **Tickets and grafts.** A client sees a link's broker, but not whether a ticket was used twice.
+
+## Runs
+
+All are real processes on a shared 32-core machine with load averages of up to 143. The script's own scheduling delay
+stayed at 0.1 s or less, and no failure came from starvation. Runs before 11fc342 used earlier versions of step 3.
+
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| 3e494f3 | 1, 4 | Invalid: SIGHUP from the script's shell ended a node (see below). Seed 1 showed finding 2. |
+| 3e494f3 | 2 | Finding 2; nothing else |
+| 3e494f3 | 3 | **Finding 1**: 205 `lost`. Two nodes also got SIGHUP, 140 s earlier. |
+| 29653db | 5, 1001, 1003 | **Finding 1**: 507, 648 and 440 `lost` |
+| 29653db | 6, 7, 8, 1002, 1004 | Passed, with short reads of damaged disks allowed |
+| 68e4ccc | 12, 16, 20 | Passed, with short reads of damaged disks allowed |
+| 11fc342 | 3, 5, 1001, 1003, 10 | Passed, with findings 1 and 2 fixed |
+| 11fc342 | 24, 28, 32 | **Finding 3**: 14,940, 17,736 and 15,840 `lost`. Seed 32 also showed finding 4. |
+
+`mutate` on the record of seed 7 detected all 16 alterations.
+
+## Findings
+
+1. **A follower never fetched the saved branch of a forked feed** (promises 1 and 2). Its neighbors all had the branch,
+   and it reported `caughtUp: false` until the run ended. The search for the fork point was tied to the first peer that
+   was considered. If that peer was relayed, the downloader avoided it in favor of direct peers, and those were given no
+   span. Each rule was sound alone. Fixed in a723084.
+2. **A read without `follow` ended early, with 200, at a damaged message.** One returned 0 of 1,025 messages just after
+   the node had accepted a cursor at 1,025. The owner of the store changed it to 503 independently.
+3. **A holder that has handed a channel over, and stays online, does not serve it** (promise 2; open at 11fc342). After
+   all other disks were emptied, every follower lacked about 2,400 saved messages for the remaining 64 s, and reported
+   `caughtUp: true`. Such a holder looks at the channel again only 10 s after it connects, and every 4 to 6 minutes.
+   docs/messaging.md states that delay, but the promise exempts only messages without an online, reachable copy. After a
+   restart the same kind of holder supplied everything within 14 s (seed 10).
+4. **An unsaved post in a damaged outbox block disappears without a visible gap.** Its successors get consecutive
+   sequence numbers. docs/storage.md says so, and the post had no other copy, but docs/promises.md calls it a `gap`. The
+   audit first reported `order`. It now counts an exemption, only if the script damaged that outbox and the post was never
+   saved and never delivered to that reader.
+
+About 90 commands and requests tried the documented guards: token, `Host`, `Origin`, sizes, parameters, channel names,
+key conflicts, exit codes, a locked store, CRLF and byte-order marks, control characters in `tail`, single-use invites
+and revocation. They behaved as documented, with one exception: a post that waits for `saved` when the node gets SIGTERM
+sees the connection close, instead of 503 `closed`, and the node logs a `RejectedExecutionException`.
+
+## Mistakes in the audit
+
+- Nodes first ran in the script's process group. When the calling shell exited, a paused node got SIGHUP and stopped.
+  Each node now has its own session.
+- The first isolation check accepted a link for a channel if either end listed the channel. A mutation went undetected,
+  and the check now needs both ends.
+- I first took finding 2 for a fault of the check, since the short stream was a correct prefix, and allowed it. That was
+  wrong: a client cannot tell it from a complete stream. The strict check is back.
+- The survivor first unfollowed 8 s before the disks were lost. A handover takes longer, so those runs never tested a
+  holder that had stopped carrying the channel.
