@@ -56,7 +56,7 @@ public final class Broadcaster {
             Math.min(hopCount + 1, GossipFrame.MAX_HOP_COUNT));
     for (ChannelPeer peer : channel.getPeers()) {
       boolean isInformed =
-          isHolder.test(peer) || (isLive && isPushTarget.test(peer) && push(peer, gossip));
+          isHolder.test(peer) || (isLive && isPushTarget.test(peer) && pushRange(peer, gossip));
       // Sequence numbers do not tell which branches of a forked feed a peer has.
       if (!isInformed || heads.size() > 1) {
         unannouncedHeads.computeIfAbsent(peer, unused -> new LinkedHashMap<>()).put(author, heads);
@@ -74,7 +74,7 @@ public final class Broadcaster {
     }
   }
 
-  private boolean push(ChannelPeer peer, GossipFrame gossip) {
+  private boolean pushRange(ChannelPeer peer, GossipFrame gossip) {
     if (peer.getLink().isLiveLaneFull() || peer.getLink().getNeighbor().isCongested()) {
       channel.getContext().incrementCounter(Counter.PUSH_OVERFLOWS);
       return false;

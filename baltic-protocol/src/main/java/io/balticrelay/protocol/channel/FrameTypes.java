@@ -17,6 +17,7 @@ public final class FrameTypes {
   public static final int HOLD_ACK = 76;
   public static final int RECRUIT = 77;
   public static final int APPLICATION_DIGEST = 78;
+  public static final int PROBE = 79;
 
   private FrameTypes() {}
 }

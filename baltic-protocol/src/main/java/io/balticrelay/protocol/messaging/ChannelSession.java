@@ -25,7 +25,9 @@ import io.balticrelay.protocol.replication.Handover;
 import io.balticrelay.protocol.replication.HoldAckFrame;
 import io.balticrelay.protocol.replication.HoldFrame;
 import io.balticrelay.protocol.replication.HoldResponder;
+import io.balticrelay.protocol.replication.ProbeFrame;
 import io.balticrelay.protocol.replication.Publisher;
+import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.replication.Recruiter;
 import io.balticrelay.protocol.sync.CatchUpTracker;
 import io.balticrelay.protocol.sync.Digest;
@@ -199,6 +201,15 @@ final class ChannelSession implements Publisher.Host {
         }
       }
       default -> throw new IllegalArgumentException("unexpected frame type " + frame.getType());
+    }
+  }
+
+  void onProbe(Link link, ProbeFrame probe) {
+    if (channel.isCaughtUp()
+        && channel.isWritable()
+        && !probe.isCoveredBy(channel.getLog())
+        && !link.isLiveLaneFull()) {
+      link.send(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes()));
     }
   }
 

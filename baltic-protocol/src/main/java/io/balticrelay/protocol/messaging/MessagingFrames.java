@@ -11,6 +11,7 @@ import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.replication.HoldAckFrame;
 import io.balticrelay.protocol.replication.HoldFrame;
+import io.balticrelay.protocol.replication.ProbeFrame;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.sync.DigestFrame;
 import io.balticrelay.protocol.sync.HeadsFrame;
@@ -48,6 +49,7 @@ public final class MessagingFrames {
       case FrameTypes.HOLD_ACK -> HoldAckFrame.readFrom(channel, reader);
       case FrameTypes.RECRUIT -> RecruitFrame.readFrom(channel, reader);
       case FrameTypes.APPLICATION_DIGEST -> DigestFrame.readFrom(channel, reader);
+      case FrameTypes.PROBE -> ProbeFrame.readFrom(channel, reader);
       default -> throw new MalformedDataException("unknown frame type " + type);
     };
   }

@@ -20,6 +20,7 @@ import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.replication.CarriedChannels;
+import io.balticrelay.protocol.replication.ProbeFrame;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.replication.Recruiter;
 import io.balticrelay.protocol.sync.Digest;
@@ -183,6 +184,10 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     ChannelSession session = sessions.get(channelFrame.channel());
     if (frame instanceof RecruitFrame recruit) {
       onRecruit(link, recruit, session);
+    } else if (frame instanceof ProbeFrame probe) {
+      if (session != null) {
+        session.onProbe(link, probe);
+      }
     } else if (session != null) {
       session.onFrame(link, channelFrame);
     } else if (frame instanceof SummaryFrame && !link.isLiveLaneFull()) {
@@ -200,6 +205,8 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     } else if (hasRoom && tryCarryChannel(recruit.channel(), Channel.Role.REPLICA)) {
       context.incrementCounter(Counter.REPLICAS_ACCEPTED);
       Objects.requireNonNull(sessions.get(recruit.channel())).openPeer(link);
+    } else {
+      shared.carriedChannels().getRetiredChannels().requestCheck(recruit.channel());
     }
   }
 
@@ -283,6 +290,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     if (context.getTimeMillis() >= nextAntiEntropyMillis) {
       nextAntiEntropyMillis = context.getTimeMillis() + ANTI_ENTROPY_INTERVAL_MILLIS;
       sessions.values().forEach(ChannelSession::runAntiEntropy);
+      shared.carriedChannels().getRetiredChannels().sendProbes();
       context.getLinks().forEach(this::openSharedChannels);
     }
   }

@@ -21,9 +21,7 @@ public interface Neighbor {
   boolean isRelayed();
 
   /** Returns whether the peer has missed heartbeats, or says that its access link is overloaded. */
-  default boolean isCongested() {
-    return false;
-  }
+  boolean isCongested();
 
   /** Receives the active view's events, never from within a call to {@link Overlay}. */
   interface Listener {

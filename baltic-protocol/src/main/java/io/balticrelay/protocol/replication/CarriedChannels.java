@@ -78,7 +78,7 @@ public final class CarriedChannels {
   public void retireChannel(Channel channel) {
     channels.remove(channel.getId());
     if (channel.getLog().getMessageCount() > 0) {
-      retiredChannels.addChannel(channel.getId());
+      retiredChannels.retireChannel(channel);
     }
     isStored = false;
   }

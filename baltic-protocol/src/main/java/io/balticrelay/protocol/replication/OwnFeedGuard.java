@@ -37,7 +37,7 @@ final class OwnFeedGuard {
   }
 
   /** Requires a new comparison, after the log has lost messages. */
-  void reset() {
+  void resetComparison() {
     isCompared = false;
     comparisonWaitMillis = 0;
   }

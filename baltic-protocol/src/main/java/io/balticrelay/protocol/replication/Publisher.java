@@ -316,7 +316,7 @@ public final class Publisher {
     Collections.reverse(posts);
     posts.forEach(unsaved -> unsequencedPosts.addFirst(unsaved.post));
     unsavedPosts.clear();
-    guard.reset();
+    guard.resetComparison();
   }
 
   private Outbox getOutbox() {

@@ -1,7 +1,10 @@
 package io.balticrelay.protocol.replication;
 
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.ChannelId;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -10,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The channels that a device has handed over. It may become their last holder, so after connecting,
  * and then every few minutes, it carries each again, without fetching, to check that three others
- * still hold its log.
+ * still hold its log. In between it sends a sample of the log to neighbors that carry the channel.
  */
 public final class RetiredChannels {
   /** Leaves the first seconds online to the catch-up of the followed channels. */
@@ -20,6 +23,8 @@ public final class RetiredChannels {
 
   private final NodeContext context;
   private final Map<ChannelId, Long> dueMillis = new TreeMap<>();
+
+  private final Map<ChannelId, ProbeFrame> probes = new HashMap<>();
 
   RetiredChannels(NodeContext context) {
     this.context = context;
@@ -33,8 +38,31 @@ public final class RetiredChannels {
     dueMillis.put(id, context.getTimeMillis() + context.addJitter(CHECK_INTERVAL_MILLIS));
   }
 
+  void retireChannel(Channel channel) {
+    addChannel(channel.getId());
+    probes.put(channel.getId(), ProbeFrame.sampleLog(channel));
+  }
+
   void removeChannel(ChannelId id) {
     dueMillis.remove(id);
+    probes.remove(id);
+  }
+
+  /** Makes the check of {@code id} due, if it is retired. */
+  public void requestCheck(ChannelId id) {
+    dueMillis.replace(id, context.getTimeMillis());
+  }
+
+  /** Called every few seconds. */
+  public void sendProbes() {
+    for (Link link : context.getLinks()) {
+      for (ChannelId id : link.getNeighbor().getDescriptor().channels()) {
+        ProbeFrame probe = probes.get(id);
+        if (probe != null && !link.isLiveLaneFull()) {
+          link.send(probe);
+        }
+      }
+    }
   }
 
   /** Reports the first link after a time without any. */

@@ -88,6 +88,11 @@ final class FakeLink implements Neighbor {
     return isRelayed;
   }
 
+  @Override
+  public boolean isCongested() {
+    return false;
+  }
+
   <T> List<T> getSentFrames(Class<T> type) {
     return sentFrames.stream().filter(type::isInstance).map(type::cast).toList();
   }

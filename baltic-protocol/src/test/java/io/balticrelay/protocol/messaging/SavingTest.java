@@ -263,6 +263,27 @@ class SavingTest {
   }
 
   @Test
+  void retiredHolderThatStaysLinkedRestoresNeighborsWhoseDisksWereEmptied() {
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    fleet.linkToAll(author, laptops);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    long postId = laptops.get(0).postMessage();
+    author.service.unfollow(CHANNEL);
+    fleet.advanceTime(60_000);
+    assertThat(author.getDescriptor().channels()).isEmpty();
+
+    laptops.forEach(FakeDevice::restartWithEmptyDisk);
+    for (FakeDevice laptop : laptops) {
+      laptop.service.follow(CHANNEL);
+      fleet.linkToAll(laptop, laptops);
+    }
+    fleet.linkDevices(author, laptops.get(0));
+    fleet.advanceTime(15_000);
+
+    assertThat(laptops).allMatch(laptop -> laptop.getLog().getPostIds().equals(List.of(postId)));
+  }
+
+  @Test
   void reportsFullDiskAndUnfollowedChannelToPoster() {
     List<StoreException> results = new ArrayList<>();
     author.store.isDiskFull = true;
