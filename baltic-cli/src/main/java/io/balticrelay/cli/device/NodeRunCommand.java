@@ -142,6 +142,8 @@ public final class NodeRunCommand implements Callable<Integer> {
                 + " and http://"
                 + Addresses.format(server.getAddress()));
         shutdownLatch.await();
+        // The node closes before the server, so that waiting requests get their error response.
+        node.close();
       }
     }
     // A requested stop is a success, whereas the JVM would exit with 128 plus the signal number.

@@ -74,6 +74,8 @@ public final class ApiServer implements AutoCloseable {
   /** Closes the listener and every connection. */
   @Override
   public void close() {
+    // Responses that are already queued go out before the connections close.
+    eventLoop.submit(() -> {}).awaitUninterruptibly();
     stopEventLoop(eventLoop);
   }
 
