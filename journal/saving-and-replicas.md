@@ -25,8 +25,9 @@ in spite of a full lane gave 182 to 255. Waiting up to 250 ms for the holders' q
 
 An audit on real processes then emptied every other disk while a retired holder stayed online: in 3 of 3 runs, about 2,400
 messages were still missing after 64 s. Waking every 30 s would cost handshakes and digests for each retired channel, for
-ever. Instead the holder sends 8 heads and its message count to neighbors that carry the channel, with the heartbeat. The
-delay of up to 6 minutes remains if it has no such neighbor, or if the sample and the count both miss the loss.
+ever. Instead the holder sends 8 heads and its message count to neighbors that carry the channel, with the heartbeat. Only
+without such a neighbor does it wake every 25 s. The delay of up to 6 minutes remains if the sample and the count both miss
+the loss.
 
 ## When to recruit
 

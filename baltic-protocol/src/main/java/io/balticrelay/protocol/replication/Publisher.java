@@ -56,6 +56,9 @@ public final class Publisher {
   private long lastSequencedMillis;
   private long lastSavedMillis;
 
+  /** At least the number of waiting posts that the log has from before a restart or damage. */
+  private int recoveredCount;
+
   /** What the publisher needs from the rest of the channel. */
   public interface Host {
     /** Returns the highest own sequence number that a peer has and the log lacks, or 0. */
@@ -89,6 +92,9 @@ public final class Publisher {
     this.sequenceAlarm = context.createAlarm(this::sequencePosts);
     this.retryAlarm = context.createAlarm(this::retryPosts);
     unsequencedPosts.addAll(getOutbox().getPendingPosts(channel.getId()));
+    for (Post post : unsequencedPosts) {
+      recoveredCount += channel.getLog().findOwnPost(post.id()) != null ? 1 : 0;
+    }
     recordReplicatedLength();
   }
 
@@ -161,6 +167,7 @@ public final class Publisher {
       unsaved.retryMillis = context.getTimeMillis() + hedgeDelayMillis;
       unsavedPosts.put(position, unsaved);
     }
+    recoveredCount = Math.min(recoveredCount, unsequencedPosts.size());
     holders.forEach(peer -> sendHold(peer, positions));
     syncPosts(positions);
     retryAlarm.scheduleWithin(hedgeDelayMillis);
@@ -169,10 +176,9 @@ public final class Publisher {
     }
   }
 
+  /** Every own message that is not pending has been saved, or was fetched from a peer. */
   private void recordReplicatedLength() {
-    if (!hasPendingPosts()) {
-      guard.recordLength(ownFeed.getLength());
-    }
+    guard.recordLength(ownFeed.getLength() - unsavedPosts.size() - recoveredCount);
   }
 
   private static boolean isBacklogged(ChannelPeer peer) {
@@ -315,6 +321,7 @@ public final class Publisher {
     List<UnsavedPost> posts = new ArrayList<>(unsavedPosts.values());
     Collections.reverse(posts);
     posts.forEach(unsaved -> unsequencedPosts.addFirst(unsaved.post));
+    recoveredCount += posts.size();
     unsavedPosts.clear();
     guard.resetComparison();
   }

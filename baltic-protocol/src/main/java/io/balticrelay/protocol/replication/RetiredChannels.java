@@ -21,10 +21,15 @@ public final class RetiredChannels {
 
   private static final int CHECK_INTERVAL_MILLIS = 240_000;
 
+  /** Without a neighbor to probe, only a check can notice in time that the log is needed. */
+  private static final int UNPROBED_INTERVAL_MILLIS = 25_000;
+
   private final NodeContext context;
   private final Map<ChannelId, Long> dueMillis = new TreeMap<>();
 
   private final Map<ChannelId, ProbeFrame> probes = new HashMap<>();
+
+  private final Map<ChannelId, Long> probedMillis = new HashMap<>();
 
   RetiredChannels(NodeContext context) {
     this.context = context;
@@ -41,11 +46,13 @@ public final class RetiredChannels {
   void retireChannel(Channel channel) {
     addChannel(channel.getId());
     probes.put(channel.getId(), ProbeFrame.sampleLog(channel));
+    probedMillis.put(channel.getId(), context.getTimeMillis());
   }
 
   void removeChannel(ChannelId id) {
     dueMillis.remove(id);
     probes.remove(id);
+    probedMillis.remove(id);
   }
 
   /** Makes the check of {@code id} due, if it is retired. */
@@ -60,6 +67,7 @@ public final class RetiredChannels {
         ProbeFrame probe = probes.get(id);
         if (probe != null && !link.isLiveLaneFull()) {
           link.send(probe);
+          probedMillis.put(id, context.getTimeMillis());
         }
       }
     }
@@ -68,12 +76,16 @@ public final class RetiredChannels {
   /** Reports the first link after a time without any. */
   public void onConnected() {
     dueMillis.replaceAll((id, millis) -> context.getTimeMillis() + CONNECT_DELAY_MILLIS);
+    probedMillis.clear();
   }
 
   /** Returns one channel whose check is due, or null. */
   public @Nullable ChannelId findDueChannel() {
     for (Map.Entry<ChannelId, Long> entry : dueMillis.entrySet()) {
-      if (entry.getValue() <= context.getTimeMillis()) {
+      long nowMillis = context.getTimeMillis();
+      if (entry.getValue() <= nowMillis
+          || nowMillis - probedMillis.getOrDefault(entry.getKey(), nowMillis)
+              > UNPROBED_INTERVAL_MILLIS) {
         return entry.getKey();
       }
     }

@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SavingTest {
   private static final ChannelId CHANNEL = FakeFleet.CHANNEL;
@@ -184,18 +186,25 @@ class SavingTest {
     assertThat(author.getDescriptor().channels()).isEmpty();
 
     laptops.forEach(FakeDevice::disconnect);
-    fleet.advanceTime(600_000);
+    fleet.advanceTime(30_000);
 
     assertThat(author.getDescriptor().channels()).containsExactly(CHANNEL);
   }
 
-  @Test
-  void holdsPostsUntilOwnMessagesThatDamageHasTakenAreBack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsPostsUntilOwnMessagesThatDamageHasTakenAreBack(boolean isRestartedWithPost) {
     List<FakeDevice> laptops = fleet.addMesh(3);
     fleet.linkToAll(author, laptops);
     author.postMessage();
     fleet.advanceTime(1_000);
     author.disconnect();
+    if (isRestartedWithPost) {
+      author.postMessage();
+      fleet.advanceTime(100);
+      author.restart();
+      author.service.follow(CHANNEL);
+    }
     author.getLog().truncateRanges(0);
     author.store.damageListener.accept(CHANNEL);
 
@@ -207,7 +216,9 @@ class SavingTest {
     fleet.advanceTime(1_000);
 
     assertThat(author.getHolders(postId)).hasSize(3);
-    assertThat(author.getLog().getHeads()).singleElement().matches(head -> head.sequence() == 2);
+    assertThat(author.getLog().getHeads())
+        .singleElement()
+        .matches(head -> head.sequence() == (isRestartedWithPost ? 3 : 2));
   }
 
   @Test
