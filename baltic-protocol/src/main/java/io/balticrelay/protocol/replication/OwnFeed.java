@@ -10,8 +10,10 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.StoreException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +21,13 @@ import org.jspecify.annotations.Nullable;
 /** Appends this device's posts to its feed in one channel. */
 final class OwnFeed {
   private static final int MAX_BATCH_COUNT = 256;
+  private static final int MAX_RECENT_COUNT = 2 * MAX_BATCH_COUNT;
 
   private final Channel channel;
   private final NodeContext context;
+
+  /** The latest positions that this process has appended, oldest first. */
+  private final ArrayDeque<FeedPosition> recentPositions = new ArrayDeque<>(0);
 
   OwnFeed(Channel channel) {
     this.channel = channel;
@@ -70,15 +76,32 @@ final class OwnFeed {
         long sequence = range.range().firstSequence() + positions.size();
         positions.add(new FeedPosition(context.getSelf(), sequence, hash.getShortHash()));
       }
+      recentPositions.addAll(positions);
+      while (recentPositions.size() > MAX_RECENT_COUNT) {
+        recentPositions.removeFirst();
+      }
     }
     return positions;
   }
 
-  private @Nullable VerifiedRange signPosts(List<Post> posts) {
-    // After a fork, the oldest branch is the one that has this disk's own posts, so later ones stay
-    // in order behind them.
+  /**
+   * Returns the head to extend. After a fork, posts must stay in order behind the earlier ones:
+   * those of this process, or else of this disk, which are on its oldest branch.
+   */
+  private @Nullable FeedPosition selectHead() {
     List<FeedPosition> heads = channel.getLog().getHeads(context.getSelf());
-    FeedPosition head = heads.isEmpty() ? null : heads.get(0);
+    Iterator<FeedPosition> positions = recentPositions.descendingIterator();
+    while (positions.hasNext()) {
+      FeedPosition position = positions.next();
+      if (heads.contains(position)) {
+        return position;
+      }
+    }
+    return heads.isEmpty() ? null : heads.get(0);
+  }
+
+  private @Nullable VerifiedRange signPosts(List<Post> posts) {
+    FeedPosition head = selectHead();
     long firstSequence = head == null ? 1 : head.sequence() + 1;
     Hash previousHash;
     try {

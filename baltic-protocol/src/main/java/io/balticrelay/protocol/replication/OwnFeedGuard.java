@@ -2,6 +2,8 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.message.FeedPosition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds posts back until the log is known to have the whole own feed, which a restore or damage may
@@ -19,6 +21,7 @@ final class OwnFeedGuard {
   private final OwnFeed ownFeed;
   private boolean isCompared;
   private long knownLength;
+  private @Nullable FeedPosition lastSaved;
   private long comparisonWaitMillis;
   private long repairWaitMillis;
 
@@ -34,6 +37,12 @@ final class OwnFeedGuard {
   /** Records that another member has held the own feed up to {@code sequence}. */
   void recordLength(long sequence) {
     knownLength = Math.max(knownLength, sequence);
+  }
+
+  /** Records a saved post, whose branch need not be the longest. */
+  void recordSaved(FeedPosition position) {
+    lastSaved = position;
+    recordLength(position.sequence());
   }
 
   /** Requires a new comparison, after the log has lost messages. */
@@ -53,7 +62,9 @@ final class OwnFeedGuard {
     long elapsedMillis = lastCheckMillis < 0 ? 0 : nowMillis - lastCheckMillis;
     lastCheckMillis = nowMillis;
     comparisonWaitMillis += elapsedMillis;
-    boolean isIncomplete = ownFeed.getLength() < knownLength;
+    boolean isIncomplete =
+        ownFeed.getLength() < knownLength
+            || (lastSaved != null && !channel.getLog().contains(lastSaved));
     repairWaitMillis = isIncomplete ? repairWaitMillis + elapsedMillis : 0;
     isCompared =
         isCompared

@@ -300,7 +300,7 @@ public final class Publisher {
       return;
     }
     unsavedPosts.remove(position);
-    guard.recordLength(position.sequence());
+    guard.recordSaved(position);
     lastSavedMillis = context.getTimeMillis();
     context.incrementCounter(Counter.POSTS_SAVED);
     context.requestSync();

@@ -254,6 +254,19 @@ class SavingTest {
     assertThat(laptops.get(0).getLog().getHeads())
         .extracting(FeedPosition::sequence)
         .containsExactly(14L, 3L);
+
+    author.disconnect();
+    author.getLog().truncateRanges(0);
+    author.store.damageListener.accept(CHANNEL);
+    FakeFleet.storeRanges(List.of(author), laptops.get(0).getLog().getRanges().subList(0, 2));
+    author.postMessage();
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(3_000);
+
+    assertThat(laptops.get(0).getLog().getHeads())
+        .as("after damage, and a refetch that began with the other branch")
+        .extracting(FeedPosition::sequence)
+        .containsExactly(14L, 4L);
   }
 
   @Test
