@@ -22,6 +22,8 @@ class RandomFaultRunTest {
   @CsvSource({
     "207, an author whose log had lost its own messages forked its feed",
     "1108, an author whose log had lost an unsaved post delivered it twice",
+    "17234, an author forked after damage soon after a restart",
+    "42985, a forked author changed branches after damage",
     "33, a symmetric NAT with one contact was never detected and punched for ever",
     "597, a member with only relayed links found no holders",
     "672, a member with only relayed links advertised its old address after a rebind",
