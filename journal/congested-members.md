@@ -1,0 +1,40 @@
+# A member whose own link collapses, and a contact that everyone dials
+
+All figures are simulated.
+
+## The slow hub
+
+`hubs` drops laptops that follow all 50 channels to 0.5 Mbit/s: 205 kB/s of live traffic on a 62 kB/s link. At 20,000
+devices that gave 8 isolations over 30 s, of up to 195 s. The figures below are from a reduction with two such hubs.
+
+| Change, each on top of the last | Longest isolation |
+| --- | --- |
+| None | 57 s; 1,119 offers from one hub |
+| Detect congestion from links that fall silent and resume; 12 s leases; fewer offers | 60 s; 335 offers |
+| 12 s handshakes | 68 s; 166 offers |
+| The data plane stops recruiting replicas and repeating its acknowledgement requests | 36.5 s |
+| Shed links down to three in each channel | 33 s |
+| Do not count a congested neighbor as coverage, or use it as a broker | 33 to 37.5 s on three seeds |
+| Neighbors stop pushing to a peer that is silent or congested, and the hub stops taking pushes | 14 to 20 s on three seeds |
+| The same, with the data plane's own detection of saturation in place of the membership's | 13 to 16 s |
+
+My first guess was that replacing links used up the bandwidth. Fewer offers changed nothing, and the longer lease made it
+worse, because expiry had been the only thing that discarded a neighbor's queue. The trace showed the cause: each of
+about 50 parents had queued pushes, none near its 256 KiB limit, and together they kept the downlink full for about 30 s,
+so that few heartbeats got through. A limit for each link cannot protect a link that they all share. I did not go back
+to measure whether the middle rows are still needed.
+
+## Three contacts for 20,000 devices
+
+5,100 joiners redialed every 1.3 s, and each contact refused all of them forever: 187,527 refusals and no admission.
+Refused connections counted against the limit that caused the refusal. Now only admitted ones count, a refused one is
+closed by the contact, the retry delay grows with the backlog, and silent contacts are redialed at growing intervals.
+A test admits 1,200 simultaneous joiners through one contact within 30 s. Three contacts still cannot carry that fleet's
+members behind symmetric NATs: each has room for 192.
+
+## The NAT type after a rebind
+
+On real machines, 2 of about 25 devices that rebound had handshakes timing out for five minutes. We did not reproduce
+it. Reading found two possible causes, and both are fixed: one comparison between an old and a new port could mark a cone
+device as symmetric until two fresh observers came, and a new external address on a private network was ignored. The
+type is now recomputed from all live observations at each tick.
