@@ -33,3 +33,9 @@ still carries them.
   links, which were the auditor's: its ledger of 256 offers overflowed at 944 offers in 4 s.
 - **90% and 95% failures at 10,000 nodes.** Islands of two knew a live contact, but probed only one contact a second out
   of 55, so they stayed isolated for 30 to over 44 s.
+
+## Still open
+
+At 20,000 devices the two slowed hubs behind symmetric NATs never get back. The 600-laptop workload with symmetric hubs
+passes with 6 public members, and fails in the same way with 186. There the hub dials 14.5 contacts a second, and only 2.6
+a second reach a join reply. Its own handshakes probably fill its 0.5 Mbit/s; no fix has been tried.

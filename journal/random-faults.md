@@ -36,3 +36,9 @@ laptops made 2,269 grafts. `TreeStabilityTest` keeps both cases.
 - I took damage to a device's own feed out of the faults, because a fork then looked unavoidable and the checker accepts
   forks only after a restore. The protocol's owner called the replacement test weaker, made authors wait for their own
   lost messages, and the damage went back in.
+
+## The last runs
+
+Seeds 10,001 to 25,000 and 30,001 to 45,000 failed six times. Two were order violations after damage to an author's own
+log (17234, 42985), which are fixed; one passed on the next build, undiagnosed (22017). The other three, and three of
+seeds 1 to 10,000 that fail since the checker counts any reachable second, are listed in docs/simulator.md.
