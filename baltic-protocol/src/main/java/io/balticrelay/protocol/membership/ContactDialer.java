@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class ContactDialer {
   private static final int DIAL_TIMEOUT_MILLIS = 6000;
   private static final int MAX_DIAL_COUNT = 48;
+
+  // A member with many channels would otherwise fill a slow link with handshakes and replies.
+  private static final int MAX_CARRIER_DIAL_COUNT = 14;
+  private static final int CONGESTED_CARRIER_DIAL_COUNT = 4;
+
   private static final int REDIAL_MILLIS = 1500;
   private static final int MAX_REDIAL_MILLIS = 6000;
 
@@ -157,7 +162,22 @@ final class ContactDialer {
                 || !isEligible.test(entry.descriptor.id())
                 || (entry.isSuspected
                     && self.getTimeMillis() - entry.dialMillis < EAGER_ENTRY_MILLIS));
-    return dialCount + dialFirst(entries, limit - dialCount, Join.Purpose.ENTER);
+    int freeCount =
+        (sessions.isCongested() ? CONGESTED_CARRIER_DIAL_COUNT : MAX_CARRIER_DIAL_COUNT)
+            - countRecentDials();
+    int startedCount =
+        dialFirst(entries, Math.min(limit - dialCount, freeCount), Join.Purpose.ENTER);
+    // A dial that only waits for its turn counts too, so that no relayed link is opened instead.
+    return dialCount + Math.max(startedCount, Math.min(limit - dialCount, entries.size()));
+  }
+
+  /** Counts the joins that await their reply, and the dials that are not yet overdue. */
+  private int countRecentDials() {
+    return joins.size()
+        + (int)
+            dials.values().stream()
+                .filter(dial -> self.getTimeMillis() - dial.startMillis() < DIAL_DUE_MILLIS)
+                .count();
   }
 
   /** Returns whether a contact is known that does not carry {@code channel}. */

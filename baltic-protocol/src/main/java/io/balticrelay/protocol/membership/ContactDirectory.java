@@ -149,7 +149,8 @@ final class ContactDirectory {
     for (ChannelId channel : peer.channels()) {
       List<Entry> carriers = new ArrayList<>(fresh);
       carriers.removeIf(entry -> !entry.carries(channel));
-      selected.addAll(self.pickSample(carriers, SHARED_PER_CHANNEL_COUNT));
+      selected.addAll(
+          self.pickSample(carriers, JoinReply.getShare(SHARED_PER_CHANNEL_COUNT, peer)));
     }
     selected.addAll(
         self.pickSample(fresh, peer.isPublic() ? JoinReply.MAX_ENTRY_COUNT : SHARED_RANDOM_COUNT));

@@ -119,7 +119,8 @@ final class ContactService {
     for (ChannelId scope : Scopes.listScopes(joiner)) {
       int selectedCount = 0;
       for (PeerDescriptor member : members) {
-        if (Scopes.includes(member, scope) && selectedCount++ < CANDIDATES_PER_SCOPE) {
+        if (Scopes.includes(member, scope)
+            && selectedCount++ < JoinReply.getShare(CANDIDATES_PER_SCOPE, joiner)) {
           selected.put(member.id(), member);
         }
       }

@@ -22,6 +22,7 @@ record JoinReply(
     implements ControlFrame {
   static final int TYPE = 20;
   static final int MAX_ENTRY_COUNT = 256;
+  private static final int USUAL_ENTRY_COUNT = 30;
 
   /** The budget of each list, which keeps the frame small when descriptors are large. */
   static final int MAX_LIST_BYTES = 32 * 1024;
@@ -31,6 +32,13 @@ record JoinReply(
         reader.readCount(Refusal.MAX_RETRY_MILLIS),
         reader.readList(MAX_ENTRY_COUNT, PeerDescriptor::readFrom),
         reader.readList(MAX_ENTRY_COUNT, ContactRecord::readFrom));
+  }
+
+  /**
+   * Returns the entries for each channel of {@code joiner}: {@code limit}, or fewer if it has many.
+   */
+  static int getShare(int limit, PeerDescriptor joiner) {
+    return Math.max(1, Math.min(limit, USUAL_ENTRY_COUNT / Math.max(1, joiner.channels().size())));
   }
 
   /** Returns the longest prefix of {@code items} that one list of a reply may hold. */

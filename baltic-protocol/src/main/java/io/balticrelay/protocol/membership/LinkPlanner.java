@@ -92,7 +92,14 @@ final class LinkPlanner {
     List<PeerDescriptor> peers = getLinkedPeers();
     peers.addAll(walker.getExpectedPeers());
     boolean isWaiting = false;
-    for (ChannelId scope : Scopes.listScopes(self.getDescriptor())) {
+    List<ChannelId> scopes = Scopes.listScopes(self.getDescriptor());
+    if (sessions.isCongested()) {
+      // Attempts are scarce, so the channels without any link get them first.
+      scopes.sort(
+          Comparator.comparing(
+              scope -> scope.equals(Scopes.MEMBERSHIP) || activeView.hasLink(scope)));
+    }
+    for (ChannelId scope : scopes) {
       isWaiting |= fillScope(scope, peers);
     }
     return isWaiting || walker.hasAttempts();
