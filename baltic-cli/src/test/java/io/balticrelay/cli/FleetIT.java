@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -154,8 +156,22 @@ class FleetIT {
   private void expectExit(int expectedCode, Process process) throws Exception {
     assertThat(process.waitFor(EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)).isTrue();
     assertThat(process.exitValue())
-        .as("exit code, after this output:%n%s", Files.readString(directory.resolve("log")))
+        .as(
+            "exit code, after this output:%n%s",
+            process.exitValue() == expectedCode ? "" : readLogs())
         .isEqualTo(expectedCode);
+  }
+
+  /** Returns the commands' output and the standard error of every child process. */
+  private String readLogs() throws IOException {
+    StringBuilder logs = new StringBuilder(Files.readString(directory.resolve("log")));
+    for (String name : List.of("out/shard-0.logs", "out0/shard-0.logs", "out1/shard-1.logs")) {
+      for (File file :
+          Objects.requireNonNullElse(directory.resolve(name).toFile().listFiles(), new File[0])) {
+        logs.append(file).append(":\n").append(Files.readString(file.toPath()));
+      }
+    }
+    return logs.toString();
   }
 
   private JsonNode readReport(String outputDirectory) throws IOException {

@@ -131,18 +131,19 @@ public final class FleetCommand {
               warmUpSeconds == null ? null : Duration.ofSeconds(warmUpSeconds),
               isTraced,
               readSharding());
-      FleetRun run = new FleetRun(workloadFile, options, spec.commandLine().getErr());
-      if (isPrepareOnly) {
-        run.prepareDevices();
-        return ExitCodes.SUCCESS;
+      try (FleetRun run = new FleetRun(workloadFile, options, spec.commandLine().getErr())) {
+        if (isPrepareOnly) {
+          run.prepareDevices();
+          return ExitCodes.SUCCESS;
+        }
+        return InterruptibleTask.runUntilShutdown(
+            () -> {
+              run.runShard(null);
+              return options.sharding() == null
+                  ? writeReport(List.of(outputDirectory), outputDirectory, spec)
+                  : ExitCodes.SUCCESS;
+            });
       }
-      return InterruptibleTask.runUntilShutdown(
-          () -> {
-            run.runShard(null);
-            return options.sharding() == null
-                ? writeReport(List.of(outputDirectory), outputDirectory, spec)
-                : ExitCodes.SUCCESS;
-          });
     }
 
     private FleetOptions.@Nullable Sharding readSharding() throws IOException {

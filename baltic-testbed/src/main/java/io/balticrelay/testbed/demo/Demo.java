@@ -89,10 +89,10 @@ public final class Demo {
     Runnable narration =
         () -> Optional.ofNullable(view.takeSnapshot()).ifPresent(narrator::printChanges);
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-    try {
+    try (FleetRun run =
+        new FleetRun(workloadFile, FleetOptions.createLocal(outputDirectory, warmUp), output)) {
       timer.scheduleAtFixedRate(narration, 0, 1, TimeUnit.SECONDS);
-      new FleetRun(workloadFile, FleetOptions.createLocal(outputDirectory, warmUp), output)
-          .runShard(view);
+      run.runShard(view);
     } finally {
       timer.shutdownNow();
     }

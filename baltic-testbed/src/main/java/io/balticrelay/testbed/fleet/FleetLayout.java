@@ -6,9 +6,6 @@ import io.balticrelay.testbed.fleet.child.PortBlock;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Workload;
-import java.io.IOException;
-import java.net.BindException;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -17,19 +14,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
 
 /** Assigns devices to shards and ports. Every shard computes the same layout. Immutable. */
 final class FleetLayout {
-  private static final int MAX_PORT = 65_535;
+  static final int MAX_PORT = 65_535;
   private static final int SYMMETRIC_PORT_COUNT = 32;
   private static final int CONE_PORT_COUNT = 2;
-
-  /** Free ranges are sought below the ephemeral ports of common systems. */
-  private static final int MIN_RANDOM_PORT = 10_000;
-
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
-  private static final int MAX_SEARCH_ATTEMPT_COUNT = 50;
 
   private final List<InetAddress> hosts;
   private final List<List<Integer>> devicesByShard;
@@ -57,30 +47,9 @@ final class FleetLayout {
     }
   }
 
-  /** Returns the start of a range of loopback ports that is free and holds all devices. */
-  static int findFreePorts(Workload workload) throws IOException {
-    int portCount =
-        workload.getDevices().stream().mapToInt(device -> countPorts(workload, device)).sum();
-    int choiceCount = Math.max(1, FIRST_EPHEMERAL_PORT - MIN_RANDOM_PORT - portCount);
-    Random random = new Random();
-    for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPT_COUNT; attempt++) {
-      int firstPort = MIN_RANDOM_PORT + random.nextInt(choiceCount);
-      if (isRangeFree(firstPort, Math.min(MAX_PORT + 1, firstPort + portCount))) {
-        return firstPort;
-      }
-    }
-    throw new IOException("found no " + portCount + " consecutive free UDP ports");
-  }
-
-  private static boolean isRangeFree(int firstPort, int endPort) throws IOException {
-    try {
-      for (int port = firstPort; port < endPort; port++) {
-        new DatagramSocket(port, InetAddress.getLoopbackAddress()).close();
-      }
-      return true;
-    } catch (BindException e) {
-      return false;
-    }
+  /** Returns the number of ports that all devices need on one machine. */
+  static int countPorts(Workload workload) {
+    return workload.getDevices().stream().mapToInt(device -> countPorts(workload, device)).sum();
   }
 
   /** Returns 0 for a device that never runs. */

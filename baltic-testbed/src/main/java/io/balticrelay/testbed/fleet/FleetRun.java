@@ -6,6 +6,7 @@ import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.WorkloadReader;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;
@@ -15,12 +16,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's run of a workload on real processes: preparation, execution and summary. */
-public final class FleetRun {
+public final class FleetRun implements Closeable {
   /** The start of the port range of a sharded run, on which all shards must agree. */
   public static final int DEFAULT_FIRST_PORT = 10_000;
 
@@ -33,6 +35,7 @@ public final class FleetRun {
   private final PrintWriter log;
   private final ShardPlan plan;
   private final Path dataPath;
+  private @Nullable PortReservation reservation;
 
   /** Follows a run as it happens. */
   public interface Monitor {
@@ -55,13 +58,18 @@ public final class FleetRun {
             options.outputDirectory().resolve("data-" + plan.shardIndex()));
   }
 
-  private static ShardPlan createPlan(Workload workload, FleetOptions options) throws IOException {
+  private ShardPlan createPlan(Workload workload, FleetOptions options) throws IOException {
     FleetOptions.Sharding sharding = options.sharding();
     Integer firstPort = options.firstPort();
     if (sharding == null) {
-      int port = firstPort == null ? FleetLayout.findFreePorts(workload) : firstPort;
+      if (firstPort == null) {
+        reservation = PortReservation.reservePorts(FleetLayout.countPorts(workload), new Random());
+        firstPort = reservation.getFirstPort();
+      }
       return new ShardPlan(
-          workload, new FleetLayout(workload, List.of(InetAddress.getLoopbackAddress()), port), 0);
+          workload,
+          new FleetLayout(workload, List.of(InetAddress.getLoopbackAddress()), firstPort),
+          0);
     }
     int port = Objects.requireNonNullElse(firstPort, DEFAULT_FIRST_PORT);
     return new ShardPlan(
@@ -138,6 +146,14 @@ public final class FleetRun {
     evaluator.writeResults(output);
     if (options.isTraced()) {
       evaluator.writeTrace(output.getFile("trace.tsv"));
+    }
+  }
+
+  /** Releases the port range of a run on one machine. */
+  @Override
+  public void close() throws IOException {
+    if (reservation != null) {
+      reservation.close();
     }
   }
 
