@@ -24,6 +24,12 @@ about 50 parents had queued pushes, none near its 256 KiB limit, and together th
 so that few heartbeats got through. A limit for each link cannot protect a link that they all share. I did not go back
 to measure whether the middle rows are still needed.
 
+The reduction had only cone hubs, and at 20,000 devices the two slowed hubs behind symmetric NATs still never recovered.
+Such a hub dialed carriers for all 50 channels at once, 14.5 dials a second, and each reply listed up to six contacts and
+six members for every channel. With at most 14 dials under way (4 when congested), replies of about 30 entries, and
+uncovered channels served first, its dials fell from 1,961 to 196 and its isolation from 132 s (the rest of the run) to
+14 and 16 s on two seeds. The three changes were measured only together.
+
 ## Three contacts for 20,000 devices
 
 5,100 joiners redialed every 1.3 s, and each contact refused all of them forever: 187,527 refusals and no admission.
