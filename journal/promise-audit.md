@@ -81,7 +81,7 @@ stayed at 0.1 s or less, and no failure came from starvation. Runs before 11fc34
    span. Each rule was sound alone. Fixed in a723084.
 2. **A read without `follow` ended early, with 200, at a damaged message.** One returned 0 of 1,025 messages just after
    the node had accepted a cursor at 1,025. The owner of the store changed it to 503 independently.
-3. **A holder that has handed a channel over, and stays online, does not serve it** (promise 2; open at 11fc342). After
+3. **A holder that has handed a channel over, and stays online, does not serve it** (promise 2; not seen at c17faed). After
    all other disks were emptied, every follower lacked about 2,400 saved messages for the remaining 64 s, and reported
    `caughtUp: true`. Such a holder looks at the channel again only 10 s after it connects, and every 4 to 6 minutes.
    docs/messaging.md states that delay, but the promise exempts only messages without an online, reachable copy. After a
@@ -106,3 +106,50 @@ sees the connection close, instead of 503 `closed`, and the node logs a `Rejecte
   wrong: a client cannot tell it from a complete stream. The strict check is back.
 - The survivor first unfollowed 8 s before the disks were lost. A handover takes longer, so those runs never tested a
   holder that had stopped carrying the channel.
+
+## Second round
+
+Another model, which wrote neither the product nor the audit, ran six seeds at once on c17faed, each once, with
+unchanged limits. The load average reached 35. All passed.
+
+| Seed | Saved posts | Deliveries | Longest isolation | Exempt: no copy within reach | Exempt: damaged outbox |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 8,278 | 103,700 | 7.0 s | 0 | 0 |
+| 24 | 7,591 | 89,966 | 3.2 s | 4,977 | 0 |
+| 28 | 7,965 | 89,625 | 6.0 s | 8,995 | 0 |
+| 32 | 8,077 | 82,696 | 6.0 s | 17,439 | 29 |
+| 1001 | 8,001 | 101,169 | 6.5 s | 0 | 0 |
+| 2027 | 8,423 | 95,121 | 3.5 s | 11,244 | 15 |
+
+Finding 3 did not recur with seeds 24, 28 and 32. Seed 32 is weak evidence, since no post of `crew` or `ops` listed its
+survivor. The 44 outbox exemptions concern three unsaved posts that no reader received, so they also meet the narrower
+rule proposed below.
+
+### Second reading of changed tests
+
+By reading only, against the text of the promises.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| Exemption for an unsaved post in a damaged outbox (09a197d) | Yes, if the post's only copy was destroyed: promise 1 covers only saved messages, and no node can deliver it | For saved posts, yes. For unsaved posts, **no** |
+| 5-minute wait in `RandomFaultTest` (2d4b605, 7c7e8ab) | Only for an author that knows of own messages which no device has. No promise sets a deadline for saving | **No** |
+| 8 s in `shedsChildrenWhenOwnAccessLinkQueues` (46f9edf) | Yes: it required shedding after congestion that one stall can imitate. No promise sets this time | Yes |
+| Checker rules (58e3ef0) | Yes: they exempted more than promise 2 does, and did not count pauses as exemptions | Yes, stricter |
+
+- **Outbox.** The exemption tests whether *this reader* ever got the post. If another reader got it, a copy survived,
+  and the omission is a real gap under promise 3, yet it is exempt. Any damage to the outbox also exempts every unsaved
+  post of that disk, whichever block was hit. It should require that no reader received the post. Promise 3 lists no
+  such exemption, and docs/promises.md still calls the case a `gap`.
+- **`RandomFaultTest`.** Equal logs and `caughtUp` are still required at 20 s, so promise 2 is checked as before. The
+  check for pending posts at 20 s is almost vacuous: each of 600 steps damages or wipes a given device with probability
+  1%, so 99.8% of the stores are in `damagedStores` (calculated). An author that waits 5 minutes without cause passes.
+  The checks of surviving posts, `missingCount` and the tree's edge count also moved from 20 s to 320 s for all devices.
+  It should exempt only an author whose lost messages are in no device's log, and check the count of missing messages
+  and the edges at both times.
+- **`BroadcastTest`.** Shedding starts at the sixth congested sample, and 7 children need two halvings, so 8 s leaves
+  one sample of slack where 4 s left two. The test also gained a lower bound: no child is shed at 2 s. Separately,
+  a723084 raised the posts of `requestsAtItsOwnPaceWhilePushesOverloadItsLink` to 60,000 bytes; that was not reviewed here.
+- **Checker.** Each new exemption condition implies the old one, and the new tests cover a recovered downlink, a small
+  backlog and an absent holder. Two limits remain. `saturated_follower` turns `lost` into a warning without requiring
+  `caughtUp: false`. And `hubs` now needs the `paused_member` exemption, although it is to need none; docs/promises.md
+  says that its report counts them.
