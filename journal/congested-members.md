@@ -28,7 +28,8 @@ The reduction had only cone hubs, and at 20,000 devices the two slowed hubs behi
 Such a hub dialed carriers for all 50 channels at once, 14.5 dials a second, and each reply listed up to six contacts and
 six members for every channel. With at most 14 dials under way (4 when congested), replies of about 30 entries, and
 uncovered channels served first, its dials fell from 1,961 to 196 and its isolation from 132 s (the rest of the run) to
-14 and 16 s on two seeds. The three changes were measured only together.
+14 and 16 s on two seeds. The three changes were measured only together. With them, `hubs` at 20,000 devices has no
+violation (seed 3, commit `4b00397`).
 
 ## Three contacts for 20,000 devices
 
