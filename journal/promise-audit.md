@@ -153,3 +153,7 @@ By reading only, against the text of the promises.
   backlog and an absent holder. Two limits remain. `saturated_follower` turns `lost` into a warning without requiring
   `caughtUp: false`. And `hubs` now needs the `paused_member` exemption, although it is to need none; docs/promises.md
   says that its report counts them.
+
+After the second round, `RandomFaultTest` was tightened as that reading asked. Only an author whose own earlier head exists
+on no device may still have pending posts after 20 s, and the missing count and the tree's edges are checked at 20 s again.
+It passes on 200 seeds. The outbox exemption of the audit script is still wider than it needs to be.

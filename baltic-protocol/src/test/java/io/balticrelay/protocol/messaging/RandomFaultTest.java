@@ -3,7 +3,10 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.FeedPosition;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +16,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomFaultTest {
   private static final int DEVICE_COUNT = 8;
 
-  private final Set<FakeStore> damagedStores = new HashSet<>();
+  /** The heads of each device's own feed just before its log lost messages. */
+  private final List<FeedPosition> headsBeforeLoss = new ArrayList<>();
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("baltic.seedCount", 20));
@@ -43,10 +47,14 @@ class RandomFaultTest {
       assertThat(device.getLog().getVectorHash())
           .isEqualTo(fleet.devices.get(0).getLog().getVectorHash());
       assertThat(device.getStatus().isCaughtUp()).isTrue();
-      assertThat(
-              device.store.getPendingChannels().isEmpty() || damagedStores.contains(device.store))
-          .isTrue();
+      assertThat(device.getStatus().missingCount()).isZero();
+      if (headsBeforeLoss.stream()
+          .noneMatch(head -> head.author().equals(device.id) && !device.getLog().contains(head))) {
+        assertThat(device.store.getPendingChannels()).isEmpty();
+      }
     }
+    assertThat(fleet.devices.stream().mapToInt(d -> d.getStatus().eagerPeers().size()).sum())
+        .isEqualTo(2 * (DEVICE_COUNT - 1));
     // After a loss, an author waits 5 minutes for own messages that every holder has lost too.
     fleet.advanceTime(300_000);
 
@@ -79,12 +87,13 @@ class RandomFaultTest {
     } else if (kind < 84) {
       device.restart();
     } else if (kind < 88) {
+      headsBeforeLoss.addAll(device.getLog().getHeads(device.id));
       device.restartWithEmptyDisk();
-      damagedStores.add(device.store);
     } else if (kind < 92) {
       device.store.isDiskFull = false;
+      headsBeforeLoss.addAll(device.getLog().getHeads(device.id));
       device.getLog().truncateRanges(fleet.random.nextInt(device.getLog().getRanges().size() + 1));
-      damagedStores.add(device.store);
+
       device.store.damageListener.accept(FakeFleet.CHANNEL);
     } else if (kind < 96) {
       device.store.isDiskFull = kind == 92;
