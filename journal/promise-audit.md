@@ -157,3 +157,6 @@ By reading only, against the text of the promises.
 After the second round, `RandomFaultTest` was tightened as that reading asked. Only an author whose own earlier head exists
 on no device may still have pending posts after 20 s, and the missing count and the tree's edges are checked at 20 s again.
 It passes on 200 seeds. The outbox exemption of the audit script is still wider than it needs to be.
+
+The unchanged script was then run on `238c1ba`, which includes the last membership change, by that change's author. Seeds
+5, 24 and 4242 passed, one run each.
