@@ -12,8 +12,10 @@ from .record import Event, select_events
 from .timeline import TICK_S, Tick, Timeline, is_online
 
 CATCH_UP_LIMIT_S = 60
-# Promise 4 allows this long for a link, so a copy that is within reach for less time is exempt.
-MIN_REACH_S = 30
+# A node with no route to the online copies has not stayed connected. Promise 4 then allows this long for a link.
+MIN_REACH_AFTER_CUT_S = 30
+# For a node that has stayed connected: the time for a handshake and a request, once a returning holder has a link.
+MIN_LINKED_REACH_S = 2
 
 # By node and channel, then disk generation, then message id.
 DeliveryTimes = dict[tuple[int, str], dict[int, dict[str, float]]]
@@ -44,17 +46,29 @@ def list_copies(post: Post, timeline: Timeline, delivery_times: DeliveryTimes) -
     return copies
 
 
+def list_online_holders(tick: Tick, copies: dict[Disk, float]) -> list[int]:
+    return [
+        holder
+        for (holder, generation), copy_time in copies.items()
+        if copy_time <= tick.time and is_online(tick.states[holder]) and tick.states[holder]["generation"] == generation
+    ]
+
+
 def find_deadline(post: Post, node: int, session: list[Tick], copies: dict[Disk, float]) -> float | None:
     """Returns the time in the session by which the node must have the post, or None if it is exempt."""
     is_catch_up = post.saved_time <= session[0].time
-    reach_s = 0.0
+    reach_s = linked_reach_s = 0.0
+    has_stayed_connected = True
     for tick in session:
-        if tick.time >= post.saved_time and any(
-            copy_time <= tick.time and tick.has_route(node, holder) and tick.states[holder]["generation"] == generation
-            for (holder, generation), copy_time in copies.items()
-        ):
+        online_holders = list_online_holders(tick, copies) if tick.time >= post.saved_time else []
+        reachable_holders = {holder for holder in online_holders if tick.has_route(node, holder)}
+        if reachable_holders:
             reach_s += TICK_S
-        is_catch_up_due = is_catch_up and tick.time - session[0].time == CATCH_UP_LIMIT_S and reach_s >= MIN_REACH_S
+            linked_reach_s += TICK_S * any(holder in reachable_holders for holder, _ in tick.working_links)
+        elif online_holders:
+            has_stayed_connected = False
+        had_time = reach_s >= MIN_REACH_AFTER_CUT_S or (has_stayed_connected and linked_reach_s >= MIN_LINKED_REACH_S)
+        is_catch_up_due = is_catch_up and tick.time - session[0].time == CATCH_UP_LIMIT_S and had_time
         if is_catch_up_due or reach_s > CATCH_UP_LIMIT_S:
             return tick.time
     return None

@@ -56,6 +56,20 @@ def swap_posts(events: list[Event]) -> None:
         first[name], second[name] = second[name], first[name]
 
 
+def skip_unsaved_post_of_damaged_outbox(events: list[Event]) -> None:
+    """Other readers still get the post, so the exemption for a destroyed post must not apply."""
+    message_id = select_deliveries(events)[0]["id"]
+    for delivery in select_matches(events, "delivery", node=NODE, channel=CHANNEL, id=message_id):
+        delivery["kind"] = "dropped"
+    for poll in select_matches(events, "poll", channel=CHANNEL, id=message_id):
+        poll["status"] = None
+    for request in select_matches(events, "post", channel=CHANNEL):
+        if request["status"] in (200, 202) and request["body"]["id"] == message_id:
+            request["status"] = 202
+            request["body"]["state"] = "stored"
+            events.append(request | {"kind": "damage", "file": "outbox", "damage": "overwrite"})
+
+
 def skip_sequence(events: list[Event]) -> None:
     select_deliveries(events)[1]["sequence"] += 1
 
@@ -129,6 +143,7 @@ MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (drop_survivor_messages, "lost"),
     (delay_catch_up, "late"),
     (swap_posts, "order"),
+    (skip_unsaved_post_of_damaged_outbox, "order"),
     (skip_sequence, "gap"),
     (repeat_message, "duplicate"),
     (change_payload, "corrupt"),

@@ -27,6 +27,8 @@ class Post:
     id: str | None = None
     stored_time: float = math.inf
     saved_time: float = math.inf
+    # Whether any reader on any node got the post, at any time of the run.
+    is_received: bool = False
     # The generations of the author's disk at which a request was sent, and at which one succeeded.
     attempt_generations: set[int] = field(default_factory=set)
     stored_generations: set[int] = field(default_factory=set)
@@ -49,6 +51,7 @@ class Posts:
                 self._add_request(event)
             elif event["kind"] == "poll":
                 self._add_poll(event)
+        self._mark_received_posts(events)
         findings.counts["posts_stored"] = len(self.by_id)
         findings.counts["posts_saved"] = sum(map(len, self.saved_by_channel.values()))
         for checkpoint in select_events(events, "checkpoint"):
@@ -85,6 +88,13 @@ class Posts:
             self._add_holders(post, event)
         elif event["status"] == 404 and event["generation"] in post.stored_generations:
             self._findings.add_violation("stored_post_unknown", f"{post} is unknown at {event['time']} s")
+
+    def _mark_received_posts(self, events: list[Event]) -> None:
+        keys = {(event["channel"], event["id"]) for event in select_events(events, "delivery")}
+        for snapshot in select_events(events, "snapshot"):
+            keys.update((snapshot["channel"], message_id) for message_id in snapshot["ids"])
+        for key, post in self.by_id.items():
+            post.is_received = key in keys
 
     def _add_holders(self, post: Post, event: Event) -> None:
         if event["body"]["state"] != "saved":

@@ -27,14 +27,11 @@ class StreamChecker:
         self._id_set: set[str] = set()
         self._sequences: dict[str, list[int]] = defaultdict(list)
         self._generation = 0
-        # The ids that the reader gets at any time of the run.
-        self._delivered_ids: set[str] = set()
         # For each generation, what the node has claimed: the id at an offset, and the set of the first ids.
         self._offset_claims: dict[int, dict[int, tuple[str, float]]] = defaultdict(dict)
         self._prefix_claims: dict[int, tuple[set[str], float]] = {}
 
     def check_events(self, events: list[Event]) -> None:
-        self._delivered_ids = {event["id"] for event in events if event["kind"] == "delivery"}
         for event in events:
             if event["kind"] == "delivery":
                 self._check_delivery(event)
@@ -112,8 +109,8 @@ class StreamChecker:
         if len(post.attempt_generations) != 1 or not post.attempt_generations <= previous_post.stored_generations:
             return
         disk = post.node, min(post.attempt_generations)
-        is_destroyed = previous_post.saved_time == math.inf and previous_post.id not in self._delivered_ids
-        if is_destroyed and disk in self._timeline.damaged_outboxes:
+        is_destroyed = previous_post.saved_time == math.inf and not previous_post.is_received
+        if is_destroyed and disk in self._timeline.overwritten_outboxes:
             self._findings.counts["gaps_exempt_unsaved_post_in_damaged_outbox"] += 1
         else:
             self._report("order", event, f"{post} arrived without the post that its disk had stored before it")

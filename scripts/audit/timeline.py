@@ -58,10 +58,11 @@ class Timeline:
         for event in events:
             if event["kind"] in ("state", "status", "partition"):
                 self._histories[event["kind"], event.get("node")].append(event)
-        self.damaged_outboxes = {
+        # Only an overwrite can destroy a post and keep the next: a truncation or deletion destroys both.
+        self.overwritten_outboxes = {
             (event["node"], event["generation"])
             for event in select_events(events, "damage")
-            if event["file"] == "outbox"
+            if event["file"] == "outbox" and event["damage"] == "overwrite"
         }
         self.end_time: float = select_events(events, "end")[0]["time"]
         self.ticks = [self._build_tick(index * TICK_S) for index in range(int(self.end_time / TICK_S))]

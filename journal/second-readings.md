@@ -1,0 +1,72 @@
+# Second readings of changed fault tests
+
+A fault test that is wrong may be replaced only by one as strict, and someone who did not write the change checks it.
+These readings were done by a model that wrote neither the product nor the tests. Earlier ones are in
+[promise-audit.md](promise-audit.md).
+
+## `BroadcastTest.requestsAtItsOwnPaceWhilePushesOverloadItsLink` (a723084): not as strict
+
+The commit raised the test's posts from 100 to 60,000 bytes, and in the same change made a device with few channels keep
+its parent unless pushes exceed about 32 KB/s. With the old posts put back on 729f503, the test fails: the phone still has
+one eager peer. So the workload was changed to fit the code.
+
+The old expectation was doubtful: 100 B/s of pushes cannot cause a queue of 2 s, and no promise requires a phone to leave
+the tree. But the edit also dropped the only case with small posts behind a stalled catch-up, and left the new threshold
+tested from one side. With only that one assertion removed, the old case passes: 515 messages and one parent after
+recovery. Verdict: restore the 100-byte case beside the new one, with its final assertions unchanged, and assert that the
+phone keeps its parent.
+
+## `RandomFaultTest` (238c1ba): stricter than its predecessor, and accepted
+
+Every condition that the test had at 20 s is kept or narrowed, and two are added. Measured on 729f503:
+
+| Version | Seeds | Result |
+| --- | --- | --- |
+| 238c1ba | 0 to 199 | Passes. The outbox is checked at 20 s for 1,168 of 1,600 devices; the other 432 had an empty outbox too. |
+| The first version (31c5677), with every check at 20 s | 0 to 1,499 | 15 seeds fail, the first being 349. |
+| 238c1ba | Those 15 | Passes. |
+
+The first version demanded that an author publish within 20 s even when its own earlier messages exist on no device. No
+promise sets that deadline, so the exemption is justified. Two gaps remain against the first version. Surviving posts are
+checked only at 320 s, though at 20 s each should be in the log or in an outbox; that assertion passes on the 200 seeds.
+And none of the 20 default seeds reaches the 5-minute wait, so seed 349 should join them.
+
+## The audit's outbox exemption: narrowed
+
+`scripts/audit_promises.py` excused a missing earlier post if it was unsaved, its disk's outbox had any damage, and *this
+reader* never got it. It now requires that no reader on any node got it, in a stream or a snapshot, and that the damage
+was an overwrite: a truncated or deleted outbox loses the later post as well. The mutation
+`skip_unsaved_post_of_damaged_outbox` hides such a post from one reader only.
+
+## Promise 2 when a holder is reachable for only part of the 60 s: partly accepted
+
+The checker counted a violation if a missing message was within reach in any one second of the 60, and otherwise never
+looked at that deadline again. The proposal moved the deadline until the message had been within reach for 30 s without a
+break or 60 s in all, because promise 4 allows 30 s for a link.
+
+That reason does not hold. Promise 4's 30 s is an upper limit, and promise 2 exempts "only where physics forbids it". But
+promise 2 binds a member that "stays connected", and promise 4 calls a member isolated if it is on an island or cut off from
+a channel's online followers.
+
+| Case | Verdict |
+| --- | --- |
+| For some of the 60 s, holders were online and there was no route to any | Accepted: the member did not stay connected, so even a new 60 s would be within the text. |
+| No second within reach, checked again later | Accepted: stricter than before. |
+| The member had routes throughout, and the holder was offline or paused for a part | Refused. The deadline stays. Only the time to the holder's first link, one handshake and the transfer may be deducted. |
+
+The audit script had the same 30 s allowance for both cases. It now makes the same distinction, and allows a connected
+member 2 s from the holder's first link.
+
+## Random-fault seed 33440: the test was wrong
+
+Injected damage destroyed one copy of a history during a partition, and the workload then emptied the other. No holder
+returned with its disk, so promise 1 does not apply. Skipping every injection whose other copy is replaced later would also
+drop the race between a repair and that loss. Accepted if such injections stay, or if under 10% of all are dropped, and if
+the random stream of every seed is unchanged.
+
+## No timeout for an author that knows of its lost messages: accepted with conditions
+
+`RandomFaultTest` required such an author to fork after 300 s. Promise 3 allows a fork only if the author "could not know"
+of the messages, and an author cannot tell a lost copy from an absent one, so the test demanded what the text forbids. The
+conditions: the unlimited wait rests on the author's own log and never on a peer's unsigned heads; the test restarts only
+authors whose lost head is in no log, after asserting that they have not forked; and the wait is visible and documented.
