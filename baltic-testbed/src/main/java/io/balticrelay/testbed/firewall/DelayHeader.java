@@ -5,8 +5,9 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.socket.DatagramPacket;
 
 /**
- * Carries the sender's access-link delay to the receiver's firewall, which waits for both delays
- * with one timer (journal/link-emulation.md). The header counts as no bytes.
+ * Carries the time that a packet spends on the sender's access link, its queue included, to the
+ * receiver's firewall, which waits for the whole path with one timer (journal/link-emulation.md).
+ * The header counts as no bytes.
  */
 final class DelayHeader {
   /** No packet of the transport starts with this byte. */

@@ -1,5 +1,7 @@
 package io.balticrelay.testbed.firewall;
 
+import io.balticrelay.testbed.workload.LinkQueue;
+import java.net.Inet6Address;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.transport.Sockets;
 import io.netty.buffer.ByteBuf;
@@ -24,14 +26,17 @@ import org.slf4j.LoggerFactory;
 /** Passes one socket's packets over the access link and through the NAT, which is outermost. */
 @SuppressWarnings({"FutureReturnValueIgnored", "NullAway.Init"}) // handlerAdded initializes.
 final class FirewallHandler extends ChannelDuplexHandler {
+  private static final int IPV4_UDP_HEADER_BYTES = 28;
+  private static final int IPV6_UDP_HEADER_BYTES = 48;
+
   private final Firewall firewall;
   private final NatTable nat;
   private final SplittableRandom random;
   private final Map<Integer, ChannelFuture> externalSockets = new HashMap<>();
   private final List<ChannelOutboundInvoker> socketsToFlush = new ArrayList<>();
+  private final LinkQueue uplink = new LinkQueue();
   private ChannelHandlerContext context;
-  private LinkQueue uplink;
-  private LinkQueue downlink;
+  private Downlink downlink;
   private boolean hasDeliveredPacket;
 
   FirewallHandler(Firewall firewall, long lossSeed) {
@@ -44,26 +49,18 @@ final class FirewallHandler extends ChannelDuplexHandler {
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
     firewall.eventLoop = context.channel().eventLoop();
-    uplink = new LinkQueue(context.executor(), this::sendThroughNat, this::flushSockets);
-    downlink = new LinkQueue(context.executor(), this::deliverPacket, this::completeDelivery);
+    downlink = new Downlink(context.executor(), this::deliverPacket, this::completeDelivery);
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    uplink.clear();
     downlink.clear();
   }
 
-  /** Lets the packets on the uplink, which a real network would still deliver, leave first. */
   @Override
   public void close(ChannelHandlerContext context, ChannelPromise promise) {
-    Runnable closeSockets =
-        () -> {
-          uplink.clear();
-          externalSockets.values().forEach(binding -> binding.channel().close());
-          context.close(promise);
-        };
-    context.executor().schedule(closeSockets, uplink.getDrainNanos(), TimeUnit.NANOSECONDS);
+    externalSockets.values().forEach(binding -> binding.channel().close());
+    context.close(promise);
   }
 
   @Override
@@ -77,11 +74,23 @@ final class FirewallHandler extends ChannelDuplexHandler {
       packet.release();
       return;
     }
-    int ipBytes = LinkQueue.getIpBytes(packet, packet.recipient());
-    DatagramPacket marked = DelayHeader.prepend(context.alloc(), packet, link.delayMillis());
-    if (uplink.offerPacket(marked, ipBytes, link.getUpBytesPerSecond(), 0)) {
-      firewall.sentBytes.addAndGet(ipBytes);
+    int ipBytes = getIpBytes(packet, packet.recipient());
+    long nowMicros = System.nanoTime() / 1000;
+    uplink.setBytesPerSecond(link.getUpBytesPerSecond());
+    long departureMicros = uplink.enqueue(nowMicros, ipBytes);
+    if (departureMicros == LinkQueue.DROPPED) {
+      packet.release();
+      return;
     }
+    firewall.sentBytes.addAndGet(ipBytes);
+    double delayMillis = (departureMicros - nowMicros) / 1e3 + link.delayMillis();
+    sendThroughNat(DelayHeader.prepend(context.alloc(), packet, delayMillis));
+  }
+
+  private static int getIpBytes(DatagramPacket packet, InetSocketAddress remote) {
+    boolean isIpv6 = remote.getAddress() instanceof Inet6Address;
+    return packet.content().readableBytes()
+        + (isIpv6 ? IPV6_UDP_HEADER_BYTES : IPV4_UDP_HEADER_BYTES);
   }
 
   @Override
@@ -182,11 +191,15 @@ final class FirewallHandler extends ChannelDuplexHandler {
     }
     AccessLink link = firewall.link;
     double delayMillis = link.delayMillis() + DelayHeader.readDelayMillis(packet.content());
-    int ipBytes = LinkQueue.getIpBytes(packet, packet.sender());
-    boolean isDelayed = delayMillis > 0 || link.downMbitPerSecond() != AccessLink.NO_CAP;
-    DatagramPacket queued = isDelayed ? copyAndRelease(packet) : packet;
-    if (downlink.offerPacket(queued, ipBytes, link.getDownBytesPerSecond(), delayMillis)) {
-      firewall.receivedBytes.addAndGet(ipBytes);
+    int ipBytes = getIpBytes(packet, packet.sender());
+    if (delayMillis == 0 && link.downMbitPerSecond() == AccessLink.NO_CAP) {
+      deliverPacket(packet, ipBytes);
+    } else {
+      downlink.offerPacket(
+          copyAndRelease(packet),
+          ipBytes,
+          (long) (delayMillis * 1e3),
+          link.getDownBytesPerSecond());
     }
   }
 
@@ -198,7 +211,8 @@ final class FirewallHandler extends ChannelDuplexHandler {
     return result;
   }
 
-  private void deliverPacket(DatagramPacket packet) {
+  private void deliverPacket(DatagramPacket packet, int ipBytes) {
+    firewall.receivedBytes.addAndGet(ipBytes);
     hasDeliveredPacket = true;
     context.fireChannelRead(packet);
   }

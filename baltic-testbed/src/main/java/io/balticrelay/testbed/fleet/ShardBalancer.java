@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.fleet;
 
+import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceState;
@@ -21,7 +22,10 @@ final class ShardBalancer {
   private static final int PHONE_LOAD = 2;
   private static final int LAPTOP_LOAD = 3;
   private static final int CONTACT_LOAD = 6;
-  private static final int RETURN_LOAD = 6;
+  private static final int PROCESS_START_LOAD = 2;
+
+  /** Catching up on this many messages is one unit of load, in the period and in the next. */
+  private static final int MISSING_MESSAGES_PER_LOAD = 8_000;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or exposed.
   private record DeviceLoad(int device, int[] loadByPeriod, int totalLoad) {}
@@ -73,15 +77,36 @@ final class ShardBalancer {
     int onlineLoad = device.isPublic() ? CONTACT_LOAD : classLoad;
     long periodMicros = workload.getDurationMicros() / PERIOD_COUNT + 1;
     int[] loadByPeriod = new int[PERIOD_COUNT];
+    int[] returnLoadByPeriod = new int[PERIOD_COUNT + 1];
     boolean wasOnline = device.isOnline();
+    long syncedUntilMicros = device.syncedUntilMicros();
     for (DeviceState state : workload.computeStates(device.index())) {
       int period = (int) (Math.max(0, state.startMicros()) / periodMicros);
       int load = state.isOnline() ? onlineLoad : 0;
-      int peakLoad = state.isOnline() && !wasOnline ? load + RETURN_LOAD : load;
-      loadByPeriod[period] = Math.max(loadByPeriod[period], peakLoad);
+      loadByPeriod[period] = Math.max(loadByPeriod[period], load);
       Arrays.fill(loadByPeriod, period + 1, PERIOD_COUNT, load);
+      if (wasOnline) {
+        syncedUntilMicros = state.startMicros();
+      } else if (state.isOnline()) {
+        int catchUpLoad =
+            countMissingMessages(workload, state, syncedUntilMicros) / MISSING_MESSAGES_PER_LOAD;
+        returnLoadByPeriod[period] += PROCESS_START_LOAD + catchUpLoad;
+        returnLoadByPeriod[period + 1] += catchUpLoad;
+      }
       wasOnline = state.isOnline();
     }
+    Arrays.setAll(loadByPeriod, period -> loadByPeriod[period] + returnLoadByPeriod[period]);
     return new DeviceLoad(device.index(), loadByPeriod, Arrays.stream(loadByPeriod).sum());
+  }
+
+  private static int countMissingMessages(
+      Workload workload, DeviceState state, long syncedUntilMicros) {
+    int missingCount = 0;
+    for (int channel : state.channels()) {
+      ChannelMessages messages = workload.getMessages(channel);
+      missingCount +=
+          messages.countBefore(state.startMicros()) - messages.countBefore(syncedUntilMicros);
+    }
+    return missingCount;
   }
 }

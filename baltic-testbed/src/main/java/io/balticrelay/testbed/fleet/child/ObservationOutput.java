@@ -16,7 +16,8 @@ final class ObservationOutput {
   /** The space that one observation may need. */
   private static final int MAX_OBSERVATION_BYTES = 64 * 1024;
 
-  private static final int BATCH_DELAY_MILLIS = 10;
+  /** A kill loses the observations of at most this time. Each batch wakes three threads. */
+  private static final int BATCH_DELAY_MILLIS = 100;
 
   private final RunClock clock;
   private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES).position(Integer.BYTES);

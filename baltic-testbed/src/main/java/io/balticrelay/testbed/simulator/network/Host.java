@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator.network;
 
+import io.balticrelay.testbed.workload.LinkQueue;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.simulator.engine.EventLoop;
 import io.balticrelay.testbed.workload.AccessLink;

@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator.network;
 
+import io.balticrelay.testbed.workload.LinkQueue;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

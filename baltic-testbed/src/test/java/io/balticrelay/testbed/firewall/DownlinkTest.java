@@ -13,23 +13,25 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class LinkQueueTest {
+class DownlinkTest {
   private static final int PACKET_BYTES = 1000;
   private static final double ONE_PACKET_PER_MILLISECOND = 1e6;
 
   private final EmbeddedChannel clock = new EmbeddedChannel();
   private final List<DatagramPacket> released = new ArrayList<>();
-  private LinkQueue queue;
+  private Downlink downlink;
 
   @BeforeEach
-  void createQueue() {
+  void createDownlink() {
     clock.freezeTime();
-    queue = new LinkQueue(clock.eventLoop(), released::add, () -> {});
+    downlink = new Downlink(clock.eventLoop(), (packet, ipBytes) -> released.add(packet), () -> {});
   }
 
-  private boolean offerPacket(double bytesPerSecond, double delayMillis) {
-    DatagramPacket packet = new DatagramPacket(Unpooled.EMPTY_BUFFER, new InetSocketAddress(1));
-    return queue.offerPacket(packet, PACKET_BYTES, bytesPerSecond, delayMillis);
+  private DatagramPacket offerPacket(int senderPort, double bytesPerSecond, int transitMillis) {
+    DatagramPacket packet =
+        new DatagramPacket(Unpooled.EMPTY_BUFFER, null, new InetSocketAddress(senderPort));
+    downlink.offerPacket(packet, PACKET_BYTES, transitMillis * 1000L, bytesPerSecond);
+    return packet;
   }
 
   private void advanceMillis(int millis) {
@@ -39,24 +41,24 @@ class LinkQueueTest {
 
   @Test
   void dropsWhatExceedsOneHundredMillisecondsAndReleasesTheRestAtTheRate() {
-    int acceptedCount = 0;
     for (int index = 0; index < 500; index++) {
-      acceptedCount += offerPacket(ONE_PACKET_PER_MILLISECOND, 25) ? 1 : 0;
+      offerPacket(1, ONE_PACKET_PER_MILLISECOND, 25);
     }
 
-    assertThat(acceptedCount).isEqualTo(101);
     advanceMillis(25);
     assertThat(released).isEmpty();
     advanceMillis(50);
     assertThat(released).hasSizeBetween(48, 52); // Half a tick either way.
     advanceMillis(54);
     assertThat(released).hasSize(101);
+    advanceMillis(1000);
+    assertThat(released).hasSize(101);
   }
 
   @Test
   void releasesPacketWithShorterDelayFirst() {
-    offerPacket(AccessLink.NO_CAP, 300);
-    offerPacket(AccessLink.NO_CAP, 20);
+    offerPacket(1, AccessLink.NO_CAP, 300);
+    offerPacket(2, AccessLink.NO_CAP, 20);
 
     advanceMillis(21);
     assertThat(released).hasSize(1);
@@ -65,9 +67,23 @@ class LinkQueueTest {
   }
 
   @Test
-  void passesPacketsOfIdealLinkAtOnce() {
-    offerPacket(AccessLink.NO_CAP, 0);
+  void keepsTheOrderOfOneSender() {
+    DatagramPacket first = offerPacket(1, AccessLink.NO_CAP, 55);
+    DatagramPacket second = offerPacket(1, AccessLink.NO_CAP, 50);
 
+    advanceMillis(53);
+    assertThat(released).isEmpty();
+    advanceMillis(3);
+    assertThat(released).containsExactly(first, second);
+  }
+
+  @Test
+  void delaysPacketOfSlowLinkByItsTransmissionTime() {
+    offerPacket(1, ONE_PACKET_PER_MILLISECOND / 40, 10);
+
+    advanceMillis(49);
+    assertThat(released).isEmpty();
+    advanceMillis(2);
     assertThat(released).hasSize(1);
   }
 }

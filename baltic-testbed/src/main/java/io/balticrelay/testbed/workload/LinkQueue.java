@@ -1,10 +1,9 @@
-package io.balticrelay.testbed.simulator.network;
+package io.balticrelay.testbed.workload;
 
 /** One direction of an access link: a first-in, first-out queue with tail drop. */
-final class LinkQueue {
-  static final long DROPPED = Long.MIN_VALUE;
+public final class LinkQueue {
+  public static final long DROPPED = Long.MIN_VALUE;
 
-  /** The two limits match those of the firewall in front of real processes. */
   private static final long MAX_DELAY_MICROS = 100_000;
 
   /** A slow link still queues this much. */
@@ -14,16 +13,16 @@ final class LinkQueue {
   private double busyUntilMicros = Double.NEGATIVE_INFINITY;
   private long byteCount;
 
-  void setBytesPerSecond(double bytesPerSecond) {
+  public void setBytesPerSecond(double bytesPerSecond) {
     microsPerByte = 1e6 / bytesPerSecond;
   }
 
-  double getMicrosPerByte() {
+  public double getMicrosPerByte() {
     return microsPerByte;
   }
 
   /** Returns the time at which {@code ipBytes} will have left the queue, or {@link #DROPPED}. */
-  long enqueue(long nowMicros, int ipBytes) {
+  public long enqueue(long nowMicros, int ipBytes) {
     double startMicros = Math.max((double) nowMicros, busyUntilMicros);
     if (startMicros - nowMicros > Math.max(MAX_DELAY_MICROS, MIN_CAPACITY_BYTES * microsPerByte)) {
       return DROPPED;
@@ -33,11 +32,11 @@ final class LinkQueue {
     return (long) Math.ceil(busyUntilMicros);
   }
 
-  boolean isIdle(long nowMicros) {
+  public boolean isIdle(long nowMicros) {
     return busyUntilMicros + 1 < nowMicros;
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return byteCount;
   }
 }
