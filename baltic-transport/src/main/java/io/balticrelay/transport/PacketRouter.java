@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -41,7 +42,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
   private final RecentMap<InetSocketAddress> earlySources = new RecentMap<>(MAX_EARLY_SOURCE_COUNT);
 
   private final Runnable flushTask = this::flushTurn;
-  private final AckDelay ackDelay = new AckDelay(flushTask);
+  private final AckDelay ackDelay;
 
   @SuppressWarnings("NullAway.Init") // Set when the pipeline is built.
   private ChannelHandlerContext context;
@@ -51,7 +52,8 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
 
   private boolean isFlushPending;
 
-  PacketRouter(ConnectionTable connections, Acceptor acceptor) {
+  PacketRouter(EventLoop eventLoop, ConnectionTable connections, Acceptor acceptor) {
+    ackDelay = new AckDelay(eventLoop, flushTask);
     this.connections = connections;
     this.acceptor = acceptor;
   }
@@ -192,7 +194,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
             ackDelay.endWait();
           }
         }
-        if (!ackDelay.tryWait(context.executor())) {
+        if (!ackDelay.tryWait()) {
           completeCodecReads();
         }
       } while (!connectionsToFlush.isEmpty());

@@ -42,7 +42,7 @@ public final class QuicTransport implements Transport {
   private final Function<ByteBuffer, Frame> frameDecoder;
   private final CredentialTrustManager trustManager;
   private final ConnectionTable connections = new ConnectionTable(System::nanoTime);
-  private final PacketRouter router = new PacketRouter(connections, this::acceptSignaling);
+  private final PacketRouter router;
   private final ConnectionEvents events = new ConnectionEvents();
   private final SecureRandom random = new SecureRandom();
   private @Nullable Listener listener;
@@ -55,6 +55,7 @@ public final class QuicTransport implements Transport {
   private QuicTransport(
       EventLoop eventLoop, DeviceKeys keys, Function<ByteBuffer, Frame> frameDecoder) {
     this.eventLoop = eventLoop;
+    router = new PacketRouter(eventLoop, connections, this::acceptSignaling);
     this.frameDecoder = frameDecoder;
     trustManager = new CredentialTrustManager(keys.isTrusted());
   }

@@ -2,6 +2,7 @@ package io.balticrelay.testbed.fleet;
 
 import io.balticrelay.testbed.fleet.child.Command;
 import io.balticrelay.testbed.fleet.child.CommandCodec;
+import io.balticrelay.testbed.fleet.child.ObservationOutput;
 import io.balticrelay.testbed.fleet.child.SerialExecutor;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -92,7 +93,12 @@ final class ChildProcess {
   private void readBatches(Listener listener) throws IOException {
     try (DataInputStream input = new DataInputStream(process.getInputStream())) {
       while (true) {
-        byte[] batch = new byte[input.readInt()];
+        int batchBytes = input.readInt();
+        if (batchBytes < 0 || batchBytes > ObservationOutput.BUFFER_BYTES) {
+          throw new IOException(
+              "the standard output of process " + process.pid() + " holds text, not observations");
+        }
+        byte[] batch = new byte[batchBytes];
         input.readFully(batch);
         listener.onBatch(batch);
       }

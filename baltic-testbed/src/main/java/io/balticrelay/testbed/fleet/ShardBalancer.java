@@ -1,9 +1,10 @@
 package io.balticrelay.testbed.fleet;
 
-import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceState;
+import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,16 +17,17 @@ import java.util.List;
  * period of the run. It places the heaviest device first, where it overlaps the least load.
  */
 final class ShardBalancer {
-  private static final int PERIOD_COUNT = 24;
+  private static final int PERIOD_COUNT = 48;
 
   // Relative CPU use while online; see journal/fleet-scale.md.
   private static final int PHONE_LOAD = 2;
   private static final int LAPTOP_LOAD = 3;
   private static final int CONTACT_LOAD = 6;
-  private static final int PROCESS_START_LOAD = 2;
+  private static final int RETURN_LOAD = 20;
 
-  /** Catching up on this many messages is one unit of load, in the period and in the next. */
-  private static final int MISSING_MESSAGES_PER_LOAD = 8_000;
+  // On a shared core, a return lasts for the process's start and the time of its missing messages.
+  private static final long PROCESS_START_MICROS = 4 * Micros.SECOND;
+  private static final long MICROS_PER_MISSING_MESSAGE = 170;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or exposed.
   private record DeviceLoad(int device, int[] loadByPeriod, int totalLoad) {}
@@ -77,7 +79,7 @@ final class ShardBalancer {
     int onlineLoad = device.isPublic() ? CONTACT_LOAD : classLoad;
     long periodMicros = workload.getDurationMicros() / PERIOD_COUNT + 1;
     int[] loadByPeriod = new int[PERIOD_COUNT];
-    int[] returnLoadByPeriod = new int[PERIOD_COUNT + 1];
+    int[] returnLoadByPeriod = new int[PERIOD_COUNT];
     boolean wasOnline = device.isOnline();
     long syncedUntilMicros = device.syncedUntilMicros();
     for (DeviceState state : workload.computeStates(device.index())) {
@@ -88,15 +90,27 @@ final class ShardBalancer {
       if (wasOnline) {
         syncedUntilMicros = state.startMicros();
       } else if (state.isOnline()) {
-        int catchUpLoad =
-            countMissingMessages(workload, state, syncedUntilMicros) / MISSING_MESSAGES_PER_LOAD;
-        returnLoadByPeriod[period] += PROCESS_START_LOAD + catchUpLoad;
-        returnLoadByPeriod[period + 1] += catchUpLoad;
+        long durationMicros =
+            PROCESS_START_MICROS
+                + MICROS_PER_MISSING_MESSAGE
+                    * countMissingMessages(workload, state, syncedUntilMicros);
+        addReturnLoad(returnLoadByPeriod, periodMicros, state.startMicros(), durationMicros);
       }
       wasOnline = state.isOnline();
     }
     Arrays.setAll(loadByPeriod, period -> loadByPeriod[period] + returnLoadByPeriod[period]);
     return new DeviceLoad(device.index(), loadByPeriod, Arrays.stream(loadByPeriod).sum());
+  }
+
+  /** Adds {@link #RETURN_LOAD} to each period in proportion to its overlap with the return. */
+  private static void addReturnLoad(
+      int[] loadByPeriod, long periodMicros, long startMicros, long durationMicros) {
+    for (int period = 0; period < PERIOD_COUNT; period++) {
+      long overlapMicros =
+          Math.min(startMicros + durationMicros, (period + 1) * periodMicros)
+              - Math.max(startMicros, period * periodMicros);
+      loadByPeriod[period] += (int) (RETURN_LOAD * Math.max(0, overlapMicros) / periodMicros);
+    }
   }
 
   private static int countMissingMessages(

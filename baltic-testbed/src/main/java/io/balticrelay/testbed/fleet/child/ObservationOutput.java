@@ -10,8 +10,9 @@ import java.util.function.Consumer;
  * Writes a child's observations in batches, each an int length and whole observations. A writer
  * blocks only while the buffer is full. Thread-safe.
  */
-final class ObservationOutput {
-  private static final int BUFFER_BYTES = 256 * 1024;
+public final class ObservationOutput {
+  /** The limit of a batch. */
+  public static final int BUFFER_BYTES = 256 * 1024;
 
   /** The space that one observation may need. */
   private static final int MAX_OBSERVATION_BYTES = 64 * 1024;
