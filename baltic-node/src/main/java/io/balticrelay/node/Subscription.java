@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscription implements AutoCloseable {
   private static final int MAX_BATCH_MESSAGE_COUNT = 1024;
-  private static final int MAX_BATCH_PAYLOAD_BYTES = 256 * 1024;
+  private static final int MAX_BATCH_PAYLOAD_BYTES = 512 * 1024;
 
   private final Supplier<ChannelReader> readerSupplier;
   private final Executor diskExecutor;

@@ -8,16 +8,21 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The application's view of a channel: its durable messages, by offset. Thread-safe. Reads block on
- * the disk, and hold no descriptor between calls.
+ * the disk. One descriptor stays open between them.
  */
 public final class ChannelReader {
   private final Disk disk;
   private final SegmentDirectory directory;
   private final LongConsumer damageHandler;
   private volatile Snapshot snapshot = new Snapshot(new MessageSlots(), 0);
+
+  // Guarded by this. Opening the segment would be most of the cost of reading one live message.
+  private @Nullable RecordReader idleReader;
+  private boolean isClosed;
 
   ChannelReader(Disk disk, SegmentDirectory directory, LongConsumer damageHandler) {
     this.disk = disk;
@@ -41,34 +46,21 @@ public final class ChannelReader {
     if (afterOffset < 0) {
       throw new IllegalArgumentException("afterOffset must not be negative, got " + afterOffset);
     }
-    Snapshot visible = snapshot;
-    List<StoredMessage> messages = new ArrayList<>();
-    long payloadBytes = 0;
-    try (RecordReader reader = new RecordReader(disk, directory)) {
-      RecordCursor cursor = new RecordCursor(reader);
-      for (long slot = afterOffset;
-          slot < visible.messageCount() && messages.size() < maxCount;
-          slot++) {
-        MessageLocation location = visible.slots().getLocation((int) slot);
-        payloadBytes += location.payloadBytes();
-        if (payloadBytes > maxPayloadBytes && !messages.isEmpty()) {
-          break;
+    try {
+      RecordReader reader = takeIdleReader();
+      boolean isReusable = false;
+      try {
+        List<StoredMessage> messages = new ArrayList<>();
+        isReusable = readMessages(reader, afterOffset, maxCount, maxPayloadBytes, messages);
+        return messages;
+      } finally {
+        if (!isReusable || !offerIdleReader(reader)) {
+          reader.close();
         }
-        RecordBody body = cursor.readRecord(location);
-        if (body == null) {
-          damageHandler.accept(location.position());
-          break;
-        }
-        MessageRange range = body.range();
-        Post post = range.posts().get(location.index());
-        long sequence = range.firstSequence() + location.index();
-        messages.add(
-            new StoredMessage(slot + 1, range.author(), sequence, post.id(), post.payload()));
       }
     } catch (IOException e) {
       throw Disk.createFailure("read messages", directory.getPath(), e);
     }
-    return messages;
   }
 
   /**
@@ -104,6 +96,60 @@ public final class ChannelReader {
   /** Makes the first {@code messageCount} delivered messages of {@code slots} visible. */
   void publishMessages(MessageSlots slots, int messageCount) {
     snapshot = new Snapshot(slots, messageCount);
+  }
+
+  /** Releases the descriptor that is kept between reads. Later reads keep none. */
+  synchronized void close() throws IOException {
+    isClosed = true;
+    takeIdleReader().close();
+  }
+
+  /** Adds the messages to {@code target}. Returns false if it has stopped at a damaged one. */
+  private boolean readMessages(
+      RecordReader reader,
+      long afterOffset,
+      int maxCount,
+      int maxPayloadBytes,
+      List<StoredMessage> target)
+      throws IOException {
+    Snapshot visible = snapshot;
+    RecordCursor cursor = new RecordCursor(reader);
+    long payloadBytes = 0;
+    for (long slot = afterOffset;
+        slot < visible.messageCount() && target.size() < maxCount;
+        slot++) {
+      MessageLocation location = visible.slots().getLocation((int) slot);
+      // A result that ended inside a record would make the next call read that record again.
+      int nextBytes = location.index() == 0 ? location.bodyBytes() : location.payloadBytes();
+      if (payloadBytes + nextBytes > maxPayloadBytes && !target.isEmpty()) {
+        break;
+      }
+      payloadBytes += location.payloadBytes();
+      RecordBody body = cursor.readRecord(location);
+      if (body == null) {
+        damageHandler.accept(location.position());
+        return false;
+      }
+      MessageRange range = body.range();
+      Post post = range.posts().get(location.index());
+      long sequence = range.firstSequence() + location.index();
+      target.add(new StoredMessage(slot + 1, range.author(), sequence, post.id(), post.payload()));
+    }
+    return true;
+  }
+
+  private synchronized RecordReader takeIdleReader() {
+    RecordReader reader = idleReader;
+    idleReader = null;
+    return reader != null ? reader : new RecordReader(disk, directory, 1);
+  }
+
+  private synchronized boolean offerIdleReader(RecordReader reader) {
+    if (isClosed || idleReader != null) {
+      return false;
+    }
+    idleReader = reader;
+    return true;
   }
 
   private record Snapshot(MessageSlots slots, int messageCount) {}

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One channel's segment log. Any thread may open it; then the protocol thread owns it. */
 final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
+  /** One author's messages are spread over all segments. */
+  private static final int MAX_SERVED_FILE_COUNT = 8;
+
   private final ChannelId channel;
   private final StoreContext context;
   private final SegmentDirectory directory;
@@ -35,7 +38,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     this.channel = channel;
     this.context = context;
     directory = new SegmentDirectory(SegmentDirectory.getChannelPath(context.directory(), channel));
-    recordReader = new RecordReader(context.disk(), directory);
+    recordReader = new RecordReader(context.disk(), directory, MAX_SERVED_FILE_COUNT);
     channelReader = new ChannelReader(context.disk(), directory, this::reportDamage);
     loadLog();
   }
@@ -175,6 +178,8 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   public void close() throws IOException {
     try (recordReader) {
       writer.close();
+    } finally {
+      channelReader.close();
     }
   }
 
@@ -214,7 +219,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     MessageSlots slots = index.getSlots();
     boolean hasDamage = false;
     // A new reader, because the cached descriptors may be of a file that has been deleted.
-    try (RecordReader reader = new RecordReader(context.disk(), directory)) {
+    try (RecordReader reader = new RecordReader(context.disk(), directory, 1)) {
       RecordCursor cursor = new RecordCursor(reader);
       for (int slot = slots.getLowestSlot(); slot < slots.getDeliveredCount(); slot++) {
         MessageLocation location = slots.getLocation(slot);

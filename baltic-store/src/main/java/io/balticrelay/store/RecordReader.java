@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
  * interrupt closes a {@link FileChannel} for all its users.
  */
 final class RecordReader implements Closeable {
-  private static final int MAX_OPEN_FILE_COUNT = 8;
-
   private final Disk disk;
   private final SegmentDirectory directory;
+  private final int maxOpenFileCount;
   private final Map<Long, FileChannel> filesByStartPosition = new LinkedHashMap<>();
 
-  RecordReader(Disk disk, SegmentDirectory directory) {
+  RecordReader(Disk disk, SegmentDirectory directory, int maxOpenFileCount) {
     this.disk = disk;
     this.directory = directory;
+    this.maxOpenFileCount = maxOpenFileCount;
   }
 
   /**
@@ -58,7 +58,7 @@ final class RecordReader implements Closeable {
   private FileChannel getFile(long startPosition) throws IOException {
     FileChannel file = filesByStartPosition.get(startPosition);
     if (file == null) {
-      if (filesByStartPosition.size() == MAX_OPEN_FILE_COUNT) {
+      if (filesByStartPosition.size() == maxOpenFileCount) {
         closeOldestFile();
       }
       file = disk.openFile(directory.getSegmentPath(startPosition), StandardOpenOption.READ);

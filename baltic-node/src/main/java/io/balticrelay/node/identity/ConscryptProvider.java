@@ -17,6 +17,7 @@ final class ConscryptProvider implements CryptoProvider {
   private static final String ALGORITHM = "Ed25519";
 
   private final Provider provider = Conscrypt.newProvider();
+  private final ThreadLocal<Signature> signatures = ThreadLocal.withInitial(this::createSignature);
 
   /** Loads the native library, and returns whether this platform has one. */
   static boolean isAvailable() {
@@ -28,7 +29,7 @@ final class ConscryptProvider implements CryptoProvider {
     PrivateKey key = new OpenSslEdDsaPrivateKey(privateKey);
     return message -> {
       try {
-        Signature signer = Signature.getInstance(ALGORITHM, provider);
+        Signature signer = createSignature();
         signer.initSign(key);
         signer.update(message);
         return signer.sign();
@@ -41,14 +42,12 @@ final class ConscryptProvider implements CryptoProvider {
   @Override
   public boolean verifySignature(byte[] publicKey, byte[] message, byte[] signature) {
     try {
-      Signature verifier = Signature.getInstance(ALGORITHM, provider);
+      Signature verifier = signatures.get();
       verifier.initVerify(new OpenSslEdDsaPublicKey(publicKey));
       verifier.update(message);
       return verifier.verify(signature);
     } catch (InvalidKeyException | SignatureException | IllegalArgumentException e) {
       return false;
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Conscrypt has no Ed25519", e);
     }
   }
 
@@ -58,6 +57,14 @@ final class ConscryptProvider implements CryptoProvider {
       return MessageDigest.getInstance("SHA-256", provider);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("Conscrypt has no SHA-256", e);
+    }
+  }
+
+  private Signature createSignature() {
+    try {
+      return Signature.getInstance(ALGORITHM, provider);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Conscrypt has no Ed25519", e);
     }
   }
 }

@@ -15,7 +15,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies ranges on worker threads, and reports the results in the order of the calls. */
+/**
+ * Verifies ranges on worker threads, and a lone message on the protocol thread. Reports the results
+ * in the order of the calls.
+ */
 public final class DeviceAuthenticator implements Authenticator {
   private final DeviceIdentity identity;
   private final Executor protocolExecutor;
@@ -53,8 +56,11 @@ public final class DeviceAuthenticator implements Authenticator {
   public void verify(
       ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
     Verification verification = new Verification(callback);
+    // Waking a worker, and then this thread again, costs as much as checking one signature.
+    boolean isLoneMessage = verifications.isEmpty() && range.posts().size() == 1;
+    Executor executor = isLoneMessage ? Runnable::run : workerExecutor;
     verifications.add(verification);
-    workerExecutor.execute(
+    executor.execute(
         () -> {
           try {
             verification.result = identity.verifyRange(channel, range, author);

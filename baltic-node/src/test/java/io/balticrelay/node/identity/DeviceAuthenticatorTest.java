@@ -94,6 +94,21 @@ class DeviceAuthenticatorTest {
   }
 
   @Test
+  void verifiesLoneMessageWithoutWorkerAndReportsLater() {
+    MessageRange range = author.signRange(CHANNEL, 1, Hash.ZERO, posts.subList(0, 1)).range();
+    List<Boolean> results = new ArrayList<>();
+    for (ChannelId channel : List.of(CHANNEL, new ChannelId(2))) {
+      int previousCount = results.size();
+      authenticator.verify(
+          channel, range, author.getCredential(), result -> results.add(result != null));
+      assertThat(results).hasSize(previousCount);
+      protocolTasks.remove().run();
+    }
+    assertThat(workerTasks).isEmpty();
+    assertThat(results).containsExactly(true, false);
+  }
+
+  @Test
   void providersAgree() {
     Assumptions.assumeTrue(ConscryptProvider.isAvailable());
     byte[] message = {1, 2, 3};

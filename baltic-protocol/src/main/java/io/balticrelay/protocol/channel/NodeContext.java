@@ -24,6 +24,7 @@ public final class NodeContext {
   private final Map<Counter, long[]> counters = new EnumMap<>(Counter.class);
   private final AccessLinkMonitor accessLink = new AccessLinkMonitor();
   private final Alarm syncAlarm;
+  private long lastSyncMillis;
   private boolean isSyncRunning;
   private boolean hasUnsyncedWrites;
 
@@ -94,11 +95,18 @@ public final class NodeContext {
 
   /** Makes the writes so far durable, and so delivers them, with one sync running at a time. */
   public void requestSync() {
+    syncAlarm.cancel();
     hasUnsyncedWrites = isSyncRunning;
     if (!isSyncRunning) {
       isSyncRunning = true;
+      lastSyncMillis = getTimeMillis();
       ports.store().sync(this::onSynced);
     }
+  }
+
+  /** Like {@link #requestSync}, but no sooner than {@code intervalMillis} after the last sync. */
+  public void requestThrottledSync(int intervalMillis) {
+    syncAlarm.scheduleWithin(Math.max(0, lastSyncMillis + intervalMillis - getTimeMillis()));
   }
 
   private void onSynced(@Nullable StoreException failure) {

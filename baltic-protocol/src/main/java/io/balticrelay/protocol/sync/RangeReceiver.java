@@ -18,6 +18,12 @@ public final class RangeReceiver {
   /** The limit on pushes in verification. Further ones are dropped and requested later. */
   private static final int MAX_VERIFYING_PUSH_BYTES = 2 * 1024 * 1024;
 
+  /** A sync for each range costs more CPU time than its verification (journal/node-cpu.md). */
+  private static final int BULK_SYNC_INTERVAL_MILLIS = 100;
+
+  /** The last messages of a backlog are synced without a delay. */
+  private static final int MAX_TAIL_COUNT = 256;
+
   private final Channel channel;
   private final NodeContext context;
   private final MissingFeeds missingFeeds;
@@ -112,7 +118,7 @@ public final class RangeReceiver {
     if (result == ChannelLog.AppendResult.APPENDED) {
       listener.onAppended(verified, incoming);
       missingFeeds.refreshFeed(incoming.range.author());
-      context.requestSync();
+      requestSync(incoming.origin);
       return;
     }
     if (result == ChannelLog.AppendResult.DUPLICATE) {
@@ -133,6 +139,14 @@ public final class RangeReceiver {
       } else if (piece != null && piece.detachedSequence == 0) {
         piece.detachedSequence = incoming.range.firstSequence();
       }
+    }
+  }
+
+  private void requestSync(IncomingRange.Origin origin) {
+    if (origin == IncomingRange.Origin.CATCH_UP && missingFeeds.getDueCount() > MAX_TAIL_COUNT) {
+      context.requestThrottledSync(BULK_SYNC_INTERVAL_MILLIS);
+    } else {
+      context.requestSync();
     }
   }
 

@@ -42,15 +42,18 @@ final class ChildLauncher {
 
   /** Starts a process for {@code nodeCount} nodes, with both compilers and short GC pauses. */
   ChildProcess launchShared(int firstDevice, int nodeCount) throws IOException {
+    long heapMegabytes = BASE_HEAP_MEGABYTES + (long) HEAP_MEGABYTES_PER_NODE * nodeCount;
     List<String> options =
         List.of(
             "-XX:-UseSerialGC",
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=30",
             "-XX:ParallelGCThreads=4",
+            "-XX:MaxNewSize=" + heapMegabytes / 2 + "m",
+            "-XX:MinHeapFreeRatio=40",
             "-XX:TieredStopAtLevel=4",
             "-XX:CICompilerCount=3",
-            "-Xmx" + (BASE_HEAP_MEGABYTES + (long) HEAP_MEGABYTES_PER_NODE * nodeCount) + "m");
+            "-Xmx" + heapMegabytes + "m");
     return launchChild(
         "devices-from-" + firstDevice, options, 1 + nodeCount / NODES_PER_EVENT_LOOP);
   }
