@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
  * does not wait for its old lease.
  */
 public final class SessionTable {
+  /** The period of heartbeats, which cost more packets than anything else on most links. */
+  public static final int HEARTBEAT_MILLIS = 2000;
+
   /** The silence after which a connection is dropped, before allowing for the round trip. */
-  public static final int LEASE_MILLIS = 4000;
+  public static final int LEASE_MILLIS = 5000;
+
+  /** Allows for the retransmissions of one heartbeat, and for a late timer at its sender. */
+  private static final int RESPONSIVE_MILLIS = HEARTBEAT_MILLIS + 1200;
 
   /** The lease while either end is congested: a new link would cost it more than waiting does. */
   private static final int CONGESTED_LEASE_MILLIS = 12_000;
@@ -38,11 +44,18 @@ public final class SessionTable {
   private final Map<MemberId, Session> links = new HashMap<>();
   private final Map<MemberId, Session> auxiliaries = new LinkedHashMap<>();
 
+  /** Time beyond this is a stall of this process, and does not count as a peer's silence. */
+  private long tickDueMillis;
+
   /** Creates a table that calls {@code closeListener} after any session has closed. */
   public SessionTable(LocalMember self, Consumer<Session> closeListener) {
     this.self = self;
     this.closeListener = closeListener;
     this.congestion = new CongestionDetector(self);
+  }
+
+  public void setTickDueMillis(long tickDueMillis) {
+    this.tickDueMillis = tickDueMillis;
   }
 
   /** Registers an established connection and greets its peer. */
@@ -147,9 +160,10 @@ public final class SessionTable {
     return congestion.isCongested();
   }
 
-  /** Returns whether {@code session} has not missed two heartbeats. */
+  /** Returns whether {@code session} has no overdue heartbeat. */
   public boolean isResponsive(Session session) {
-    return self.getTimeMillis() - session.getReceiveMillis() < LEASE_MILLIS / 2 + 500;
+    return Math.min(self.getTimeMillis(), tickDueMillis) - session.getReceiveMillis()
+        < RESPONSIVE_MILLIS;
   }
 
   /**

@@ -31,8 +31,10 @@ final class ContactDialer {
   private static final int MAX_CARRIER_DIAL_COUNT = 14;
   private static final int CONGESTED_CARRIER_DIAL_COUNT = 4;
 
-  private static final int REDIAL_MILLIS = 1500;
-  private static final int MAX_REDIAL_MILLIS = 6000;
+  /**
+   * With its jitter it stays below the dial timeout, so a silent contact is dialed without gaps.
+   */
+  private static final int REDIAL_MILLIS = DIAL_TIMEOUT_MILLIS / 2;
 
   /** A dial that takes longer continues, but another contact is tried as well. */
   private static final int DIAL_DUE_MILLIS = 1000;
@@ -40,10 +42,11 @@ final class ContactDialer {
   private static final int ENTRY_RACE_COUNT = 4;
   private static final int ENTRY_INTERVAL_MILLIS = 750;
 
-  /** After this long without a link the network is probably down, and rounds slow down. */
+  /**
+   * After this long without a link the network is probably down, and only one round runs at a time.
+   */
   private static final int EAGER_ENTRY_MILLIS = 30_000;
 
-  private static final int SLOW_ENTRY_INTERVAL_MILLIS = 3000;
   private static final int STANDBY_MILLIS = 90_000;
   private static final int STANDBY_RETRY_MILLIS = 5000;
   private static final int STANDBY_FREE_SLOT_COUNT = 6;
@@ -87,9 +90,9 @@ final class ContactDialer {
     dials.keySet().forEach(Connection::close);
     dials.clear();
     for (ContactDirectory.Entry entry : directory.getEntries()) {
-      entry.isSuspected = false;
-      if (entry.unansweredCount > 0) {
-        entry.forgetSilence();
+      if (entry.isSuspected) {
+        entry.isSuspected = false;
+        entry.retryMillis = 0;
       }
     }
     isolationStartMillis = self.getTimeMillis();
@@ -105,7 +108,7 @@ final class ContactDialer {
     }
     boolean isEager = nowMillis - isolationStartMillis < EAGER_ENTRY_MILLIS;
     if (nowMillis >= nextEntryMillis && !isLinkExpected) {
-      nextEntryMillis = nowMillis + (isEager ? ENTRY_INTERVAL_MILLIS : SLOW_ENTRY_INTERVAL_MILLIS);
+      nextEntryMillis = nowMillis + ENTRY_INTERVAL_MILLIS;
       List<ContactDirectory.Entry> entries = getDialableEntries();
       PeerDescriptor own = self.getDescriptor();
       entries.sort(
@@ -115,7 +118,7 @@ final class ContactDialer {
                   : ContactDirectory.getUsefulness(second, own)
                       - ContactDirectory.getUsefulness(first, own));
       coverChannelsFirst(entries);
-      dialFirst(entries, ENTRY_RACE_COUNT, Join.Purpose.ENTER);
+      dialFirst(entries, ENTRY_RACE_COUNT - (isEager ? 0 : dials.size()), Join.Purpose.ENTER);
     }
     return isEager && !dials.isEmpty();
   }
@@ -284,10 +287,7 @@ final class ContactDialer {
   private List<ContactDirectory.Entry> getDialableEntries() {
     Set<InetSocketAddress> busyAddresses = new HashSet<>();
     for (Dial dial : dials.values()) {
-      // The first packets of an old dial may have been lost, and QUIC backs off exponentially.
-      if (self.getTimeMillis() - dial.startMillis() < DIAL_TIMEOUT_MILLIS / 2) {
-        busyAddresses.add(dial.address());
-      }
+      busyAddresses.add(dial.address());
     }
     for (Session session : sessions.getAll()) {
       if (sessions.isResponsive(session) && !session.isRelayed()) {
@@ -306,11 +306,7 @@ final class ContactDialer {
         Math.max(0, Math.min(Math.min(limit, entries.size()), MAX_DIAL_COUNT - dials.size()));
     for (ContactDirectory.Entry entry : entries.subList(0, dialCount)) {
       entry.dialMillis = self.getTimeMillis();
-      // The silence may be overload, which repeated handshakes would prolong.
-      entry.retryMillis =
-          entry.dialMillis
-              + self.addJitter(
-                  Math.min(MAX_REDIAL_MILLIS, REDIAL_MILLIS * ++entry.unansweredCount));
+      entry.retryMillis = entry.dialMillis + self.addJitter(REDIAL_MILLIS);
       entry.isSuspected = true;
       startDial(new Dial(entry.address, entry, purpose, self.getTimeMillis()));
     }
@@ -369,7 +365,7 @@ final class ContactDialer {
     }
     replyMillis = self.getTimeMillis();
     if (dial.entry() != null) {
-      dial.entry().forgetSilence();
+      dial.entry().retryMillis = 0;
     }
     reply.contacts().forEach(directory::add);
     directory.trimEntries();

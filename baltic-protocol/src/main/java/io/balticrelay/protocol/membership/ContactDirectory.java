@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The contacts that this member knows: configured, met, or gossiped. It survives restarts. */
 final class ContactDirectory {
   private static final int CONTACT_CAPACITY = 512;
-  private static final int MEMBER_CAPACITY = 64;
+  private static final int MEMBER_CAPACITY = 128;
   private static final int SHARED_PER_CHANNEL_COUNT = 6;
   private static final int SHARED_RANDOM_COUNT = 8;
   private static final int MOVES_PER_SECOND = 1;
@@ -41,20 +41,12 @@ final class ContactDirectory {
     long dialMillis = -1;
     long retryMillis;
 
-    /** The dials since the contact last replied. */
-    int unansweredCount;
-
     /** Whether the last dial has not succeeded. */
     boolean isSuspected;
 
     Entry(InetSocketAddress address, boolean isConfigured) {
       this.address = address;
       this.isConfigured = isConfigured;
-    }
-
-    void forgetSilence() {
-      unansweredCount = 0;
-      retryMillis = 0;
     }
 
     boolean carries(ChannelId scope) {
@@ -136,9 +128,10 @@ final class ContactDirectory {
   }
 
   /**
-   * Returns contacts for {@code peer}: all for a contact, else a few, those of its channels first.
+   * Returns contacts for {@code peer}: those of its channels first. A joiner gets few, to keep its
+   * first reply short; a laptop on standby fills its directory, and a contact gets all.
    */
-  List<ContactRecord> selectFor(PeerDescriptor peer) {
+  List<ContactRecord> selectFor(PeerDescriptor peer, Join.Purpose purpose) {
     List<Entry> fresh = new ArrayList<>(entries.values());
     fresh.removeIf(
         entry ->
@@ -152,8 +145,9 @@ final class ContactDirectory {
       selected.addAll(
           self.pickSample(carriers, JoinReply.getShare(SHARED_PER_CHANNEL_COUNT, peer)));
     }
+    int randomCount = purpose == Join.Purpose.STANDBY ? MEMBER_CAPACITY : SHARED_RANDOM_COUNT;
     selected.addAll(
-        self.pickSample(fresh, peer.isPublic() ? JoinReply.MAX_ENTRY_COUNT : SHARED_RANDOM_COUNT));
+        self.pickSample(fresh, peer.isPublic() ? JoinReply.MAX_ENTRY_COUNT : randomCount));
     List<ContactRecord> records = new ArrayList<>();
     for (Entry entry : selected) {
       records.add(

@@ -61,13 +61,13 @@ final class ContactService {
     standbys.removeIf(standby -> standby.getRole() != Session.Role.SIGNALING);
     admitted.removeIf(other -> other.getRole() != Session.Role.SIGNALING);
     if (join.purpose() == Join.Purpose.STANDBY && standbys.size() >= MAX_STANDBY_COUNT) {
-      refuseJoin(session, joiner, self.addJitter(STANDBY_RETRY_MILLIS));
+      refuseJoin(session, joiner, join, self.addJitter(STANDBY_RETRY_MILLIS));
       return;
     }
     if (admitted.size() >= MAX_SIGNALING_COUNT
         || !budget.tryAcquire(
             self.getTimeMillis(), join.purpose() == Join.Purpose.ENTER && join.seniority() > 0)) {
-      refuseJoin(session, joiner, reserveRetryMillis());
+      refuseJoin(session, joiner, join, reserveRetryMillis());
       return;
     }
     self.incrementCounter(Counter.JOINS_ACCEPTED);
@@ -76,7 +76,8 @@ final class ContactService {
       standbys.add(session);
       session.keepOpenUntil(self.getTimeMillis() + MAX_STANDBY_MILLIS);
     }
-    session.send(new JoinReply(0, selectCandidates(joiner), directory.selectFor(joiner)));
+    session.send(
+        new JoinReply(0, selectCandidates(joiner), directory.selectFor(joiner, join.purpose())));
   }
 
   /**
@@ -91,9 +92,10 @@ final class ContactService {
     return self.addJitter(Math.max(MIN_JOIN_RETRY_MILLIS, (int) (lastRetryMillis - nowMillis)));
   }
 
-  private void refuseJoin(Session session, PeerDescriptor joiner, int retryAfterMillis) {
+  private void refuseJoin(Session session, PeerDescriptor joiner, Join join, int retryAfterMillis) {
     self.incrementCounter(Counter.JOINS_REFUSED);
-    session.send(new JoinReply(retryAfterMillis, List.of(), directory.selectFor(joiner)));
+    session.send(
+        new JoinReply(retryAfterMillis, List.of(), directory.selectFor(joiner, join.purpose())));
     if (session.getRole() == Session.Role.SIGNALING) {
       sessions.close(session);
     }

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -19,7 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderElection {
   /** A leader whose counter has not advanced for this long is dead, or in another component. */
-  private static final int TIMEOUT_MILLIS = 5000;
+  private static final int TIMEOUT_MILLIS = 6000;
+
+  /**
+   * The timeout once a neighbor has given the leader up. Counters reach members at different times,
+   * and each member that expired the leader alone would take itself for an island.
+   */
+  private static final int CONFIRMED_TIMEOUT_MILLIS = SessionTable.HEARTBEAT_MILLIS + 500;
 
   private static final int MAX_EXPIRED_COUNT = 8;
   private static final int RANK_CLASS_SHIFT = 28;
@@ -89,19 +96,28 @@ final class LeaderElection {
       if (state.isLeader()) {
         state.current = state.own;
       } else if (nowMillis - state.advanceMillis > TIMEOUT_MILLIS) {
-        if (state.expired.size() == MAX_EXPIRED_COUNT) {
-          state.expired.removeFirst();
-        }
-        state.expired.add(state.current);
-        setLeader(state, state.own);
+        expireLeader(state);
       }
     }
+  }
+
+  private void expireLeader(State state) {
+    if (state.expired.size() == MAX_EXPIRED_COUNT) {
+      state.expired.removeFirst();
+    }
+    state.expired.add(state.current);
+    setLeader(state, state.own);
   }
 
   void onBeacon(Beacon beacon) {
     State state = states.get(beacon.scope());
     if (state == null || beacon.leader().equals(self.getId())) {
       return;
+    }
+    if (!state.isLeader()
+        && beacon.comparePrecedence(state.current) > 0
+        && self.getTimeMillis() - state.advanceMillis > CONFIRMED_TIMEOUT_MILLIS) {
+      expireLeader(state);
     }
     int precedence = beacon.comparePrecedence(state.current);
     if (precedence == 0 && beacon.counter() > state.current.counter()) {

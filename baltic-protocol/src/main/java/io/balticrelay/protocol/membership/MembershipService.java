@@ -42,6 +42,7 @@ public final class MembershipService implements Membership, Overlay, Components.
   private Scheduler.@Nullable Timer maintenanceTimer;
   private boolean isMaintenanceImminent;
   private long tickDueMillis;
+  private long nextHeartbeatMillis;
   private long tickCount;
 
   /** Creates an offline member. {@link #start} must follow. */
@@ -90,6 +91,7 @@ public final class MembershipService implements Membership, Overlay, Components.
 
   private void scheduleTick(long delayMillis) {
     tickDueMillis = scheduler.getTimeMillis() + delayMillis;
+    parts.sessions.setTickDueMillis(tickDueMillis);
     tickTimer = scheduler.schedule(delayMillis, this::onTick);
   }
 
@@ -102,18 +104,21 @@ public final class MembershipService implements Membership, Overlay, Components.
     parts.sessions.expireSessions(
         stallMillis,
         session -> parts.pending.isInUse(session) || parts.dialer.isAwaitingReply(session));
-    List<Session> publicSessions = parts.sessions.getPublicSessions();
-    publicSessions.forEach(parts.directory::addPeer);
+    parts.sessions.getPublicSessions().forEach(parts.directory::addPeer);
     parts.natDiscovery.compareObservations();
-    parts.natDiscovery.updateSuspicion(parts.relays.isPunchingFailing(), !publicSessions.isEmpty());
     applyNatType();
     parts.election.onTick(stallMillis);
     if (parts.sessions.isCongested()) {
       parts.activeView.shedLinks();
     }
-    parts.activeView.publishChanges();
-    heartbeats.sendToAll();
-    getNeighborListener().onHeartbeat();
+    getNeighborListener().onTick();
+    if (scheduler.getTimeMillis() >= nextHeartbeatMillis) {
+      nextHeartbeatMillis =
+          scheduler.getTimeMillis() + SessionTable.HEARTBEAT_MILLIS - TICK_MILLIS / 2;
+      parts.activeView.publishChanges();
+      heartbeats.sendToAll();
+      getNeighborListener().onHeartbeat();
+    }
     parts.dialer.onTick(
         parts.election.isLeader(Scopes.MEMBERSHIP), parts.relays.isPunchingFailing());
     if (!parts.activeView.isEmpty()) {
@@ -212,8 +217,8 @@ public final class MembershipService implements Membership, Overlay, Components.
     if (link == null) {
       return;
     }
-    // Other neighbors may list a dead peer for another second.
-    parts.walker.avoidMember(link.getPeer(), 2 * TICK_MILLIS);
+    // Other neighbors may list a dead peer until their next heartbeat.
+    parts.walker.avoidMember(link.getPeer(), SessionTable.HEARTBEAT_MILLIS + TICK_MILLIS);
     listener.onLinkDown(link.getPeer());
     getNeighborListener().onNeighborDown(link);
     if (parts.activeView.isEmpty() && state == State.CONNECTED) {
@@ -233,6 +238,7 @@ public final class MembershipService implements Membership, Overlay, Components.
 
   /** Publishes the discovered NAT type, if it has changed. */
   void applyNatType() {
+    parts.natDiscovery.updateSuspicion(parts.relays.isPunchingFailing());
     if (parts.natDiscovery.getNatType() != getNatType()) {
       updateDescriptor(getDescriptor().channels());
       if (getDescriptor().isSymmetric()) {

@@ -47,7 +47,9 @@ final class NatDiscovery {
   }
 
   NatType getNatType() {
-    return natType == NatType.CONE && self.getTimeMillis() < suspectedUntilMillis
+    return natType == NatType.CONE
+            && self.getTimeMillis() < suspectedUntilMillis
+            && !sessions.getPublicSessions().isEmpty()
         ? NatType.SYMMETRIC
         : natType;
   }
@@ -112,13 +114,8 @@ final class NatDiscovery {
    * Covers the member that only one contact observes: it acts as symmetric while its punches fail,
    * but only as long as there is a public member to relay for it.
    */
-  void updateSuspicion(boolean isPunchingFailing, boolean hasRelay) {
-    if (isConfirmed || (!isPunchingFailing && suspectedUntilMillis == 0)) {
-      return;
-    }
-    if (!hasRelay) {
-      suspectedUntilMillis = 0;
-    } else if (isPunchingFailing) {
+  void updateSuspicion(boolean isPunchingFailing) {
+    if (isPunchingFailing && !isConfirmed) {
       suspectedUntilMillis = self.getTimeMillis() + SUSPICION_MILLIS;
     }
   }

@@ -31,6 +31,9 @@ final class Walker {
   private static final int BASE_STEP_MILLIS = 250;
   private static final int STEP_ROUND_TRIP_COUNT = 5;
 
+  /** A new connection's round-trip time includes the wait for a route, which may be seconds. */
+  private static final int MAX_STEP_MILLIS = 3000;
+
   private final LocalMember self;
   private final SessionTable sessions;
   private final ActiveView activeView;
@@ -186,7 +189,9 @@ final class Walker {
       dueMillis =
           self.getTimeMillis()
               + BASE_STEP_MILLIS
-              + (long) STEP_ROUND_TRIP_COUNT * broker.getConnection().getRoundTripMillis()
+              + Math.min(
+                  MAX_STEP_MILLIS,
+                  (long) STEP_ROUND_TRIP_COUNT * broker.getConnection().getRoundTripMillis())
               + (sessions.isCongested() ? SessionTable.LEASE_MILLIS : 0);
       if (nextHop == null) {
         offerer.sendOffer(broker, getTarget(), route.member().isPublic(), purpose, this);

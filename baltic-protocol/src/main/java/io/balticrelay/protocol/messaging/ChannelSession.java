@@ -317,8 +317,6 @@ final class ChannelSession implements Publisher.Host {
 
   /** Runs the tasks of each second. Returns true if the channel need no longer be carried. */
   boolean runMaintenance() {
-
-    broadcaster.flushAnnouncements();
     onProgress();
     tree.updateTree();
     tracker.requestSources();

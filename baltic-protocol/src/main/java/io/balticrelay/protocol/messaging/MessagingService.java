@@ -266,7 +266,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   }
 
   @Override
-  public void onHeartbeat() {
+  public void onTick() {
     context
         .getAccessLink()
         .sampleLinks(
@@ -287,6 +287,11 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     }
     checkRetiredChannel();
     shared.carriedChannels().writeState();
+  }
+
+  @Override
+  public void onHeartbeat() {
+    sessions.values().forEach(ChannelSession::flushAnnouncements);
     if (context.getTimeMillis() >= nextAntiEntropyMillis) {
       nextAntiEntropyMillis = context.getTimeMillis() + ANTI_ENTROPY_INTERVAL_MILLIS;
       sessions.values().forEach(ChannelSession::runAntiEntropy);

@@ -36,7 +36,12 @@ public interface Neighbor {
     /** Delivers a frame of the live or bulk lane. */
     void onFrame(Neighbor neighbor, Frame frame);
 
-    /** Runs once a second while online. Frames sent from it share the heartbeats' packets. */
-    default void onHeartbeat() {}
+    /** Runs once a second while online. */
+    void onTick();
+
+    /**
+     * Runs after every other {@link #onTick}. Frames sent from it share the heartbeats' packets.
+     */
+    void onHeartbeat();
   }
 }

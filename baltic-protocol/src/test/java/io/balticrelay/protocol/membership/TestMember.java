@@ -154,6 +154,12 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   }
 
   @Override
+  public void onTick() {}
+
+  @Override
+  public void onHeartbeat() {}
+
+  @Override
   public void onNeighborUp(Neighbor neighbor) {
     neighbors.add(neighbor);
   }

@@ -29,6 +29,8 @@ final class FakeDevice implements Overlay {
   private List<ChannelId> channels = List.of();
   private int generation;
 
+  private int tickCount;
+
   FakeDevice(FakeFleet fleet, int index, DeviceClass deviceClass) {
     this.fleet = fleet;
     this.deviceClass = deviceClass;
@@ -39,7 +41,10 @@ final class FakeDevice implements Overlay {
   }
 
   private void runHeartbeat() {
-    service.onHeartbeat();
+    service.onTick();
+    if (++tickCount % 2 == 0) {
+      service.onHeartbeat();
+    }
     fleet.scheduler.schedule(1_000, this::runHeartbeat);
   }
 

@@ -210,6 +210,8 @@ class MembershipFieldFailureTest {
               && simulation.getDirectory().findDevice(offer.offerer().id()) == sender
               && pair.contains(simulation.getDirectory().findDevice(offer.target()))) {
             brokersByOfferer.putIfAbsent(sender, receiver);
+            // The offer waits at its broker, so that the other one is sent meanwhile.
+            return 500;
           }
           return 0;
         });
