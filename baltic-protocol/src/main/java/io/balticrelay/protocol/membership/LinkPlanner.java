@@ -23,6 +23,10 @@ final class LinkPlanner {
   private static final int MAX_SCAN_INTERVAL_MILLIS = 5000;
   private static final int REQUEST_LIFETIME_MILLIS = 3000;
   private static final int MAX_REQUESTED_COUNT = 10;
+
+  /** Public uplinks are slower than a downlink, and shared with the others that return. */
+  private static final int PUBLIC_SOURCE_COUNT = 8;
+
   private static final int MIN_LINK_AGE_MILLIS = 10_000;
 
   /** Kinds of candidate, from the best. */
@@ -57,6 +61,7 @@ final class LinkPlanner {
   private final ContactDialer dialer;
   private final Map<ChannelId, Deficit> deficits = new HashMap<>();
   private final Map<ChannelId, Request> requests = new HashMap<>();
+  private final Map<ChannelId, Long> sourceRequestExpiryMillis = new HashMap<>();
 
   LinkPlanner(
       LocalMember self,
@@ -87,6 +92,13 @@ final class LinkPlanner {
     }
   }
 
+  /**
+   * Adds public carriers of {@code channel} for a few seconds, while there are few public links.
+   */
+  void requestPublicSources(ChannelId channel) {
+    sourceRequestExpiryMillis.put(channel, self.getTimeMillis() + REQUEST_LIFETIME_MILLIS);
+  }
+
   /** Starts the attempts that are missing. Returns whether to call again before the next tick. */
   boolean fillView() {
     List<PeerDescriptor> peers = getLinkedPeers();
@@ -110,8 +122,13 @@ final class LinkPlanner {
     PeerDescriptor own = self.getDescriptor();
     int target =
         sessions.isCongested() ? LinkTargets.MINIMUM_TARGET : LinkTargets.getTarget(own, scope);
-    int totalTarget = Math.max(target, getRequestedCount(scope));
     LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
+    if (!sessions.isCongested()
+        && self.getTimeMillis() < sourceRequestExpiryMillis.getOrDefault(scope, 0L)) {
+      int publicCount = LinkTargets.Coverage.count(own, Scopes.MEMBERSHIP, peers).backboneCount();
+      target = Math.max(target, coverage.backboneCount() + PUBLIC_SOURCE_COUNT - publicCount);
+    }
+    int totalTarget = Math.max(target, getRequestedCount(scope));
     if (sessions.getAll().isEmpty()
         || ((coverage.backboneCount() >= target || sessions.isCongested())
             && coverage.totalCount() >= totalTarget)) {

@@ -301,6 +301,12 @@ public final class MembershipService implements Membership, Overlay, Components.
   }
 
   @Override
+  public void requestPublicSources(ChannelId channel) {
+    parts.planner.requestPublicSources(channel);
+    requestMaintenance();
+  }
+
+  @Override
   public void retainLink(Neighbor neighbor) {
     ((Link) neighbor).retainedUntilMillis = scheduler.getTimeMillis() + RETAIN_MILLIS;
   }

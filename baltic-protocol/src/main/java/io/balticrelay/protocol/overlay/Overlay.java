@@ -26,6 +26,12 @@ public interface Overlay {
    */
   void requestLink(ChannelId channel);
 
+  /**
+   * Asks, for the next few seconds, for links to as many public carriers of {@code channel} as fill
+   * a downlink. Only a member behind a symmetric NAT needs this.
+   */
+  void requestPublicSources(ChannelId channel);
+
   /** Keeps {@code neighbor} from being released as surplus for the next few seconds. */
   void retainLink(Neighbor neighbor);
 

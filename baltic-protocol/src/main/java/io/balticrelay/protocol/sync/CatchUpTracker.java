@@ -27,6 +27,9 @@ public final class CatchUpTracker {
 
   private static final int RAMP_SECONDS = 2;
 
+  /** A smaller backlog is fetched before further links to public members are up. */
+  private static final int PUBLIC_SOURCES_BACKLOG_BYTES = 4 * 1024 * 1024;
+
   /** A shorter backlog is over before further links repay their handshakes and digests. */
   private static final int LARGE_BACKLOG_COUNT = 64_000;
 
@@ -105,6 +108,15 @@ public final class CatchUpTracker {
       context.getOverlay().requestLink(channel.getId());
     }
     previousDueCount = dueCount;
+    requestPublicSources();
+  }
+
+  private void requestPublicSources() {
+    if (context.getOverlay().getDescriptor().isSymmetric()
+        && missingFeeds.getDueBytes() > PUBLIC_SOURCES_BACKLOG_BYTES
+        && channel.isWritable()) {
+      context.getOverlay().requestPublicSources(channel.getId());
+    }
   }
 
   /** A full downlink delays every link, so one link without a queue points at slow sources. */
@@ -155,6 +167,7 @@ public final class CatchUpTracker {
     SyncState previous = channel.getSyncState();
     if (state != previous) {
       channel.setSyncState(state);
+      requestPublicSources();
       listener.accept(previous);
     }
   }

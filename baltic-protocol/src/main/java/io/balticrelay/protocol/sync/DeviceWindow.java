@@ -12,6 +12,18 @@ final class DeviceWindow {
   private static final int RATE_PERIOD_MILLIS = 1_000;
   private static final double MIN_BYTES_PER_MILLI = 16;
 
+  /** A request may take this fraction of the remaining time without delaying the end. */
+  private static final double SLACK_FRACTION = 1.0 / 8;
+
+  /** By then a dead source has lost its link. */
+  private static final int MAX_SLACK_MILLIS = 4_000;
+
+  private static final int MAX_TOLERATED_MILLIS = 1_000;
+
+  /** With more in flight, the answers for a single long feed overflow {@link HeldRanges}. */
+  private static final int MAX_TOLERATED_BYTES = 2 * 1024 * 1024;
+
+  private long dueBytes;
   private int requestedBytes;
   private long startMillis;
   private long lastDeliveryMillis = Long.MIN_VALUE / 2;
@@ -41,8 +53,36 @@ final class DeviceWindow {
     return requestedBytes;
   }
 
-  /** Returns the limit for a request to a source with {@code targetLatencyMillis}. */
-  int getLimit(int targetLatencyMillis, long nowMillis) {
+  /** Sets the bytes that all channels still have to fetch, the requested ones included. */
+  void setDueBytes(long dueBytes) {
+    this.dueBytes = dueBytes;
+  }
+
+  /** Returns the fraction of the due bytes that is requested. */
+  double getRequestedFraction() {
+    return (double) requestedBytes / Math.max(1, dueBytes);
+  }
+
+  /** Returns how long a request can stall without delaying the end of the catch-up. */
+  int getSlackMillis() {
+    return (int) Math.min(MAX_SLACK_MILLIS, SLACK_FRACTION * dueBytes / getBytesPerMilli());
+  }
+
+  /** Returns the latency up to which a source's window does not shrink. */
+  int getToleratedLatencyMillis() {
+    return (int)
+        Math.min(
+            Math.min(getSlackMillis(), MAX_TOLERATED_MILLIS),
+            MAX_TOLERATED_BYTES / getBytesPerMilli());
+  }
+
+  /** Returns the limit for a request to {@code source}. */
+  int getLimit(Source source, long nowMillis) {
+    // Late answers on a path without a queue do not mean that the downlink is full.
+    int targetLatencyMillis =
+        Math.max(
+            source.getLoadedLatencyMillis(),
+            source.isQueueing() ? 0 : Math.min(getSlackMillis(), MAX_TOLERATED_MILLIS));
     boolean isStarting = nowMillis - startMillis < 4L * targetLatencyMillis;
     double limit = isStarting ? MAX_BYTES : GAIN * getBytesPerMilli() * targetLatencyMillis;
     return (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, limit));

@@ -6,9 +6,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.message.MessageRange;
-import io.balticrelay.protocol.message.Post;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,6 +87,11 @@ public final class Downloader {
   private void sendRequests() {
     long nowMillis = context.getTimeMillis();
     long nextMillis = Long.MAX_VALUE;
+    long dueBytes = 0;
+    for (Download download : downloads.values()) {
+      dueBytes += download.channel().isWritable() ? download.missingFeeds().getDueBytes() : 0;
+    }
+    deviceWindow.setDueBytes(dueBytes);
     sources.values().forEach(this::releaseOverdueRequests);
     List<Download> dueDownloads = new ArrayList<>();
     for (Download download : downloads.values()) {
@@ -131,6 +134,7 @@ public final class Downloader {
       return false;
     }
     Source source = sources.computeIfAbsent(peer.getLink(), Source::new);
+    source.window.setToleratedLatency(deviceWindow.getToleratedLatencyMillis());
     long nowMillis = context.getTimeMillis();
     boolean isBulk =
         missingFeeds.getDueCount() > RequestFrame.MAX_REPAIR_MESSAGE_COUNT
@@ -139,12 +143,13 @@ public final class Downloader {
     int deviceLimit =
         context.getAccessLink().isThrottled()
             ? deviceWindow.getSaturatedLimit(source.window.getTargetLatencyMillis())
-            : deviceWindow.getLimit(source.getLoadedLatencyMillis(), nowMillis);
+            : deviceWindow.getLimit(source, nowMillis);
     // Slow sources must not fill the device's window and keep a fast one from showing its rate.
     boolean isExempt =
         source.requests.isEmpty()
             && !peer.getLink().getNeighbor().isRelayed()
             && !context.getAccessLink().isThrottled()
+            && !source.isQueueing()
             && deviceWindow.getRequestedBytes() < EXEMPT_LIMIT_FACTOR * deviceLimit;
     if (!source.isAvailable(isBulk, nowMillis)
         || (isBulk && !isExempt && deviceWindow.getRequestedBytes() >= deviceLimit)) {
@@ -154,11 +159,15 @@ public final class Downloader {
     if (isBulk && isAvoidableRelay(download, peer)) {
       return false;
     }
-    int messageBytes = estimateMessageBytes(peer);
+    int messageBytes = missingFeeds.estimateMessageBytes();
     int maxMessageCount =
         isBulk ? Math.max(1, requestBytes / messageBytes) : RequestFrame.MAX_REPAIR_MESSAGE_COUNT;
     List<Piece> pieces =
-        missingFeeds.claimPieces(peer, maxMessageCount, isBulk && heldRanges.hasRoomForSplit());
+        missingFeeds.claimPieces(
+            peer,
+            maxMessageCount,
+            isBulk && heldRanges.hasRoomForSplit(deviceWindow.getRequestedBytes()),
+            deviceWindow.getRequestedFraction());
     if (pieces.isEmpty()) {
       if (isBulk) {
         overtakeSlowRequests(download, source);
@@ -198,7 +207,7 @@ public final class Downloader {
    */
   private static boolean isAvoidableRelay(Download download, ChannelPeer peer) {
     return peer.getLink().getNeighbor().isRelayed()
-        && download.missingFeeds().getDueCount() * estimateMessageBytes(peer) < RELAY_WORTHY_BYTES
+        && download.missingFeeds().getDueBytes() < RELAY_WORTHY_BYTES
         && download
                 .channel()
                 .countPeers(
@@ -207,15 +216,6 @@ public final class Downloader {
                             && !other.getLink().getNeighbor().isRelayed()
                             && download.missingFeeds().hasOffers(other))
             >= MIN_DIRECT_SOURCE_COUNT;
-  }
-
-  private static int estimateMessageBytes(ChannelPeer peer) {
-    StatusFrame status = peer.getStatus();
-    long meanBytes =
-        status == null || status.messageCount() == 0
-            ? 1024
-            : status.payloadBytes() / status.messageCount();
-    return (int) Math.min(meanBytes, Post.MAX_PAYLOAD_BYTES) + SourceWindow.MESSAGE_OVERHEAD_BYTES;
   }
 
   private void markOverdue(OpenRequest request) {
@@ -251,7 +251,9 @@ public final class Downloader {
           && silenceMillis > source.getTimeoutMillis(request)
           && (!request.frame.isBulk()
               || silenceMillis
-                  > 2 * deviceWindow.getDrainMillis(source.window.getRequestedBytes()))) {
+                  > Math.max(
+                      deviceWindow.getSlackMillis(),
+                      2 * deviceWindow.getDrainMillis(source.window.getRequestedBytes())))) {
         markOverdue(request);
       }
     }

@@ -27,8 +27,8 @@ final class HeldRanges {
     feed.heldRanges.clear();
   }
 
-  /** Returns whether there is room for the answers to further requests that skip ahead. */
-  boolean hasRoomForSplit() {
-    return byteCount < MAX_BYTES / 4;
+  /** Returns whether there is room for {@code requestedBytes} and a request that skips ahead. */
+  boolean hasRoomForSplit(int requestedBytes) {
+    return byteCount + requestedBytes < MAX_BYTES;
   }
 }

@@ -76,6 +76,14 @@ final class MissingFeed {
     return SPLIT_OVERRUN_FACTOR * maxOverrunCount;
   }
 
+  long countClaimedMessages() {
+    long messageCount = 0;
+    for (Piece piece : pieces) {
+      messageCount += piece.span.getMessageCount();
+    }
+    return messageCount;
+  }
+
   long getOfferedSequence() {
     long sequence = 0;
     for (Offer offer : offers) {

@@ -3,8 +3,10 @@ package io.balticrelay.protocol.sync;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Post;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,6 +33,10 @@ public final class MissingFeeds {
   /** A longer gap is not expected to close by push once a request for it has been due. */
   private static final int LIVE_GAP_COUNT = 16;
 
+  /** A feed is split until this multiple of its share of the open requests is under way. */
+  private static final int SPLIT_SHARE_FACTOR = 2;
+
+  private static final int DEFAULT_PAYLOAD_BYTES = 1024;
   private static final int MAX_FEED_COUNT = 65_536;
   private static final int MAX_OFFERS_PER_PEER = MAX_FEED_COUNT / 2;
   private static final int MAX_BRANCHES_PER_PEER = 16;
@@ -43,7 +49,7 @@ public final class MissingFeeds {
   private final Map<MemberId, MissingFeed> feeds = new LinkedHashMap<>();
   private final Set<MissingFeed> waitingFeeds = new LinkedHashSet<>();
   private final TreeSet<MissingFeed> readyFeeds = new TreeSet<>(MissingFeeds::comparePriority);
-  private final Set<MissingFeed> claimedFeeds = new LinkedHashSet<>();
+  private final Set<MissingFeed> claimedFeeds = new TreeSet<>(MissingFeeds::comparePriority);
   private final Map<ChannelPeer, Integer> offerCounts = new HashMap<>();
   private long missingCount;
   private long dueCount;
@@ -63,6 +69,25 @@ public final class MissingFeeds {
   /** Returns the missing messages that are no longer expected to arrive by push. */
   public long getDueCount() {
     return dueCount;
+  }
+
+  long getDueBytes() {
+    return dueCount == 0 ? 0 : Math.min(dueCount, MAX_MISSING_COUNT) * estimateMessageBytes();
+  }
+
+  /** Returns the mean size of a message on the wire, from the status of the longest log. */
+  int estimateMessageBytes() {
+    long messageCount = 1;
+    long payloadBytes = DEFAULT_PAYLOAD_BYTES;
+    for (ChannelPeer peer : channel.getPeers()) {
+      StatusFrame status = peer.getStatus();
+      if (status != null && status.messageCount() >= messageCount) {
+        messageCount = status.messageCount();
+        payloadBytes = status.payloadBytes();
+      }
+    }
+    return (int) Math.min(payloadBytes / messageCount, Post.MAX_PAYLOAD_BYTES)
+        + SourceWindow.MESSAGE_OVERHEAD_BYTES;
   }
 
   public boolean hasBacklog() {
@@ -236,24 +261,46 @@ public final class MissingFeeds {
   /**
    * Claims up to {@code maxMessageCount} messages that {@code peer} can supply. The longest feeds
    * come first, since one feed is fetched in sequence. The shortest fill the rest, which spreads
-   * their signature checks over the whole catch-up. Only a peer that would otherwise be idle gets a
-   * later part of a feed that is under way.
+   * their signature checks over the whole catch-up. A feed that is under way is split if it would
+   * otherwise finish after the others, or if {@code peer} would be idle.
+   *
+   * @param requestedFraction the fraction of the device's due bytes that is requested
    */
-  List<Piece> claimPieces(ChannelPeer peer, long maxMessageCount, boolean isSplitAllowed) {
+  List<Piece> claimPieces(
+      ChannelPeer peer, long maxMessageCount, boolean isSplitAllowed, double requestedFraction) {
+    if (isSplitAllowed) {
+      List<Piece> split = splitFeed(peer, maxMessageCount, SPLIT_SHARE_FACTOR * requestedFraction);
+      if (!split.isEmpty()) {
+        return split;
+      }
+    }
     List<Piece> pieces = new ArrayList<>();
     long remaining = maxMessageCount;
     remaining -= selectPieces(readyFeeds, peer, remaining - remaining / 4, pieces);
-    remaining -= selectPieces(readyFeeds.descendingSet(), peer, remaining, pieces);
-    if (pieces.isEmpty() && isSplitAllowed) {
-      for (MissingFeed feed : claimedFeeds) {
-        Piece piece = feed.findPiece(peer, Math.max(maxMessageCount, feed.getMinSplitCount()));
-        if (piece != null) {
-          feed.pieces.add(piece);
-          return List.of(piece);
-        }
+    selectPieces(readyFeeds.descendingSet(), peer, remaining, pieces);
+    return pieces.isEmpty() && isSplitAllowed
+        ? splitFeed(peer, maxMessageCount, Double.POSITIVE_INFINITY)
+        : pieces;
+  }
+
+  /** Claims a further span of a feed, of which at most {@code maxFraction} is then under way. */
+  private List<Piece> splitFeed(ChannelPeer peer, long maxMessageCount, double maxFraction) {
+    for (MissingFeed feed : claimedFeeds) {
+      double maxClaimedCount = maxFraction * feed.missingCount;
+      if (maxClaimedCount < maxMessageCount) {
+        break;
+      }
+      long splitCount = Math.max(maxMessageCount, feed.getMinSplitCount());
+      Piece piece =
+          feed.countClaimedMessages() + splitCount <= maxClaimedCount
+              ? feed.findPiece(peer, splitCount)
+              : null;
+      if (piece != null) {
+        feed.pieces.add(piece);
+        return List.of(piece);
       }
     }
-    return pieces;
+    return List.of();
   }
 
   private long selectPieces(

@@ -8,6 +8,7 @@ import java.util.List;
 final class Source {
   private static final int INITIAL_SILENCE_MILLIS = 300;
   private static final int TIMEOUT_MARGIN_MILLIS = 50;
+  private static final int QUEUEING_DELAY_MILLIS = 30;
 
   /** The rate to expect of a link that has been idle: 1 Mbit/s. */
   private static final int REPAIR_BYTES_PER_MILLI = 125;
@@ -35,6 +36,10 @@ final class Source {
   int getLoadedLatencyMillis() {
     return Math.max(
         window.getTargetLatencyMillis(), link.getNeighbor().getRoundTripMillis() * 3 / 2);
+  }
+
+  boolean isQueueing() {
+    return link.getQueueingDelayMillis() >= QUEUEING_DELAY_MILLIS;
   }
 
   boolean isRefusingBulk(long nowMillis) {

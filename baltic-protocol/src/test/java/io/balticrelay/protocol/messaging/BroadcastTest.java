@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class BroadcastTest {
@@ -163,8 +164,10 @@ class BroadcastTest {
     assertDeliveredEverywhere(postFromRandomDevices(10));
   }
 
-  @Test
-  void requestsAtItsOwnPaceWhilePushesOverloadItsLink() {
+  /** 100 bytes per second cannot be the cause of the queue, so the phone keeps its parent. */
+  @ParameterizedTest
+  @CsvSource({"60000,0", "100,1"})
+  void requestsAtItsOwnPaceOnlyWhilePushesOverloadItsLink(int payloadBytes, int parentCount) {
     List<FakeDevice> laptops = fleet.addMesh(4);
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
     fleet.linkToAll(phone, laptops);
@@ -175,10 +178,10 @@ class BroadcastTest {
     FakeFleet.storeRanges(laptops, fleet.createFeed(500, 100));
 
     for (int index = 0; index < 15; index++) {
-      laptops.get(0).service.post(FakeFleet.CHANNEL, fleet.createPost(60_000), failure -> {});
+      laptops.get(0).service.post(FakeFleet.CHANNEL, fleet.createPost(payloadBytes), failure -> {});
       fleet.advanceTime(1_000);
     }
-    assertThat(phone.getStatus().eagerPeers()).isEmpty();
+    assertThat(phone.getStatus().eagerPeers()).hasSize(parentCount);
     phone.links.forEach(link -> link.roundTripMillis = 20);
     phone.links.forEach(link -> link.reverse.filter = frame -> frame);
     fleet.advanceTime(60_000);

@@ -135,6 +135,9 @@ final class FakeDevice implements Overlay {
   public void requestLink(ChannelId channel) {}
 
   @Override
+  public void requestPublicSources(ChannelId channel) {}
+
+  @Override
   public void retainLink(Neighbor neighbor) {}
 
   @Override

@@ -1,0 +1,77 @@
+package io.balticrelay.testbed.simulator;
+
+import static io.balticrelay.testbed.simulator.Simulations.CREW;
+import static io.balticrelay.testbed.simulator.Simulations.addLaptops;
+import static io.balticrelay.testbed.simulator.Simulations.createSimulation;
+import static io.balticrelay.testbed.simulator.Simulations.finishCleanly;
+import static io.balticrelay.testbed.simulator.Simulations.getCounter;
+import static io.balticrelay.testbed.simulator.Simulations.getCrewStatus;
+import static io.balticrelay.testbed.simulator.Simulations.runUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.Event;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Promise 2 on links and backlogs that the standard workloads lack. All times are virtual. */
+class CatchUpShapeTest {
+  /** Adds a history whose authors have Zipf shares of about {@code messageCount} messages. */
+  private static void addZipfHistory(Scenario scenario, List<Integer> authors, int messageCount) {
+    double weightSum =
+        IntStream.rangeClosed(1, authors.size()).mapToDouble(rank -> 1.0 / rank).sum();
+    for (int index = 0; index < authors.size(); index++) {
+      scenario.addHistory(
+          CREW, List.of(authors.get(index)), (int) (messageCount / weightSum / (index + 1)));
+    }
+  }
+
+  /** The first row is 77% of what the downlink carries in 60 s. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"slow link, 2, 1, 25, 0.1, 11280", "25% loss, 50, 10, 25, 25, 30000"})
+  void catchesUpWithinSixtySecondsAndFetchesLittleTwice(
+      String name,
+      double downMbit,
+      double upMbit,
+      double delayMillis,
+      double lossPercent,
+      int messageCount) {
+    Scenario scenario = new Scenario(name, 1, 75);
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    List<Integer> laptops = addLaptops(scenario, 20, CREW);
+    AccessLink link = new AccessLink(downMbit, upMbit, delayMillis, lossPercent);
+    int phone = scenario.addDevice(DeviceClass.PHONE, NatType.CONE, link, false, CREW);
+    addZipfHistory(scenario, laptops, messageCount);
+    scenario.addPosts(0, 60, 4, laptops, CREW);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      finishCleanly(simulation);
+
+      assertThat(getCounter(simulation, phone, "fetched_messages"))
+          .isLessThan(messageCount * 105L / 100);
+    }
+  }
+
+  /** Three public uplinks alone would need 14 s for the backlog. */
+  @Test
+  void phoneBehindSymmetricNatFillsItsDownlinkFromManyPublicMembers() {
+    Scenario scenario = new Scenario("symmetric", 1, 30);
+    List<Integer> contacts =
+        IntStream.range(0, 10).mapToObj(index -> scenario.addLaptop(NatType.PUBLIC, CREW)).toList();
+    AccessLink link = new AccessLink(100, 10, 25, 0.1);
+    int phone = scenario.addDevice(DeviceClass.PHONE, NatType.SYMMETRIC, link, false, CREW);
+    addZipfHistory(scenario, contacts, 100_000);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 12.5);
+
+      assertThat(getCrewStatus(simulation, phone).isCaughtUp()).isTrue();
+      finishCleanly(simulation);
+    }
+  }
+}
