@@ -63,12 +63,12 @@ public final class Answerer {
       }
     }
     if (refusal != null) {
-      self.incrementCounter(Counter.OFFERS_REFUSED_AS_TARGET);
+      self.incrementCounter(MembershipCounter.OFFERS_REFUSED_AS_TARGET);
       source.send(refusal);
       return;
     }
     answeredNonces.add(offer.nonce(), NONCE_MEMORY_MILLIS);
-    Handshake handshake = new Handshake(offer, false, source, self.getTimeMillis());
+    Handshake handshake = new Handshake(offer, false, source);
     pending.add(handshake, offer.timeoutMillis());
     // The peer has abandoned its earlier offers, and this one wins over any of this member's own.
     pending.failAll(other -> !other.equals(handshake) && isCompeting(other, offer));

@@ -34,7 +34,7 @@ public final class Broker {
         || !budget.tryAcquire(self.getTimeMillis(), offer.isPrivileged())) {
       refuseOffer(source, offer, Refusal.Reason.BROKER_BUSY);
     } else {
-      self.incrementCounter(Counter.OFFERS_BROKERED);
+      self.incrementCounter(MembershipCounter.OFFERS_BROKERED);
       target.send(offer.withObservedAddress(source.getPeerAddress()));
     }
   }
@@ -59,7 +59,7 @@ public final class Broker {
     if (self.getDescriptor().isPublic()
         && source.tryAcquireRequest(self.getTimeMillis())
         && self.getPorts().transport().openRelay(request.nonce())) {
-      self.incrementCounter(Counter.RELAYS_OPENED);
+      self.incrementCounter(MembershipCounter.RELAYS_OPENED);
     } else {
       source.send(
           new Refusal(
@@ -78,7 +78,7 @@ public final class Broker {
   }
 
   private void refuseOffer(Session source, Offer offer, Refusal.Reason reason) {
-    self.incrementCounter(Counter.OFFERS_REFUSED_AS_BROKER);
+    self.incrementCounter(MembershipCounter.OFFERS_REFUSED_AS_BROKER);
     source.send(Refusal.of(offer, reason, self.addJitter(RETRY_MILLIS)));
   }
 }

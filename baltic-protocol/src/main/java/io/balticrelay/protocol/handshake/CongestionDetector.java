@@ -31,7 +31,7 @@ final class CongestionDetector {
     }
     if (++resumedCount >= Math.max(MIN_RESUMED_COUNT, connectionCount / RESUMED_SHARE_DIVISOR)) {
       if (!isCongested()) {
-        self.incrementCounter(Counter.CONGESTION_PERIODS);
+        self.incrementCounter(MembershipCounter.CONGESTION_PERIODS);
       }
       congestedUntilMillis = nowMillis + HOLD_MILLIS;
     }

@@ -24,7 +24,6 @@ public final class Handshake {
 
   final Offer offer;
   final boolean isOfferer;
-  final long startMillis;
 
   /** The connection that carries the ticket; null for an invite. */
   final @Nullable Session broker;
@@ -38,11 +37,10 @@ public final class Handshake {
   @Nullable Connection connection;
   boolean isRelayed;
 
-  Handshake(Offer offer, boolean isOfferer, @Nullable Session broker, long startMillis) {
+  Handshake(Offer offer, boolean isOfferer, @Nullable Session broker) {
     this.offer = offer;
     this.isOfferer = isOfferer;
     this.broker = broker;
-    this.startMillis = startMillis;
     this.peer = isOfferer ? null : offer.offerer();
   }
 

@@ -87,7 +87,7 @@ public final class Invites {
     if (invites.size() >= MAX_PENDING_COUNT) {
       pending.fail(invites.get(0), null);
     }
-    Handshake handshake = new Handshake(offer, isOfferer, null, self.getTimeMillis());
+    Handshake handshake = new Handshake(offer, isOfferer, null);
     pending.add(handshake, LIFETIME_MILLIS);
     return handshake;
   }

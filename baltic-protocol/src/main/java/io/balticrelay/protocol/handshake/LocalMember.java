@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** This member's descriptor, ports and counters, which all parts of the membership share. */
 public final class LocalMember {
   private final Ports ports;
-  private final long[] counts = new long[Counter.values().length];
+  private final long[] counts = new long[MembershipCounter.values().length];
   private PeerDescriptor descriptor;
   private @Nullable InetSocketAddress externalAddress;
 
@@ -93,13 +93,13 @@ public final class LocalMember {
   }
 
   @SuppressWarnings("EnumOrdinal") // An index into counts only.
-  public void incrementCounter(Counter counter) {
+  public void incrementCounter(MembershipCounter counter) {
     counts[counter.ordinal()]++;
   }
 
   public Map<String, Long> getCounters() {
     Map<String, Long> counters = new LinkedHashMap<>();
-    Counter[] names = Counter.values();
+    MembershipCounter[] names = MembershipCounter.values();
     for (int index = 0; index < names.length; index++) {
       counters.put(names[index].name().toLowerCase(Locale.ROOT), counts[index]);
     }

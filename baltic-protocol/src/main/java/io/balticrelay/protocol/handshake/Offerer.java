@@ -57,10 +57,10 @@ public final class Offerer {
             seniority,
             timeoutMillis,
             self.createEndpoint(needsRelay ? relays.allocateRelay(nonce) : null, reusesConnection));
-    Handshake handshake = new Handshake(offer, true, broker, self.getTimeMillis());
+    Handshake handshake = new Handshake(offer, true, broker);
     handshake.callback = callback;
     pending.add(handshake, timeoutMillis);
-    self.incrementCounter(Counter.OFFERS_SENT);
+    self.incrementCounter(MembershipCounter.OFFERS_SENT);
     sessions.keepOpen(broker);
     broker.send(offer);
   }
@@ -102,7 +102,7 @@ public final class Offerer {
       return;
     }
     if (handshake.isOfferer) {
-      self.incrementCounter(Counter.HANDSHAKES_REFUSED);
+      self.incrementCounter(MembershipCounter.HANDSHAKES_REFUSED);
       seniority = Math.min(Offer.MAX_SENIORITY, seniority + 1);
     }
     pending.fail(handshake, refusal);

@@ -122,9 +122,7 @@ public final class PendingHandshakes {
           handshake.getPurpose() == Offer.Purpose.TRANSIT
               ? Session.Role.TRANSIT
               : Session.Role.LINK;
-      Session session =
-          sessions.open(
-              connection, role, handshake.isOfferer, handshake.isRelayed, handshake.startMillis);
+      Session session = sessions.open(connection, role, handshake.isOfferer, handshake.isRelayed);
       if (!handshake.isRelayed) {
         relays.recordPunch(Objects.requireNonNull(handshake.peer), true);
       }
@@ -190,9 +188,9 @@ public final class PendingHandshakes {
 
   private void expire(Handshake handshake) {
     if (handshake.isOfferer) {
-      self.incrementCounter(Counter.HANDSHAKES_TIMED_OUT);
+      self.incrementCounter(MembershipCounter.HANDSHAKES_TIMED_OUT);
       if (handshake.peer != null && handshake.connection != null && !handshake.isRelayed) {
-        self.incrementCounter(Counter.PUNCH_FAILURES);
+        self.incrementCounter(MembershipCounter.PUNCH_FAILURES);
         relays.recordPunch(handshake.peer, false);
       }
     }
@@ -207,7 +205,7 @@ public final class PendingHandshakes {
       linkListener.accept(session, handshake);
     }
     if (handshake.callback != null) {
-      self.incrementCounter(Counter.HANDSHAKES_COMPLETED);
+      self.incrementCounter(MembershipCounter.HANDSHAKES_COMPLETED);
       handshake.callback.onConnected(session);
     }
   }

@@ -35,7 +35,6 @@ public final class Session {
   private final MemberId peer;
   private final boolean isInitiator;
   private final boolean isRelayed;
-  private final long startMillis;
   private final List<PeerDescriptor> view = new ArrayList<>(0);
   private final TokenBucket frameBudget =
       new TokenBucket(FRAMES_PER_SECOND, 10 * FRAMES_PER_SECOND);
@@ -50,14 +49,12 @@ public final class Session {
   private boolean isPeerCongested;
   private boolean isClosed;
 
-  Session(
-      Connection connection, Role role, boolean isInitiator, boolean isRelayed, long startMillis) {
+  Session(Connection connection, Role role, boolean isInitiator, boolean isRelayed) {
     this.connection = connection;
     this.peer = connection.getPeer();
     this.role = role;
     this.isInitiator = isInitiator;
     this.isRelayed = isRelayed;
-    this.startMillis = startMillis;
   }
 
   public void send(Frame frame) {
@@ -93,11 +90,6 @@ public final class Session {
   /** Returns the peer's external address, or null if a relay hides it. */
   public @Nullable InetSocketAddress getPeerAddress() {
     return isRelayed ? null : connection.getRemoteAddress();
-  }
-
-  /** Returns when the attempt to connect began. */
-  public long getStartMillis() {
-    return startMillis;
   }
 
   /** Returns the peer's descriptor, or null before its first {@link Hello}. */

@@ -60,12 +60,8 @@ public final class SessionTable {
 
   /** Registers an established connection and greets its peer. */
   public Session open(
-      Connection connection,
-      Session.Role role,
-      boolean isInitiator,
-      boolean isRelayed,
-      long startMillis) {
-    Session session = new Session(connection, role, isInitiator, isRelayed, startMillis);
+      Connection connection, Session.Role role, boolean isInitiator, boolean isRelayed) {
+    Session session = new Session(connection, role, isInitiator, isRelayed);
     session.setReceiveMillis(self.getTimeMillis());
     keepOpen(session);
     sessionsByConnection.put(connection, session);
@@ -189,7 +185,7 @@ public final class SessionTable {
               && overdueMillis
                   > Math.min(MAX_LEASE_EXTENSION_MILLIS, connection.getRoundTripMillis()))
           || connection.getQueuedBytes(Lane.CONTROL) > MAX_CONTROL_QUEUE_BYTES) {
-        self.incrementCounter(Counter.LEASES_EXPIRED);
+        self.incrementCounter(MembershipCounter.LEASES_EXPIRED);
         close(session);
       } else if (session.getRole() != Session.Role.LINK
           && nowMillis > session.getExpiryMillis()

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.handshake.PendingHandshakes;
 import io.balticrelay.protocol.handshake.Refusal;
@@ -38,7 +38,7 @@ final class ActiveView {
 
   private final LocalMember self;
   private final SessionTable sessions;
-  private final Map<MemberId, Link> links = new LinkedHashMap<>();
+  private final Map<MemberId, ActiveLink> links = new LinkedHashMap<>();
 
   /** The members whose entry has changed since neighbors were last told. */
   private final Set<MemberId> changedMembers = new LinkedHashSet<>();
@@ -49,13 +49,13 @@ final class ActiveView {
   }
 
   /** Returns a live view, which closing a link modifies. */
-  Collection<Link> getLinks() {
+  Collection<ActiveLink> getLinks() {
     return links.values();
   }
 
-  List<Link> select(Predicate<Link> filter) {
-    List<Link> selected = new ArrayList<>();
-    for (Link link : links.values()) {
+  List<ActiveLink> select(Predicate<ActiveLink> filter) {
+    List<ActiveLink> selected = new ArrayList<>();
+    for (ActiveLink link : links.values()) {
       if (filter.test(link)) {
         selected.add(link);
       }
@@ -63,7 +63,7 @@ final class ActiveView {
     return selected;
   }
 
-  @Nullable Link get(MemberId peer) {
+  @Nullable ActiveLink get(MemberId peer) {
     return links.get(peer);
   }
 
@@ -72,7 +72,7 @@ final class ActiveView {
   }
 
   boolean hasLink(ChannelId scope) {
-    for (Link link : links.values()) {
+    for (ActiveLink link : links.values()) {
       if (Scopes.includes(link.getDescriptor(), scope)) {
         return true;
       }
@@ -80,9 +80,9 @@ final class ActiveView {
     return false;
   }
 
-  void add(Link link) {
+  void add(ActiveLink link) {
     List<PeerDescriptor> view = new ArrayList<>();
-    for (Link other : links.values()) {
+    for (ActiveLink other : links.values()) {
       view.add(other.getDescriptor());
     }
     ViewUpdate.split(view, List.of()).forEach(link::send);
@@ -91,8 +91,8 @@ final class ActiveView {
   }
 
   /** Removes and returns the link of {@code session}, if it is one. */
-  @Nullable Link remove(Session session) {
-    Link link = links.get(session.getPeer());
+  @Nullable ActiveLink remove(Session session) {
+    ActiveLink link = links.get(session.getPeer());
     if (link == null || !link.session.equals(session)) {
       return null;
     }
@@ -101,7 +101,7 @@ final class ActiveView {
     return link;
   }
 
-  void markChanged(Link link) {
+  void markChanged(ActiveLink link) {
     changedMembers.add(link.getPeer());
   }
 
@@ -116,7 +116,7 @@ final class ActiveView {
     List<PeerDescriptor> added = new ArrayList<>();
     List<MemberId> removed = new ArrayList<>();
     for (MemberId member : changedMembers) {
-      Link link = links.get(member);
+      ActiveLink link = links.get(member);
       if (link == null) {
         removed.add(member);
       } else {
@@ -130,15 +130,15 @@ final class ActiveView {
   }
 
   void sendToAll(Frame frame) {
-    for (Link link : links.values()) {
+    for (ActiveLink link : links.values()) {
       link.send(frame);
     }
   }
 
   /** Returns the neighbor outside {@code path} that is closest to {@code leader}, or null. */
-  @Nullable Link findNextHop(MemberId leader, List<MemberId> path) {
-    Link best = null;
-    for (Link link : links.values()) {
+  @Nullable ActiveLink findNextHop(MemberId leader, List<MemberId> path) {
+    ActiveLink best = null;
+    for (ActiveLink link : links.values()) {
       if (leader.equals(link.leader)
           && (best == null || link.leaderDistance < best.leaderDistance)
           && sessions.isResponsive(link.session)
@@ -152,7 +152,7 @@ final class ActiveView {
   /** Sends {@code reply} to the member that precedes this one on its path, if they are linked. */
   void sendTowardsOrigin(PathReply reply) {
     int index = reply.path().indexOf(self.getId());
-    Link previous = index > 0 ? links.get(reply.path().get(index - 1)) : null;
+    ActiveLink previous = index > 0 ? links.get(reply.path().get(index - 1)) : null;
     if (previous != null) {
       previous.send(reply);
     }
@@ -183,7 +183,7 @@ final class ActiveView {
       return null;
     }
     List<PeerDescriptor> alternatives = new ArrayList<>();
-    for (Link link :
+    for (ActiveLink link :
         self.pickSample(
             select(
                 link ->
@@ -204,19 +204,19 @@ final class ActiveView {
    * Evicts a random link if {@code added} has exceeded the capacity. It happens only once the new
    * link is up, so a failed handshake costs no link. Peers with few links are spared if possible.
    */
-  void evictForLink(Link added) {
+  void evictForLink(ActiveLink added) {
     if (countFreeSlots(added.getDescriptor()) >= 0) {
       return;
     }
-    List<Link> candidates =
+    List<ActiveLink> candidates =
         select(
             link ->
                 !link.equals(added) && sharesSlots(link.getDescriptor(), added.getDescriptor()));
-    List<Link> redundant = new ArrayList<>(candidates);
+    List<ActiveLink> redundant = new ArrayList<>(candidates);
     redundant.removeIf(link -> !isRedundant(link));
-    Link evictedLink = self.pickRandom(redundant.isEmpty() ? candidates : redundant);
+    ActiveLink evictedLink = self.pickRandom(redundant.isEmpty() ? candidates : redundant);
     if (evictedLink != null) {
-      self.incrementCounter(Counter.LINKS_EVICTED);
+      self.incrementCounter(MembershipCounter.LINKS_EVICTED);
       disconnect(evictedLink, self.addJitter(FULL_RETRY_MILLIS));
     }
   }
@@ -227,13 +227,13 @@ final class ActiveView {
    */
   void shedLinks() {
     PeerDescriptor own = self.getDescriptor();
-    List<Link> candidates = select(link -> !usesSymmetricSlot(link.getDescriptor()));
+    List<ActiveLink> candidates = select(link -> !usesSymmetricSlot(link.getDescriptor()));
     int excessCount = candidates.size() - CONGESTED_CAPACITY;
     if (excessCount <= 0) {
       return;
     }
     Map<ChannelId, Integer> linkCounts = new HashMap<>();
-    for (Link link : candidates) {
+    for (ActiveLink link : candidates) {
       Scopes.getSharedChannels(own, link.getDescriptor())
           .forEach(channel -> linkCounts.merge(channel, 1, Integer::sum));
     }
@@ -245,7 +245,7 @@ final class ActiveView {
                         || !sessions.isResponsive(link.session)
                     ? 0
                     : 1 + Scopes.getSharedChannels(own, link.getDescriptor()).size()));
-    for (Link link : candidates) {
+    for (ActiveLink link : candidates) {
       List<ChannelId> shared = Scopes.getSharedChannels(own, link.getDescriptor());
       if (excessCount > 0
           && link.pinnedUntilMillis <= self.getTimeMillis()
@@ -254,14 +254,14 @@ final class ActiveView {
                   channel -> linkCounts.getOrDefault(channel, 0) > LinkTargets.MINIMUM_TARGET)) {
         excessCount--;
         shared.forEach(channel -> linkCounts.merge(channel, -1, Integer::sum));
-        self.incrementCounter(Counter.LINKS_RELEASED);
+        self.incrementCounter(MembershipCounter.LINKS_RELEASED);
         disconnect(link, self.addJitter(FULL_RETRY_MILLIS));
       }
     }
   }
 
   /** Returns whether the link is not pinned, and its peer has two others in every shared scope. */
-  boolean isRedundant(Link link) {
+  boolean isRedundant(ActiveLink link) {
     if (link.pinnedUntilMillis > self.getTimeMillis()) {
       return false;
     }
@@ -273,12 +273,12 @@ final class ActiveView {
     return true;
   }
 
-  void disconnect(Link link, int retryAfterMillis) {
+  void disconnect(ActiveLink link, int retryAfterMillis) {
     link.send(new Disconnect(retryAfterMillis));
     sessions.close(link.session);
   }
 
-  private int countOtherCarriers(Link link, ChannelId scope) {
+  private int countOtherCarriers(ActiveLink link, ChannelId scope) {
     int carrierCount = 0;
     for (PeerDescriptor member : link.session.getView()) {
       if (Scopes.includes(member, scope) && !member.id().equals(self.getId())) {

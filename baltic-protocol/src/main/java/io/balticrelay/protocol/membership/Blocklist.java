@@ -1,9 +1,10 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.ExpiringSet;
 import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import java.util.ArrayList;
@@ -22,14 +23,18 @@ final class Blocklist {
   private static final int MAX_STORED_COUNT = 14_000;
 
   private final LocalMember self;
+  private final SessionTable sessions;
+  private final ActiveView activeView;
   private final StateFile file;
   private final ExpiringSet<MemberId> rejectedMembers;
   private final Map<MemberId, Revocation> revocations = new LinkedHashMap<>();
   private long setHash;
   private boolean isDirty;
 
-  Blocklist(LocalMember self) {
+  Blocklist(LocalMember self, SessionTable sessions, ActiveView activeView) {
     this.self = self;
+    this.sessions = sessions;
+    this.activeView = activeView;
     this.file = new StateFile(self.getPorts().store(), "revocations");
     this.rejectedMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_REJECTED_COUNT);
     List<Revocation> stored =
@@ -44,16 +49,16 @@ final class Blocklist {
   }
 
   void rejectMember(MemberId member) {
-    self.incrementCounter(Counter.PEERS_REJECTED);
+    self.incrementCounter(MembershipCounter.PEERS_REJECTED);
     rejectedMembers.add(member, REJECTION_MILLIS);
   }
 
   /**
-   * Records {@code candidates}, and returns those that are new.
+   * Records {@code candidates}, drops their connections, and passes the new ones on.
    *
    * @throws IllegalArgumentException if the authority did not sign one; then none is recorded
    */
-  List<Revocation> addRevocations(List<Revocation> candidates) {
+  void applyRevocations(List<Revocation> candidates) {
     List<Revocation> added = new ArrayList<>(candidates);
     added.removeIf(revocation -> revocations.containsKey(revocation.member()));
     for (Revocation revocation : added) {
@@ -64,10 +69,18 @@ final class Blocklist {
                 + " is not signed by this deployment's authority");
       }
     }
+    if (added.isEmpty()) {
+      return;
+    }
     added.forEach(this::insert);
-    isDirty |= !added.isEmpty();
+    isDirty = true;
     saveIfDirty();
-    return added;
+    for (Session session : new ArrayList<>(sessions.getAll())) {
+      if (isBlocked(session.getPeer())) {
+        sessions.close(session);
+      }
+    }
+    activeView.sendToAll(createFrame(added));
   }
 
   void saveIfDirty() {
@@ -101,7 +114,7 @@ final class Blocklist {
     }
   }
 
-  RevocationList createFrame(List<Revocation> entries) {
+  private RevocationList createFrame(List<Revocation> entries) {
     return new RevocationList(setHash, entries);
   }
 

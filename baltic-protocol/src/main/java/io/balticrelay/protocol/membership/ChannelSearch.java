@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.ChannelId;
 import java.util.HashMap;
@@ -117,7 +117,7 @@ final class ChannelSearch {
   }
 
   private void sendSearch(ChannelId channel, Search.Purpose purpose) {
-    self.incrementCounter(Counter.SEARCHES_SENT);
+    self.incrementCounter(MembershipCounter.SEARCHES_SENT);
     onSearch(
         new Search(
             channel, purpose, self.getDescriptor().withChannels(List.of(channel)), List.of()));
@@ -144,9 +144,9 @@ final class ChannelSearch {
       if (walker.startLink(
               route,
               isLeader ? Offer.Purpose.MERGE : Offer.Purpose.HIGH_PRIORITY,
-              Link.Origin.DISTANT)
+              ActiveLink.Origin.DISTANT)
           && isLeader) {
-        self.incrementCounter(Counter.MERGES_STARTED);
+        self.incrementCounter(MembershipCounter.MERGES_STARTED);
       }
       isWalking |= walker.isLinking(route.member().id());
     }

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.handshake.TokenBucket;
@@ -70,7 +70,7 @@ final class ContactService {
       refuseJoin(session, joiner, join, reserveRetryMillis());
       return;
     }
-    self.incrementCounter(Counter.JOINS_ACCEPTED);
+    self.incrementCounter(MembershipCounter.JOINS_ACCEPTED);
     admitted.add(session);
     if (join.purpose() == Join.Purpose.STANDBY) {
       standbys.add(session);
@@ -93,7 +93,7 @@ final class ContactService {
   }
 
   private void refuseJoin(Session session, PeerDescriptor joiner, Join join, int retryAfterMillis) {
-    self.incrementCounter(Counter.JOINS_REFUSED);
+    self.incrementCounter(MembershipCounter.JOINS_REFUSED);
     session.send(
         new JoinReply(retryAfterMillis, List.of(), directory.selectFor(joiner, join.purpose())));
     if (session.getRole() == Session.Role.SIGNALING) {

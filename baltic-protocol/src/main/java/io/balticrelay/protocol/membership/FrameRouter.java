@@ -18,25 +18,17 @@ import java.util.List;
 
 /** Passes the transport's events to the parts of the membership, and data frames to messaging. */
 final class FrameRouter implements Transport.Listener {
-  private final MembershipService service;
-  private final Components parts;
-  private final Heartbeats heartbeats;
+  private final MembershipParts parts;
   private final Neighbor.Listener neighborListener;
 
-  FrameRouter(
-      MembershipService service,
-      Components parts,
-      Heartbeats heartbeats,
-      Neighbor.Listener neighborListener) {
-    this.service = service;
+  FrameRouter(MembershipParts parts, Neighbor.Listener neighborListener) {
     this.parts = parts;
-    this.heartbeats = heartbeats;
     this.neighborListener = neighborListener;
   }
 
   @Override
   public void onConnected(Connection connection) {
-    if (service.getState() == Membership.State.OFFLINE
+    if (parts.linkEvents.getState() == Membership.State.OFFLINE
         || parts.blocklist.isBlocked(connection.getPeer())) {
       connection.close();
       onClosed(connection);
@@ -52,10 +44,8 @@ final class FrameRouter implements Transport.Listener {
       connection.close();
       return;
     }
-    service.applyNatType();
-    heartbeats.send(
-        parts.sessions.open(
-            connection, Session.Role.SIGNALING, false, false, parts.self.getTimeMillis()));
+    parts.descriptors.applyNatType();
+    parts.heartbeats.send(parts.sessions.open(connection, Session.Role.SIGNALING, false, false));
   }
 
   @Override
@@ -86,7 +76,7 @@ final class FrameRouter implements Transport.Listener {
     } else if (peer == null) {
       parts.sessions.close(session);
     } else if (frame instanceof Heartbeat heartbeat) {
-      heartbeats.onHeartbeat(session, peer, heartbeat);
+      parts.heartbeats.onHeartbeat(session, peer, heartbeat);
     } else if (!routeSignalingFrame(session, peer, frame)
         && session.getRole() == Session.Role.LINK) {
       routeLinkFrame(session, frame);
@@ -98,7 +88,7 @@ final class FrameRouter implements Transport.Listener {
       parts.sessions.close(session);
       return;
     }
-    Link link = parts.activeView.get(session.getPeer());
+    ActiveLink link = parts.activeView.get(session.getPeer());
     if (link != null) {
       neighborListener.onFrame(link, frame);
     }
@@ -115,14 +105,14 @@ final class FrameRouter implements Transport.Listener {
     parts.directory.addPeer(session);
     if (hello.observedAddress() != null) {
       parts.natDiscovery.onObservation(session, hello.observedAddress());
-      service.applyNatType();
+      parts.descriptors.applyNatType();
     }
-    Link link = parts.activeView.get(peer.id());
+    ActiveLink link = parts.activeView.get(peer.id());
     if (link != null
         && link.session.equals(session)
         && previous != null
         && (previous.natType() != peer.natType() || !previous.channels().equals(peer.channels()))) {
-      service.onLinkChanged(link);
+      parts.linkEvents.onLinkChanged(link);
     }
   }
 
@@ -159,22 +149,30 @@ final class FrameRouter implements Transport.Listener {
         parts.contactService.onJoin(session, peer, join);
       }
     } else if (frame instanceof JoinReply reply) {
-      parts.dialer.onJoinReply(session, reply);
-      if (parts.relays.isPunchingFailing()) {
-        // Peers that a punch could not reach may now be reached through this contact as a relay.
-        parts.walker.forgetFailures();
-      }
-      service.requestMaintenance();
+      onJoinReply(session, reply);
     } else {
       return false;
     }
     return true;
   }
 
+  private void onJoinReply(Session session, JoinReply reply) {
+    Join.Purpose purpose = parts.dialer.onJoinReply(session, reply);
+    if (purpose == null) {
+      return;
+    }
+    parts.backgroundDialer.onJoinReply(session, purpose, reply);
+    if (parts.relays.isPunchingFailing()) {
+      // Peers that a punch could not reach may now be reached through this contact as a relay.
+      parts.walker.forgetFailures();
+    }
+    parts.maintenance.requestMaintenance();
+  }
+
   private void routeLinkFrame(Session session, Frame frame) {
     if (frame instanceof ViewUpdate update) {
       session.updateView(update.added(), update.removed());
-      service.onCandidatesChanged();
+      parts.maintenance.onCandidatesChanged();
     } else if (frame instanceof Disconnect disconnect) {
       parts.walker.avoidMember(session.getPeer(), disconnect.retryAfterMillis());
       parts.sessions.close(session);
@@ -225,7 +223,7 @@ final class FrameRouter implements Transport.Listener {
       return;
     }
     try {
-      service.applyRevocations(list.revocations());
+      parts.blocklist.applyRevocations(list.revocations());
     } catch (IllegalArgumentException e) {
       parts.blocklist.rejectMember(session.getPeer());
       parts.sessions.close(session);

@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Counter;
+import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -19,10 +19,10 @@ final class Heartbeats {
   private static final int PHONE_DISTANCE = 4;
   private static final int UNRELIABLE_DISTANCE = 8;
 
-  private final Components parts;
+  private final MembershipParts parts;
   private boolean isTriggered;
 
-  Heartbeats(Components parts) {
+  Heartbeats(MembershipParts parts) {
     this.parts = parts;
   }
 
@@ -48,7 +48,7 @@ final class Heartbeats {
             () -> {
               isTriggered = false;
               int distance = getLeaderDistance();
-              for (Link link : parts.activeView.getLinks()) {
+              for (ActiveLink link : parts.activeView.getLinks()) {
                 send(link.session, distance);
               }
             });
@@ -62,7 +62,7 @@ final class Heartbeats {
     if (parts.election.isLeader(Scopes.MEMBERSHIP)) {
       return 0;
     }
-    Link next =
+    ActiveLink next =
         parts.activeView.findNextHop(parts.election.getLeader(Scopes.MEMBERSHIP), List.of());
     PeerDescriptor own = parts.self.getDescriptor();
     int ownDistance =
@@ -94,7 +94,8 @@ final class Heartbeats {
 
   void onHeartbeat(Session session, PeerDescriptor peer, Heartbeat heartbeat) {
     session.setPeerCongested(heartbeat.isCongested());
-    Link link = session.getRole() == Session.Role.LINK ? parts.activeView.get(peer.id()) : null;
+    ActiveLink link =
+        session.getRole() == Session.Role.LINK ? parts.activeView.get(peer.id()) : null;
     for (Beacon beacon : heartbeat.beacons()) {
       boolean isMembership = beacon.scope().equals(Scopes.MEMBERSHIP);
       if (link != null) {
@@ -114,8 +115,8 @@ final class Heartbeats {
     if (own != null
         && own.comparePrecedence(contactBeacon) != 0
         && parts.walker.startLink(
-            new Route(contact, List.of()), Offer.Purpose.MERGE, Link.Origin.DISTANT)) {
-      parts.self.incrementCounter(Counter.MERGES_STARTED);
+            new Route(contact, List.of()), Offer.Purpose.MERGE, ActiveLink.Origin.DISTANT)) {
+      parts.self.incrementCounter(MembershipCounter.MERGES_STARTED);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.handshake.SessionTable;
@@ -58,7 +58,7 @@ final class LinkPlanner {
   private final ActiveView activeView;
   private final PassiveView passiveView;
   private final Walker walker;
-  private final ContactDialer dialer;
+  private final CarrierDialer dialer;
   private final Map<ChannelId, Deficit> deficits = new HashMap<>();
   private final Map<ChannelId, Request> requests = new HashMap<>();
   private final Map<ChannelId, Long> sourceRequestExpiryMillis = new HashMap<>();
@@ -69,7 +69,7 @@ final class LinkPlanner {
       ActiveView activeView,
       PassiveView passiveView,
       Walker walker,
-      ContactDialer dialer) {
+      CarrierDialer dialer) {
     this.self = self;
     this.sessions = sessions;
     this.activeView = activeView;
@@ -201,7 +201,7 @@ final class LinkPlanner {
     return walker.startLink(
         route,
         isHighPriority ? Offer.Purpose.HIGH_PRIORITY : Offer.Purpose.LOW_PRIORITY,
-        isLocal ? Link.Origin.LOCAL : Link.Origin.DISTANT);
+        isLocal ? ActiveLink.Origin.LOCAL : ActiveLink.Origin.DISTANT);
   }
 
   private int getRequestedCount(ChannelId scope) {
@@ -254,7 +254,7 @@ final class LinkPlanner {
   }
 
   private int getCost(Route route) {
-    Link first = route.brokers().isEmpty() ? null : activeView.get(route.brokers().get(0));
+    ActiveLink first = route.brokers().isEmpty() ? null : activeView.get(route.brokers().get(0));
     return route.brokers().size()
         + (first != null && first.session.isPeerCongested() ? Route.MAX_LENGTH : 0);
   }
@@ -268,10 +268,10 @@ final class LinkPlanner {
   /** Releases at most one link that this member opened and that no scope needs, triangles first. */
   void releaseSurplus() {
     long nowMillis = self.getTimeMillis();
-    List<Link> releasable =
+    List<ActiveLink> releasable =
         activeView.select(
             link ->
-                link.origin != Link.Origin.ACCEPTED
+                link.origin != ActiveLink.Origin.ACCEPTED
                     && link.retainedUntilMillis <= nowMillis
                     && nowMillis - link.openMillis > MIN_LINK_AGE_MILLIS);
     PeerDescriptor own = self.getDescriptor();
@@ -287,10 +287,10 @@ final class LinkPlanner {
                           : coverage.totalCount())
                       <= target);
     }
-    for (Link.Origin origin : List.of(Link.Origin.LOCAL, Link.Origin.DISTANT)) {
-      for (Link link : releasable) {
+    for (ActiveLink.Origin origin : List.of(ActiveLink.Origin.LOCAL, ActiveLink.Origin.DISTANT)) {
+      for (ActiveLink link : releasable) {
         if (link.origin == origin && activeView.isRedundant(link)) {
-          self.incrementCounter(Counter.LINKS_RELEASED);
+          self.incrementCounter(MembershipCounter.LINKS_RELEASED);
           activeView.disconnect(link, MIN_LINK_AGE_MILLIS);
           return;
         }
@@ -300,7 +300,7 @@ final class LinkPlanner {
 
   private List<PeerDescriptor> getLinkedPeers() {
     List<PeerDescriptor> peers = new ArrayList<>();
-    for (Link link : activeView.getLinks()) {
+    for (ActiveLink link : activeView.getLinks()) {
       // A congested peer may itself be cut off, so it does not count towards a target.
       if ((sessions.isResponsive(link.session) || sessions.isCongested())
           && !link.session.isPeerCongested()) {

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
@@ -66,7 +66,7 @@ final class RandomWalks {
   }
 
   /** Walks through a link between two former islands, so that it does not stay the only one. */
-  void onMerged(Link link) {
+  void onMerged(ActiveLink link) {
     for (ChannelId scope : Scopes.listScopes(self.getDescriptor())) {
       if (Scopes.includes(link.getDescriptor(), scope) && !self.getDescriptor().isSymmetric()) {
         startForwardJoin(scope, link);
@@ -80,7 +80,7 @@ final class RandomWalks {
       List<ChannelId> scopes = Scopes.listScopes(self.getDescriptor());
       scopes.removeIf(scope -> !needsRandomLink(scope));
       ChannelId scope = self.pickRandom(scopes);
-      Link first = scope == null ? null : pickNextHop(scope, List.of());
+      ActiveLink first = scope == null ? null : pickNextHop(scope, List.of());
       if (scope != null && first != null) {
         // The interval grows until a walk leads to a new link, which it cannot in a small overlay.
         walkIntervalMillis = Math.min(MAX_WALK_INTERVAL_MILLIS, 2 * walkIntervalMillis);
@@ -91,17 +91,17 @@ final class RandomWalks {
     }
     if (nowMillis >= nextShuffleMillis) {
       nextShuffleMillis = nowMillis + self.addJitter(SHUFFLE_INTERVAL_MILLIS);
-      Link first = pickNextHop(Scopes.MEMBERSHIP, List.of());
+      ActiveLink first = pickNextHop(Scopes.MEMBERSHIP, List.of());
       if (first != null) {
-        self.incrementCounter(Counter.SHUFFLES_SENT);
+        self.incrementCounter(MembershipCounter.SHUFFLES_SENT);
         first.send(
             new Shuffle(List.of(self.getId()), sampleEntries(), natDiscovery.getProbeAddress()));
       }
     }
   }
 
-  private void startForwardJoin(ChannelId scope, Link first) {
-    self.incrementCounter(Counter.FORWARD_JOINS_SENT);
+  private void startForwardJoin(ChannelId scope, ActiveLink first) {
+    self.incrementCounter(MembershipCounter.FORWARD_JOINS_SENT);
     expectedReplyCount++;
     first.send(new ForwardJoin(scope, self.getDescriptor(), List.of(self.getId())));
   }
@@ -110,10 +110,10 @@ final class RandomWalks {
     PeerDescriptor own = self.getDescriptor();
     int randomCount = 0;
     boolean hasLocalLink = false;
-    for (Link link : activeView.getLinks()) {
+    for (ActiveLink link : activeView.getLinks()) {
       if (Scopes.includes(link.getDescriptor(), scope)) {
-        randomCount += link.origin == Link.Origin.RANDOM ? 1 : 0;
-        hasLocalLink |= link.origin == Link.Origin.LOCAL;
+        randomCount += link.origin == ActiveLink.Origin.RANDOM ? 1 : 0;
+        hasLocalLink |= link.origin == ActiveLink.Origin.LOCAL;
       }
     }
     boolean isOnlyScope = own.channels().isEmpty();
@@ -124,7 +124,7 @@ final class RandomWalks {
           && activeView
               .select(
                   link ->
-                      link.origin == Link.Origin.RANDOM
+                      link.origin == ActiveLink.Origin.RANDOM
                           && Scopes.getSharedChannels(own, link.getDescriptor()).isEmpty())
               .isEmpty();
     }
@@ -138,7 +138,7 @@ final class RandomWalks {
       passiveView.add(new Route(request.joiner(), List.of()).prependReversed(request.path()));
     }
     List<MemberId> path = Route.extendPath(request.path(), self.getId());
-    Link next =
+    ActiveLink next =
         request.path().size() < ACTIVE_WALK_LENGTH ? pickNextHop(request.scope(), path) : null;
     if (next != null) {
       next.send(new ForwardJoin(request.scope(), request.joiner(), path));
@@ -158,20 +158,20 @@ final class RandomWalks {
       return;
     }
     expectedReplyCount--;
-    Link existing = activeView.get(route.member().id());
+    ActiveLink existing = activeView.get(route.member().id());
     if (existing != null) {
-      if (existing.origin != Link.Origin.ACCEPTED) {
-        existing.origin = Link.Origin.RANDOM;
+      if (existing.origin != ActiveLink.Origin.ACCEPTED) {
+        existing.origin = ActiveLink.Origin.RANDOM;
       }
     } else if (activeView.countFreeSlots(route.member()) > 0
-        && walker.startLink(route, Offer.Purpose.LOW_PRIORITY, Link.Origin.RANDOM)) {
+        && walker.startLink(route, Offer.Purpose.LOW_PRIORITY, ActiveLink.Origin.RANDOM)) {
       walkIntervalMillis = WALK_INTERVAL_MILLIS;
     }
   }
 
   void onShuffle(Shuffle request) {
     List<MemberId> path = Route.extendPath(request.path(), self.getId());
-    Link next =
+    ActiveLink next =
         request.path().size() < SHUFFLE_WALK_LENGTH ? pickNextHop(Scopes.MEMBERSHIP, path) : null;
     if (next != null) {
       next.send(new Shuffle(path, request.entries(), request.probeAddress()));
@@ -192,7 +192,7 @@ final class RandomWalks {
   private List<Route> sampleEntries() {
     List<Route> entries = new ArrayList<>();
     entries.add(getOwnEntry());
-    for (Link link : self.pickSample(activeView.getLinks(), SHUFFLE_ACTIVE_COUNT)) {
+    for (ActiveLink link : self.pickSample(activeView.getLinks(), SHUFFLE_ACTIVE_COUNT)) {
       entries.add(new Route(link.getDescriptor(), List.of()));
     }
     entries.addAll(self.pickSample(passiveView.getRoutes(), SHUFFLE_PASSIVE_COUNT));
@@ -204,14 +204,14 @@ final class RandomWalks {
   }
 
   /** Returns a random unvisited neighbor in {@code scope} that can punch, a laptop if possible. */
-  private @Nullable Link pickNextHop(ChannelId scope, List<MemberId> path) {
-    List<Link> hops =
+  private @Nullable ActiveLink pickNextHop(ChannelId scope, List<MemberId> path) {
+    List<ActiveLink> hops =
         activeView.select(
             link ->
                 Scopes.includes(link.getDescriptor(), scope)
                     && !link.getDescriptor().isSymmetric()
                     && !path.contains(link.getPeer()));
-    List<Link> laptops = new ArrayList<>(hops);
+    List<ActiveLink> laptops = new ArrayList<>(hops);
     laptops.removeIf(link -> !link.getDescriptor().isLaptop());
     return self.pickRandom(laptops.isEmpty() ? hops : laptops);
   }

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Counter;
 import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.TokenBucket;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
@@ -68,12 +68,12 @@ final class Rendezvous {
           : new PathReply(PathReply.Request.SEARCH, search.channel(), isConclusive, path, routes);
     }
     entriesByChannel.clear();
-    Link next = activeView.findNextHop(election.getLeader(Scopes.MEMBERSHIP), path);
+    ActiveLink next = activeView.findNextHop(election.getLeader(Scopes.MEMBERSHIP), path);
     if (next != null
         && path.size() < MAX_PATH_LENGTH
         && forwardBudget.tryAcquire(
             self.getTimeMillis(), search.purpose() == Search.Purpose.ENTER)) {
-      self.incrementCounter(Counter.SEARCHES_FORWARDED);
+      self.incrementCounter(MembershipCounter.SEARCHES_FORWARDED);
       next.send(new Search(search.channel(), search.purpose(), search.origin(), path));
     }
     return null;
@@ -82,7 +82,7 @@ final class Rendezvous {
   /** Returns laptops within two hops that carry the channel and are not on the search's path. */
   private List<Route> findNearbyCarriers(Search search) {
     List<Route> routes = new ArrayList<>();
-    for (Link link : activeView.getLinks()) {
+    for (ActiveLink link : activeView.getLinks()) {
       for (PeerDescriptor member : link.session.getView()) {
         if (member.carries(search.channel())
             && member.isLaptop()

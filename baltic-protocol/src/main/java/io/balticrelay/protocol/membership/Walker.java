@@ -126,7 +126,7 @@ final class Walker {
   }
 
   /** Starts to link to the member of {@code route}. Returns false if it is not eligible. */
-  boolean startLink(Route route, Offer.Purpose purpose, Link.Origin origin) {
+  boolean startLink(Route route, Offer.Purpose purpose, ActiveLink.Origin origin) {
     if (isBusy(purpose) || !isEligible(route.member().id())) {
       return false;
     }
@@ -139,11 +139,11 @@ final class Walker {
   private final class Attempt implements Handshake.Callback {
     private final Route route;
     private final Offer.Purpose purpose;
-    private final Link.Origin origin;
+    private final ActiveLink.Origin origin;
     private long dueMillis;
     private int brokerIndex = -1;
 
-    Attempt(Route route, Offer.Purpose purpose, Link.Origin origin) {
+    Attempt(Route route, Offer.Purpose purpose, ActiveLink.Origin origin) {
       this.route = route;
       this.purpose = purpose;
       this.origin = origin;
@@ -209,7 +209,7 @@ final class Walker {
       attempts.remove(getTarget());
       passiveView.remove(getTarget());
       failureCounts.remove(getTarget());
-      Link link = activeView.get(getTarget());
+      ActiveLink link = activeView.get(getTarget());
       if (link != null) {
         link.origin = origin;
       }

@@ -2,7 +2,6 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.Answerer;
 import io.balticrelay.protocol.handshake.Broker;
-import io.balticrelay.protocol.handshake.Handshake;
 import io.balticrelay.protocol.handshake.Invites;
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Offer;
@@ -10,7 +9,6 @@ import io.balticrelay.protocol.handshake.Offerer;
 import io.balticrelay.protocol.handshake.PendingHandshakes;
 import io.balticrelay.protocol.handshake.Refusal;
 import io.balticrelay.protocol.handshake.RelaySelector;
-import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.Ports;
@@ -18,19 +16,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the parts of one member's membership and connects them. */
-final class Components {
-  /** Receives the events that concern several parts. */
-  interface Events {
-    void onLinkOpened(Session session, Handshake handshake);
-
-    void onSessionClosed(Session session);
-
-    void onLeaderChanged(ChannelId scope);
-
-    /** Asks for the active view to be compared with its targets, after the current event. */
-    void requestMaintenance();
-  }
-
+final class MembershipParts {
+  final LinkEvents linkEvents;
+  final Maintenance maintenance;
+  final Heartbeats heartbeats;
+  final DescriptorPublisher descriptors;
   final LocalMember self;
   final NatDiscovery natDiscovery;
   final SessionTable sessions;
@@ -45,6 +35,8 @@ final class Components {
   final PassiveView passiveView;
   final ContactDirectory directory;
   final ContactDialer dialer;
+  final EntryDialer entryDialer;
+  final BackgroundDialer backgroundDialer;
   final ContactService contactService;
   final Walker walker;
   final LinkPlanner planner;
@@ -52,23 +44,29 @@ final class Components {
   final LeaderElection election;
   final ChannelSearch search;
 
-  Components(MembershipConfig config, Ports ports, Events events) {
+  MembershipParts(MembershipConfig config, Ports ports, Membership.Listener listener) {
+    linkEvents = new LinkEvents(this, listener);
+    maintenance = new Maintenance(this, ports.scheduler());
+    heartbeats = new Heartbeats(this);
+    descriptors = new DescriptorPublisher(this);
     self = new LocalMember(ports, config.deviceClass());
-    sessions = new SessionTable(self, events::onSessionClosed);
+    sessions = new SessionTable(self, linkEvents::onSessionClosed);
     natDiscovery = new NatDiscovery(self, sessions, config.reachability());
     self.setDescriptor(natDiscovery.getNatType(), List.of());
 
-    blocklist = new Blocklist(self);
     activeView = new ActiveView(self, sessions);
+    blocklist = new Blocklist(self, sessions, activeView);
     passiveView = new PassiveView(self, sessions);
     relays = new RelaySelector(self, sessions);
-    pending = new PendingHandshakes(self, sessions, relays, events::onLinkOpened);
+    pending = new PendingHandshakes(self, sessions, relays, linkEvents::onLinkOpened);
     offerer = new Offerer(self, sessions, pending, relays);
     answerer = new Answerer(self, sessions, pending, relays, this::checkOffer);
     broker = new Broker(self, sessions);
     invites = new Invites(self, pending, blocklist::isBlocked);
     directory = new ContactDirectory(self, activeView, config.contacts());
-    dialer = new ContactDialer(self, sessions, activeView, directory);
+    dialer = new ContactDialer(self, sessions, directory);
+    entryDialer = new EntryDialer(self, sessions, activeView, dialer);
+    backgroundDialer = new BackgroundDialer(self, sessions, activeView, dialer);
     contactService = new ContactService(self, sessions, directory);
     walker =
         new Walker(
@@ -79,11 +77,26 @@ final class Components {
             pending,
             offerer,
             blocklist,
-            events::requestMaintenance);
-    planner = new LinkPlanner(self, sessions, activeView, passiveView, walker, dialer);
+            maintenance::requestMaintenance);
+    planner =
+        new LinkPlanner(
+            self,
+            sessions,
+            activeView,
+            passiveView,
+            walker,
+            new CarrierDialer(self, sessions, directory, dialer));
     randomWalks = new RandomWalks(self, activeView, passiveView, walker, dialer, natDiscovery);
-    election = new LeaderElection(self, events::onLeaderChanged);
+    election = new LeaderElection(self, this::onLeaderChanged);
     search = new ChannelSearch(self, activeView, walker, election);
+  }
+
+  private void onLeaderChanged(ChannelId scope) {
+    if (scope.equals(Scopes.MEMBERSHIP)) {
+      search.restartSearches();
+      maintenance.requestMaintenance();
+    }
+    heartbeats.triggerHeartbeat();
   }
 
   private @Nullable Refusal checkOffer(Offer offer) {

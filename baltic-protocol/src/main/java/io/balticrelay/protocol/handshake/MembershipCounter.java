@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.handshake;
 
 /** The events that the membership counts. */
-public enum Counter {
+public enum MembershipCounter {
   OFFERS_SENT,
   HANDSHAKES_COMPLETED,
   HANDSHAKES_REFUSED,

@@ -11,7 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the active view. */
-final class Link implements Neighbor {
+final class ActiveLink implements Neighbor {
   /** How the initiator chose the peer. */
   enum Origin {
     /** The peer chose this member. */
@@ -44,7 +44,7 @@ final class Link implements Neighbor {
 
   private final SessionTable sessions;
 
-  Link(SessionTable sessions, Session session, String brokerName, long openMillis) {
+  ActiveLink(SessionTable sessions, Session session, String brokerName, long openMillis) {
     this.sessions = sessions;
     this.session = session;
     this.brokerName = brokerName;
