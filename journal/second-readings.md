@@ -70,3 +70,14 @@ the random stream of every seed is unchanged.
 of the messages, and an author cannot tell a lost copy from an absent one, so the test demanded what the text forbids. The
 conditions: the unlimited wait rests on the author's own log and never on a peer's unsigned heads; the test restarts only
 authors whose lost head is in no log, after asserting that they have not forked; and the wait is visible and documented.
+
+The first diff offered an empty store as the way out, and the test posted the waiting messages again. That was refused: an
+empty store destroys the stored posts of every channel, and the repeated posts hid it from the check of surviving posts.
+
+The guard for seed 33440 drops 5 of 2,668 injections over seeds 1 to 2,500, by its author's count.
+
+## `LinkGraph.REBIND_MICROS` from 10 to 17 s: accepted
+
+A link that ends within this time of a rebind counts as dead from the rebind on. A congested lease lasts up to 16 s, so 10 s
+let a dead link count as working. The change starts isolation clocks earlier, which is stricter. It also stops the checker
+from assuming that the member learned the contact's new address over that link, which it could not have.
