@@ -87,7 +87,7 @@ public final class MembershipService implements Membership, Overlay {
   @Override
   public void requestPublicSources(ChannelId channel) {
     parts.planner.requestPublicSources(channel);
-    requestMaintenance();
+    parts.maintenance.requestMaintenance();
   }
 
   @Override
