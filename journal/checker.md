@@ -97,3 +97,32 @@ Components are recomputed every 0.25 s. The first version walked each end's link
 every tick: 18.9 s of CPU for the run above, four fifths of it in that walk. Computing each link's working intervals once,
 and keeping the open ones as flat arrays of node pairs, took 5.5 s and gave the same report. Each figure is one run on a
 loaded machine.
+
+## Third reading: a holder that is reachable for part of the 60 s
+
+The second reading made one reachable sample enough for a violation. It blamed nodes whose route appeared 2 s before the
+deadline (random-fault seeds 2173, 2183, 8439, 24611; ten sessions of a real 900-device `faults` run). It was also too
+lenient: a session without any reachable sample was exempt, and its catch-up was never timed again.
+
+| Option | Outcome |
+| --- | --- |
+| Exempt below some number of reachable seconds | Rejected in the second reading, and it leaves the session unchecked. |
+| Count 60 reachable seconds, whenever they come | Follows "stays connected for 60 seconds", but a route that appears at 58 s would get until 118 s. |
+| The earlier of 60 reachable seconds and 30 consecutive ones, for every cause | My proposal: promise 4 allows 30 s for the link alone. The reviewing model refused it for a holder that is merely offline. Such a follower has stayed connected, and promise 4's limit is no grace period for promise 2. |
+| That rule only if the follower lacked a route, or no holder was reachable for six round trips | Chosen, with the reviewing model's agreement. A connected follower keeps its 60 s, and a returning holder counts from its first link. |
+
+A postponed deadline needs the delivery times after 60 s. The completion time that the record had is one bound for all
+messages, so a message with an absent holder would have made an available one look late. A snapshot of the missing set for
+each second is too large for a shard's 50 KB. The record now has the oldest message that arrived in each second, which
+gives no false violation.
+
+Two faults of the checker turned up on the way:
+
+- The uplink exemption looked at the fleet at `start + reachable time / 2`. For a late route that is inside the outage,
+  where it found no uplink and therefore no limit. It now uses the middle reachable second.
+- A link counted as broken by a rebind only if it ended within 10 s, but a congested member's lease lasts 12 to 16 s. The
+  dead link then counted as working, and the member as knowing the contact's new address (seeds 59325 and 54244, both
+  false `isolated_over_30_s`). The bound is 17 s.
+
+Simulated `faults --devices 900 --seed 31` has 12 `partly_reachable_holder` and no violation. Its slowest returns began
+while all contacts were down, and had their first link after 40 to 55 s.

@@ -41,4 +41,15 @@ laptops made 2,269 grafts. `TreeStabilityTest` keeps both cases.
 
 Seeds 10,001 to 25,000 and 30,001 to 45,000 failed six times. Two were order violations after damage to an author's own
 log (17234, 42985), which are fixed; one passed on the next build, undiagnosed (22017). The other three, and three of
-seeds 1 to 10,000 that fail since the checker counts any reachable second, are listed in docs/simulator.md.
+seeds 1 to 10,000 that failed once the checker counted any reachable second, are below, with the failures of new seeds.
+
+| Seeds | At fault | Cause |
+| --- | --- | --- |
+| 51751 | Product | An author forgot at a restart that damage had taken its own messages, and forked. See saving-and-replicas.md. |
+| 39075, 53897 | Product | A public member that had gone offline kept relaying, in the real transport too. A symmetric member therefore had working links, and so a route, but no way to open another. `disconnect` now closes the relays. I first suspected the checker. |
+| 33440, 50094 | Test | In 33440 the history was on two disks. Injected damage destroyed one copy during a partition, and the workload emptied the other disk 19 s later. Damage now needs another copy on a disk that is not replaced. Over seeds 1 to 2,500 that drops 5 of 2,668 injections and adds 4. |
+| 2173, 2183, 8439, 24611, 57487, 59807 | Checker | The holder was reachable only in pieces. In 24611, 20 symmetric members shared one 5 Mbit/s contact that partitions kept cutting off, and the phone finished 3 s late. See checker.md. |
+| 54244, 59325 | Checker | A link that a contact's rebind had broken counted as working during its congested lease. |
+
+The trace of 24611 also shows time that the product loses: 6 s of failed punches before a member with one contact suspects
+a symmetric NAT, and it drops the suspicion whenever that contact is silent.

@@ -26,8 +26,13 @@ in spite of a full lane gave 182 to 255. Waiting up to 250 ms for the holders' q
 An audit on real processes then emptied every other disk while a retired holder stayed online: in 3 of 3 runs, about 2,400
 messages were still missing after 64 s. Waking every 30 s would cost handshakes and digests for each retired channel, for
 ever. Instead the holder sends 8 heads and its message count to neighbors that carry the channel, with the heartbeat. Only
-without such a neighbor does it wake every 25 s. The delay of up to 6 minutes remains if the sample and the count both miss
-the loss.
+without such a neighbor does it wake every 25 s. 
+
+The sample left a delay of up to 6 minutes when the other holders lost a feed outside it and new posts made up the count.
+A follower that joined meanwhile lacked a saved message whose holder was online, which breaks promise 2. Now each probe has
+a quarter of the heads, so 20 s cover them all. By calculation that is 280 B/s to each carrying neighbor for 400 authors,
+against 25 B/s. Sending the vector once for each link would be cheaper, but the neighbor would have to keep it, to notice
+damage of its own. That was not built.
 
 ## When to recruit
 
@@ -42,8 +47,24 @@ Each rule came from a random-fault seed or a review:
 
 - One peer that is itself behind says nothing about the own feed. Posts wait for a peer that is caught up, for a
   conclusive search, or for 10 s.
-- An author that knows of lost own messages, from before damage or from a peer's digest, waits for them for 5 minutes of
-  online time. Waiting for ever would block its posts if every holder is gone.
+- An author whose log has lost own messages waits for them without a timeout, and stores that fact (see below).
+- For own messages that only a peer's digest has shown, it waits 5 minutes of online time. Digests are unsigned, so one
+  false head would otherwise block the author for ever.
 - After a fork it extends the branch that its own disk began, not the longest. Otherwise two posts of one process could be
   delivered in the wrong order.
 - A known post id with another payload is published, and not reported as saved.
+
+## An author that has lost its own messages
+
+At first it waited 5 minutes, and only in memory. Both limits break promise 3, which allows a fork only if the author
+"could not know": readers get the new post before the lost ones. Holders that are offline for a night are ordinary, and so
+is a restart. Seed 51751 (damage, a kill 17 s later, a fork) gave `order` and `duplicate`.
+
+Order without gaps and progress cannot both be had while the lost messages are out of reach, and only the first is
+promised. So the author waits. My first plan kept the knowledge in memory, so that a restart would be the way out when every
+copy is gone; seed 51751 appeared minutes later and ruled that out. Clearing it on an unfollow
+would let an ordinary call break the order, and an empty store would destroy unsaved posts. The way out is to delete the
+store's `state` file.
+
+The first version wrote its watermark only when the log fell below it, which missed a segment that is lost while the node is
+stopped. It is now also written after saves, at most once a second and after the save has been reported.

@@ -73,6 +73,10 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
         dialerId, removeEarlySource(ConnectionIds.toPeerId(dialerId)), removeEarlySource(dialerId));
   }
 
+  void closeRelays() {
+    relays.closeRelays();
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     DatagramPacket packet = (DatagramPacket) message;

@@ -174,6 +174,11 @@ public final class QuicTransport implements Transport {
     return router.openRelay(ConnectionIds.fromNonce(nonce));
   }
 
+  @Override
+  public void closeRelays() {
+    router.closeRelays();
+  }
+
   private Connection openConnection(long localId, PeerPath path, @Nullable MemberId expectedPeer) {
     QuicConnection connection = new QuicConnection(events, localId, path, expectedPeer);
     if (!socket.isOpen() || !connections.admitRequested(localId)) {

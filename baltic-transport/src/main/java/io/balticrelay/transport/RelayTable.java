@@ -55,6 +55,10 @@ final class RelayTable {
     return true;
   }
 
+  void closeRelays() {
+    relays.clear();
+  }
+
   private boolean evictOldestUnused() {
     Optional<Relay> oldest =
         relays.values().stream()

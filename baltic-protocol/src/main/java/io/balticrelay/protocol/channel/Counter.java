@@ -22,6 +22,8 @@ public enum Counter {
   SERVED_BYTES,
   FORGED_RANGES,
   STORE_FAILURES,
+  /** Times that the log was found to lack own messages, for which new posts then wait. */
+  OWN_FEED_LOSSES,
   POSTS_SAVED,
   REPLICAS_ACCEPTED,
   REPLICAS_RETIRED

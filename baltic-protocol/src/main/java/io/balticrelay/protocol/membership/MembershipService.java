@@ -59,6 +59,7 @@ public final class MembershipService implements Membership, Overlay {
     }
     new ArrayList<>(parts.sessions.getAll()).forEach(parts.sessions::close);
     parts.pending.failAll(handshake -> true);
+    parts.self.getPorts().transport().closeRelays();
     parts.entryDialer.restartEntry();
   }
 

@@ -33,6 +33,9 @@ public interface Transport {
    */
   boolean openRelay(long nonce);
 
+  /** Stops forwarding the packets of every link that {@link #openRelay} has opened. */
+  void closeRelays();
+
   /** Receives events on the protocol thread, never from within a call to the transport. */
   interface Listener {
     /**

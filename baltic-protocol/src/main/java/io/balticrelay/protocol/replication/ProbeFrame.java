@@ -3,6 +3,7 @@ package io.balticrelay.protocol.replication;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.FrameTypes;
+import io.balticrelay.protocol.channel.Positions;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.port.ChannelLog;
@@ -12,26 +13,31 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A sample of a log that the sender has handed over. A carrier that is caught up and lacks part of
- * it answers by recruiting the sender.
+ * Some heads of a log that the sender has handed over. A carrier that is caught up and lacks part
+ * of it answers by recruiting the sender.
  */
 public record ProbeFrame(ChannelId channel, long messageCount, List<FeedPosition> heads)
     implements ChannelFrame {
-  private static final int MAX_HEAD_COUNT = 8;
+  private static final int MIN_PAGE_SIZE = 8;
 
-  static ProbeFrame sampleLog(Channel channel) {
+  /**
+   * Divides the heads of the log into {@code frameCount} frames, as far as the page sizes allow.
+   */
+  static List<ProbeFrame> describeLog(Channel channel, int frameCount) {
     List<FeedPosition> heads = channel.getLog().getHeads();
-    int sampleCount = Math.min(MAX_HEAD_COUNT, heads.size());
-    List<FeedPosition> sample = new ArrayList<>();
-    for (int index = 0; index < sampleCount; index++) {
-      sample.add(heads.get(index * heads.size() / sampleCount));
+    long messageCount = channel.getLog().getMessageCount();
+    int pageSize =
+        Math.min(Positions.MAX_COUNT, Math.max(MIN_PAGE_SIZE, 1 + heads.size() / frameCount));
+    List<ProbeFrame> frames = new ArrayList<>();
+    for (int start = 0; start < heads.size(); start += pageSize) {
+      List<FeedPosition> page = heads.subList(start, Math.min(heads.size(), start + pageSize));
+      frames.add(new ProbeFrame(channel.getId(), messageCount, page));
     }
-    return new ProbeFrame(channel.getId(), channel.getLog().getMessageCount(), sample);
+    return frames;
   }
 
   public static ProbeFrame readFrom(ChannelId channel, WireReader reader) {
-    return new ProbeFrame(
-        channel, reader.readVarint(), reader.readList(MAX_HEAD_COUNT, FeedPosition::readFrom));
+    return new ProbeFrame(channel, reader.readVarint(), Positions.readList(reader));
   }
 
   public boolean isCoveredBy(ChannelLog log) {

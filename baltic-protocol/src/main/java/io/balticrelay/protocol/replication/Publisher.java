@@ -48,6 +48,7 @@ public final class Publisher {
   private final NodeContext context;
   private final Host host;
   private final OwnFeed ownFeed;
+  private final OwnFeedWatermark watermark;
   private final OwnFeedGuard guard;
   private final Alarm sequenceAlarm;
   private final Alarm retryAlarm;
@@ -88,7 +89,8 @@ public final class Publisher {
     this.context = channel.getContext();
     this.host = host;
     this.ownFeed = new OwnFeed(channel);
-    this.guard = new OwnFeedGuard(channel, ownFeed);
+    this.watermark = new OwnFeedWatermark(channel);
+    this.guard = new OwnFeedGuard(channel, ownFeed, watermark);
     this.sequenceAlarm = context.createAlarm(this::sequencePosts);
     this.retryAlarm = context.createAlarm(this::retryPosts);
     unsequencedPosts.addAll(getOutbox().getPendingPosts(channel.getId()));
@@ -141,7 +143,7 @@ public final class Publisher {
   public void sequencePosts() {
     recordReplicatedLength();
     long missingSequence = host.getMissingOwnSequence();
-    guard.recordLength(missingSequence);
+    guard.recordAnnouncement(missingSequence);
     if (!guard.checkFeed()
         || missingSequence > 0
         || unsequencedPosts.isEmpty()
@@ -178,7 +180,7 @@ public final class Publisher {
 
   /** Every own message that is not pending has been saved, or was fetched from a peer. */
   private void recordReplicatedLength() {
-    guard.recordLength(ownFeed.getLength() - unsavedPosts.size() - recoveredCount);
+    watermark.raiseLength(ownFeed.getLength() - unsavedPosts.size() - recoveredCount);
   }
 
   private static boolean isBacklogged(ChannelPeer peer) {
@@ -300,7 +302,7 @@ public final class Publisher {
       return;
     }
     unsavedPosts.remove(position);
-    guard.recordSaved(position);
+    watermark.recordSaved(position);
     lastSavedMillis = context.getTimeMillis();
     context.incrementCounter(Counter.POSTS_SAVED);
     context.requestSync();

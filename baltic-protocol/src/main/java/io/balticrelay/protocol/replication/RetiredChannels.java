@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.ChannelId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The channels that a device has handed over. It may become their last holder, so after connecting,
  * and then every few minutes, it carries each again, without fetching, to check that three others
- * still hold its log. In between it sends a sample of the log to neighbors that carry the channel.
+ * still hold its log. In between it sends the log's heads to neighbors that carry the channel.
  */
 public final class RetiredChannels {
   /** Leaves the first seconds online to the catch-up of the followed channels. */
@@ -24,12 +25,16 @@ public final class RetiredChannels {
   /** Without a neighbor to probe, only a check can notice in time that the log is needed. */
   private static final int UNPROBED_INTERVAL_MILLIS = 25_000;
 
+  /** The calls of {@link #sendProbes} that cover a log's heads: 20 s, well within promise 2. */
+  private static final int PROBE_ROUND_COUNT = 4;
+
   private final NodeContext context;
   private final Map<ChannelId, Long> dueMillis = new TreeMap<>();
 
-  private final Map<ChannelId, ProbeFrame> probes = new HashMap<>();
+  private final Map<ChannelId, List<ProbeFrame>> probes = new HashMap<>();
 
   private final Map<ChannelId, Long> probedMillis = new HashMap<>();
+  private int probeRound;
 
   RetiredChannels(NodeContext context) {
     this.context = context;
@@ -45,7 +50,7 @@ public final class RetiredChannels {
 
   void retireChannel(Channel channel) {
     addChannel(channel.getId());
-    probes.put(channel.getId(), ProbeFrame.sampleLog(channel));
+    probes.put(channel.getId(), ProbeFrame.describeLog(channel, PROBE_ROUND_COUNT));
     probedMillis.put(channel.getId(), context.getTimeMillis());
   }
 
@@ -60,13 +65,18 @@ public final class RetiredChannels {
     dueMillis.replace(id, context.getTimeMillis());
   }
 
-  /** Called every few seconds. */
+  /** Sends the next part of each log's heads. Called every few seconds. */
   public void sendProbes() {
+    probeRound = (probeRound + 1) % PROBE_ROUND_COUNT;
     for (Link link : context.getLinks()) {
       for (ChannelId id : link.getNeighbor().getDescriptor().channels()) {
-        ProbeFrame probe = probes.get(id);
-        if (probe != null && !link.isLiveLaneFull()) {
-          link.send(probe);
+        List<ProbeFrame> frames = probes.get(id);
+        if (frames != null && !link.isLiveLaneFull()) {
+          for (int index = probeRound % frames.size();
+              index < frames.size();
+              index += PROBE_ROUND_COUNT) {
+            link.send(frames.get(index));
+          }
           probedMillis.put(id, context.getTimeMillis());
         }
       }

@@ -85,6 +85,11 @@ final class TestTransport implements Transport {
     return relayedNonces.add(nonce);
   }
 
+  @Override
+  public void closeRelays() {
+    relayedNonces.clear();
+  }
+
   private boolean hasPath(TestMember peer, Ticket ticket) {
     if (ticket.relay() != null) {
       return findMember(ticket.relay()).transport.relayedNonces.contains(ticket.nonce());

@@ -25,7 +25,7 @@ final class FakeStore implements MessageStore, Outbox {
   private final MemberId self;
   private final Scheduler scheduler;
   private final Map<ChannelId, FakeLog> logs = new HashMap<>();
-  private final Map<String, byte[]> states = new HashMap<>();
+  final Map<String, byte[]> states = new HashMap<>();
   private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
   private final Map<Long, List<MemberId>> holdersByPostId = new HashMap<>();
 
@@ -51,6 +51,9 @@ final class FakeStore implements MessageStore, Outbox {
 
   @Override
   public void writeState(String key, byte[] value) {
+    if (isDiskFull) {
+      throw new StoreException("the disk is full", true, null);
+    }
     states.put(key, value);
   }
 

@@ -105,6 +105,9 @@ final class LinkedPair {
     public boolean openRelay(long nonce) {
       return true;
     }
+
+    @Override
+    public void closeRelays() {}
   }
 
   private final class MemoryConnection implements Connection {

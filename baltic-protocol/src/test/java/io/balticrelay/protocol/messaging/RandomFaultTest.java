@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Post;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +23,9 @@ class RandomFaultTest {
   private final List<FeedPosition> headsBeforeLoss = new ArrayList<>();
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("baltic.seedCount", 20));
+    // In seed 349 an author loses messages that exist on no other device.
+    return LongStream.concat(
+        LongStream.range(0, Long.getLong("baltic.seedCount", 20)), LongStream.of(349));
   }
 
   @ParameterizedTest
@@ -43,20 +48,36 @@ class RandomFaultTest {
       fleet.linkToAll(device, fleet.devices);
     }
     fleet.advanceTime(20_000);
+
+    Map<FakeDevice, List<FeedPosition>> waitingHeads = new HashMap<>();
     for (FakeDevice device : fleet.devices) {
+      waitingHeads.put(device, device.getLog().getHeads(device.id));
       assertThat(device.getLog().getVectorHash())
           .isEqualTo(fleet.devices.get(0).getLog().getVectorHash());
       assertThat(device.getStatus().isCaughtUp()).isTrue();
       assertThat(device.getStatus().missingCount()).isZero();
-      if (headsBeforeLoss.stream()
-          .noneMatch(head -> head.author().equals(device.id) && !device.getLog().contains(head))) {
+      if (!hasLostOwnMessages(device)) {
         assertThat(device.store.getPendingChannels()).isEmpty();
       }
     }
     assertThat(fleet.devices.stream().mapToInt(d -> d.getStatus().eagerPeers().size()).sum())
         .isEqualTo(2 * (DEVICE_COUNT - 1));
-    // After a loss, an author waits 5 minutes for own messages that every holder has lost too.
+    Set<Long> postIds = new HashSet<>(fleet.devices.get(0).getLog().getPostIds());
+    fleet.devices.forEach(
+        device -> getPendingPosts(device).forEach(post -> postIds.add(post.id())));
+    assertThat(postIds).containsAll(survivingPostIds);
+
+    // An author waits 5 minutes for own messages that a peer has announced and that exist nowhere.
     fleet.advanceTime(300_000);
+    for (FakeDevice device : fleet.devices) {
+      if (!getPendingPosts(device).isEmpty()) {
+        assertThat(hasLostOwnMessages(device)).isTrue();
+        assertThat(device.getCounter("own_feed_losses")).isPositive();
+        assertThat(device.getLog().getHeads(device.id)).isEqualTo(waitingHeads.get(device));
+        restartWithoutState(fleet, device);
+      }
+    }
+    fleet.advanceTime(20_000);
 
     for (FakeDevice device : fleet.devices) {
       assertThat(device.getLog().getPostIds()).containsAll(survivingPostIds);
@@ -69,6 +90,23 @@ class RandomFaultTest {
     }
     assertThat(fleet.devices.stream().mapToInt(d -> d.getStatus().eagerPeers().size()).sum())
         .isEqualTo(2 * (DEVICE_COUNT - 1));
+  }
+
+  private boolean hasLostOwnMessages(FakeDevice device) {
+    return headsBeforeLoss.stream()
+        .anyMatch(head -> head.author().equals(device.id) && !device.getLog().contains(head));
+  }
+
+  private static List<Post> getPendingPosts(FakeDevice device) {
+    return List.copyOf(device.store.getPendingPosts(FakeFleet.CHANNEL));
+  }
+
+  /** The documented recovery of an author whose damaged messages exist on no device. */
+  private static void restartWithoutState(FakeFleet fleet, FakeDevice device) {
+    device.store.states.clear();
+    device.restart();
+    device.service.follow(FakeFleet.CHANNEL);
+    fleet.linkToAll(device, fleet.devices);
   }
 
   private void applyRandomEvent(FakeFleet fleet) {

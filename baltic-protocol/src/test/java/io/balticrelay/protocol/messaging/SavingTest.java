@@ -8,11 +8,14 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -221,6 +224,51 @@ class SavingTest {
         .matches(head -> head.sequence() == (isRestartedWithPost ? 3 : 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForDamagedOwnMessagesAcrossRestartAndWithoutTimeout(boolean isDiskFullAtFirst) {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    fleet.linkToAll(author, laptops);
+    long firstPostId = author.postMessage();
+    fleet.advanceTime(1_000);
+    author.disconnect();
+    author.store.isDiskFull = isDiskFullAtFirst;
+    author.getLog().truncateRanges(0);
+    author.store.damageListener.accept(CHANNEL);
+    author.store.isDiskFull = false;
+    fleet.advanceTime(2_000);
+
+    author.restart();
+    author.service.follow(CHANNEL);
+    fleet.linkToAll(author, addBystanders(3, DeviceClass.LAPTOP));
+    long secondPostId = author.postMessage();
+    fleet.advanceTime(600_000);
+    assertThat(author.getLog().getMessageCount()).isZero();
+    assertThat(author.getCounter("own_feed_losses")).isEqualTo(1);
+
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(1_000);
+    assertThat(author.getHolders(secondPostId)).hasSize(3);
+    assertThat(author.getLog().getPostIds()).containsExactly(firstPostId, secondPostId);
+  }
+
+  @Test
+  void noticesOwnMessagesThatWereLostWhileItWasStopped() {
+    fleet.linkToAll(author, fleet.addMesh(3));
+    author.postMessage();
+    fleet.advanceTime(3_000);
+    author.disconnect();
+    author.getLog().truncateRanges(0);
+    author.restart();
+
+    author.service.follow(CHANNEL);
+    fleet.linkToAll(author, addBystanders(3, DeviceClass.LAPTOP));
+    author.postMessage();
+    fleet.advanceTime(60_000);
+
+    assertThat(author.getLog().getMessageCount()).isZero();
+  }
+
   @Test
   void remembersOwnMessagesThatItHadNoTimeToFetch() {
     List<FakeDevice> laptops = fleet.addMesh(3);
@@ -305,6 +353,32 @@ class SavingTest {
     fleet.advanceTime(15_000);
 
     assertThat(laptops).allMatch(laptop -> laptop.getLog().getPostIds().equals(List.of(postId)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 17, 38, 59})
+  void retiredHolderRestoresOneLostFeedThatNewMessagesOutnumber(int lostFeedIndex) {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    List<List<VerifiedRange>> feeds =
+        Stream.generate(() -> fleet.createFeed(1, 10)).limit(60).collect(Collectors.toList());
+    feeds.forEach(feed -> FakeFleet.storeRanges(List.of(author), feed));
+    fleet.linkToAll(author, laptops);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    author.service.unfollow(CHANNEL);
+    fleet.advanceTime(60_000);
+    assertThat(author.getDescriptor().channels()).isEmpty();
+
+    FeedPosition lostPosition = feeds.set(lostFeedIndex, fleet.createFeed(5, 10)).get(0).getEnd();
+    laptops.forEach(FakeDevice::restartWithEmptyDisk);
+    feeds.forEach(feed -> FakeFleet.storeRanges(laptops, feed));
+    for (FakeDevice laptop : laptops) {
+      laptop.service.follow(CHANNEL);
+      fleet.linkToAll(laptop, laptops);
+    }
+    fleet.linkDevices(author, laptops.get(0));
+    fleet.advanceTime(30_000);
+
+    assertThat(laptops).allMatch(laptop -> laptop.getLog().contains(lostPosition));
   }
 
   @Test

@@ -4,7 +4,11 @@ import io.balticrelay.testbed.check.DeviceRecord.Missing;
 import io.balticrelay.testbed.check.DeviceRecord.Session;
 import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.Micros;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** What each session had to fetch and when it was done, given the authors' save times. */
@@ -21,6 +25,41 @@ final class Backlogs {
     return missing.posts().stream()
         .map(bit -> bit + historyCount)
         .filter(index -> run.getSavedMicros(channel, index) <= savedByMicros);
+  }
+
+  /**
+   * Returns the most available of the missing messages that were saved by {@code savedByMicros}.
+   * Whoever has a message has its predecessors, so those are each author's first.
+   */
+  List<Integer> selectCandidates(int channel, Missing missing, long savedByMicros) {
+    List<Integer> candidates = new ArrayList<>();
+    if (missing.historyCount() > 0) {
+      candidates.add(missing.firstHistoryIndex());
+    }
+    ChannelMessages messages = run.workload.getMessages(channel);
+    Set<Integer> authors = new HashSet<>();
+    for (int index : streamSavedPosts(channel, missing, savedByMicros).toArray()) {
+      int author = messages.getAuthor(index);
+      if (authors.add(author) || run.getTimeline(author).hasDiskLoss()) {
+        candidates.add(index);
+      }
+    }
+    return candidates;
+  }
+
+  /**
+   * Returns the detail text of a finding about {@code missing}, of which {@code witness} is one.
+   */
+  String describeMissing(
+      Session session, Missing missing, long savedByMicros, Reachability witness) {
+    return String.format(
+        Locale.ROOT,
+        "%d saved messages are missing in the session since %.3f s; %s was within reach for %.0f s",
+        missing.historyCount()
+            + streamSavedPosts(session.channel(), missing, savedByMicros).count(),
+        Micros.toSeconds(session.interval().startMicros()),
+        run.workload.describeMessage(session.channel(), witness.messageIndex()),
+        Micros.toSeconds(witness.getTotalMicros()));
   }
 
   /** Returns the payload bytes that were saved and missing at the start of a session. */
@@ -60,7 +99,8 @@ final class Backlogs {
         session.channel(), session.missingAtEnd(), session.interval().startMicros());
   }
 
-  private boolean isRequired(Session session, DeviceRecord.Delivery delivery) {
+  /** Returns whether the message of {@code delivery} was saved before {@code session}. */
+  boolean isRequired(Session session, DeviceRecord.Delivery delivery) {
     return run.getSavedMicros(session.channel(), delivery.index())
         <= session.interval().startMicros();
   }

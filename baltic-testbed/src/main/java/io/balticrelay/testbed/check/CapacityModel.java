@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Whether the links could have carried what a session had to receive. */
 final class CapacityModel {
@@ -31,20 +32,23 @@ final class CapacityModel {
     this.availability = availability;
   }
 
-  /**
-   * Returns the exemption that applies if a session had {@code availableMicros} for its backlog.
-   */
-  Optional<Finding> findExemption(int device, Session session, long availableMicros) {
+  /** Returns the exemption that applies if a session had the seconds of {@code reachability}. */
+  Optional<Finding> findExemption(int device, Session session, Reachability reachability) {
     long start = session.interval().startMicros();
-    double usableSeconds = Limits.USABLE_CAPACITY * Micros.toSeconds(availableMicros);
+    long[] times = reachability.streamTimes().toArray();
     long deviceBytes =
         backlogs.findSessions(device, start).stream().mapToLong(backlogs::countMissingBytes).sum();
-    if (deviceBytes > usableSeconds * computeMeanDownlink(device, start, availableMicros)) {
+    double downlinkBytes =
+        LongStream.of(times)
+            .mapToDouble(time -> getLink(device, time).getDownBytesPerSecond())
+            .sum();
+    if (deviceBytes > Limits.USABLE_CAPACITY * downlinkBytes) {
       return Optional.of(Finding.DOWNLINK_CAPACITY);
     }
     Interval competition = new Interval(start - COMPETITION_MICROS, start + COMPETITION_MICROS);
-    long middle = start + Math.min(availableMicros, Limits.CATCH_UP_MICROS) / 2;
-    double seconds = Micros.toSeconds(availableMicros);
+    // The uplinks are those in the middle of the first 60 reachable seconds.
+    long middle = times[(int) Math.min(times.length, Limits.CATCH_UP_MICROS / Micros.SECOND) / 2];
+    double seconds = times.length;
     double uplinkLoad =
         Math.max(
             computeFollowerLoad(device, session.channel(), middle, competition, seconds),
@@ -107,14 +111,6 @@ final class CapacityModel {
       }
     }
     return uplinks.getLoad();
-  }
-
-  private double computeMeanDownlink(int device, long startMicros, long lengthMicros) {
-    return IntStream.range(0, (int) (lengthMicros / Micros.SECOND))
-        .mapToDouble(
-            second -> getLink(device, startMicros + second * Micros.SECOND).getDownBytesPerSecond())
-        .average()
-        .orElse(0);
   }
 
   /** Returns the load that the returns to a channel put on its other reachable followers. */

@@ -65,6 +65,7 @@ record DeviceRecord(
    *     time
    * @param earlierBacklogMicros the time of the last backlog delivery before those
    * @param overdue the messages from before the session that were undelivered 60 s into it
+   * @param overdueDeliveries the oldest of those that arrived in each later second
    * @param latePosts the posts of the session that were delivered more than 10 s late
    */
   record Session(
@@ -76,6 +77,7 @@ record DeviceRecord(
       List<Delivery> lastBacklogPosts,
       long earlierBacklogMicros,
       Missing overdue,
+      List<Delivery> overdueDeliveries,
       BitSet latePosts,
       Missing missingAtEnd) {}
 }

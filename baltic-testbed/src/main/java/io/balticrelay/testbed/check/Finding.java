@@ -16,6 +16,11 @@ public enum Finding {
 
   /** No member with a missing message was online and reachable. */
   NO_REACHABLE_HOLDER(Category.EXEMPTION),
+  /**
+   * The deadline was postponed: the route was interrupted, or a holder left before a request could
+   * reach it.
+   */
+  PARTLY_REACHABLE_HOLDER(Category.EXEMPTION),
   /** The missing bytes exceed 80% of what the member's downlink carries. */
   DOWNLINK_CAPACITY(Category.EXEMPTION),
   /** The missing bytes exceed 80% of the member's share of the holders' uplinks. */

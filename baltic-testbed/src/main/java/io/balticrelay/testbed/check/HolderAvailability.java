@@ -5,16 +5,21 @@ import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 
 /**
- * For how long a follower could reach a member that had a message. The members known to have it are
- * its author, its holders and the followers that delivered it, each until it loses its disk.
+ * When a follower could reach a member that had a message. The members known to have it are its
+ * author, its holders and the followers that delivered it, each until it loses its disk.
  */
 final class HolderAvailability {
+  /** Two for the ticket, two for the punch and handshake, one for digests, one for a request. */
+  private static final int SETUP_ROUND_TRIP_COUNT = 6;
+
   private final MergedRecord run;
   private final IsolationChecker isolation;
 
@@ -39,6 +44,7 @@ final class HolderAvailability {
     private final ChannelMessages messages;
     private final long startMicros;
     private final int secondCount;
+    private final Map<Integer, BitSet> onlineSeconds = new HashMap<>();
     private final Map<Integer, BitSet> reachableSeconds = new HashMap<>();
 
     Window(int follower, int channel, Interval interval) {
@@ -49,30 +55,65 @@ final class HolderAvailability {
       secondCount = (int) (interval.getLengthMicros() / Micros.SECOND);
     }
 
-    /** Returns for how long the saved message {@code index} was available after it was saved. */
-    long measureAvailability(int index) {
+    /** Measures the messages {@code indexes}, and stops at one that was always reachable. */
+    List<Reachability> measureMessages(List<Integer> indexes) {
+      List<Reachability> results = new ArrayList<>();
+      for (int index : indexes) {
+        Reachability reachability = measureMessage(index);
+        results.add(reachability);
+        if (reachability.seconds().cardinality() == secondCount) {
+          break;
+        }
+      }
+      return results;
+    }
+
+    /** Returns when the saved message {@code index} was reachable after it was saved. */
+    Reachability measureMessage(int index) {
+      BitSet reachable = findHolderSeconds(index, this::getReachableSeconds);
+      double delayMillis = run.getTimeline(follower).getState(startMicros).link().delayMillis();
+      long setupMicros = Micros.fromSeconds(SETUP_ROUND_TRIP_COUNT * 2 * delayMillis / 1000);
+      return new Reachability(
+          index, startMicros, reachable, isRouteInterrupted(index, reachable), setupMicros);
+    }
+
+    private boolean isRouteInterrupted(int index, BitSet reachable) {
+      BitSet unreachable = new BitSet();
+      unreachable.set(0, toSecond(startMicros + Limits.CATCH_UP_MICROS));
+      unreachable.andNot(reachable);
+      return unreachable.stream()
+              .anyMatch(second -> !isolation.hasRoute(follower, toMicros(second)))
+          || (!unreachable.isEmpty()
+              && unreachable.intersects(findHolderSeconds(index, this::getOnlineSeconds)));
+    }
+
+    /** Returns the union of {@code getSeconds} over the holders, each while it had the message. */
+    private BitSet findHolderSeconds(int index, IntFunction<BitSet> getSeconds) {
       long savedMicros = run.getSavedMicros(channel, index);
       BitSet available = new BitSet();
       DeviceRecord.OwnPost post = run.findPost(channel, index);
       if (post != null) {
-        addHolder(available, messages.getAuthor(index), savedMicros, savedMicros);
-        post.holders().forEach(holder -> addHolder(available, holder, savedMicros, savedMicros));
+        addHolder(available, getSeconds, messages.getAuthor(index), savedMicros, savedMicros);
+        post.holders()
+            .forEach(holder -> addHolder(available, getSeconds, holder, savedMicros, savedMicros));
       }
       int firstSecond = toSecond(savedMicros);
       for (int other : run.getFollowers(channel)) {
         if (available.nextClearBit(firstSecond) >= secondCount) {
           break;
         }
-        if (!getReachableSeconds(other).isEmpty()) {
-          addFollower(available, other, index);
+        if (!getSeconds.apply(other).isEmpty()) {
+          addFollower(available, getSeconds, other, index);
         }
       }
-      return available.get(firstSecond, secondCount).cardinality() * Micros.SECOND;
+      available.clear(0, firstSecond);
+      return available;
     }
 
-    private void addFollower(BitSet available, int other, int index) {
+    private void addFollower(
+        BitSet available, IntFunction<BitSet> getSeconds, int other, int index) {
       if (index < run.workload.getInitialMessageCount(other, channel)) {
-        addHolder(available, other, -1, -1);
+        addHolder(available, getSeconds, other, -1, -1);
       }
       for (Session session : run.getDevices().get(other).sessions()) {
         if (session.channel() == channel
@@ -80,6 +121,7 @@ final class HolderAvailability {
             && !session.missingAtEnd().mayContain(index, messages)) {
           addHolder(
               available,
+              getSeconds,
               other,
               session.interval().startMicros(),
               findLatestDeliveryTime(session, index));
@@ -104,8 +146,13 @@ final class HolderAvailability {
     }
 
     /** The holder has the message from {@code fromMicros} on, on its disk of {@code diskMicros}. */
-    private void addHolder(BitSet available, int holder, long diskMicros, long fromMicros) {
-      BitSet seconds = (BitSet) getReachableSeconds(holder).clone();
+    private void addHolder(
+        BitSet available,
+        IntFunction<BitSet> getSeconds,
+        int holder,
+        long diskMicros,
+        long fromMicros) {
+      BitSet seconds = (BitSet) getSeconds.apply(holder).clone();
       seconds.clear(0, toSecond(fromMicros));
       seconds.clear(toSecond(run.getTimeline(holder).findDiskLossTime(diskMicros)), secondCount);
       available.or(seconds);
@@ -116,15 +163,48 @@ final class HolderAvailability {
           holder,
           unused -> {
             BitSet seconds = new BitSet();
-            if (run.getTimeline(holder).findTime(startMicros, DeviceState::isActive)
-                != Micros.NEVER) {
-              IntStream.range(0, secondCount)
-                  .filter(
-                      second -> canReach(follower, holder, startMicros + second * Micros.SECOND))
-                  .forEach(seconds::set);
-            }
+            getOnlineSeconds(holder).stream()
+                .filter(second -> canReach(follower, holder, toMicros(second)))
+                .forEach(seconds::set);
             return seconds;
           });
+    }
+
+    private BitSet getOnlineSeconds(int holder) {
+      return onlineSeconds.computeIfAbsent(holder, this::findOnlineSeconds);
+    }
+
+    /** Nobody can broker to a holder that has returned until it has its first link. */
+    private BitSet findOnlineSeconds(int holder) {
+      BitSet seconds = new BitSet();
+      if (holder == follower) {
+        return seconds;
+      }
+      for (Interval active :
+          run.getTimeline(holder).findIntervals(toMicros(secondCount), DeviceState::isActive)) {
+        long linkedMicros =
+            run.getDevices().get(holder).links().stream()
+                .filter(link -> link.upMicros() >= active.startMicros())
+                .mapToLong(DeviceRecord.Link::upMicros)
+                .findFirst()
+                .orElse(Micros.NEVER);
+        long fromMicros =
+            isReturn(holder, active)
+                ? Math.min(linkedMicros, active.endMicros())
+                : active.startMicros();
+        seconds.set(toSecond(fromMicros), toSecond(active.endMicros()));
+      }
+      return seconds;
+    }
+
+    /** Returns whether {@code active} begins within the window, and not with a mere resume. */
+    private boolean isReturn(int holder, Interval active) {
+      return active.startMicros() > startMicros
+          && !run.getTimeline(holder).getState(active.startMicros() - 1).isOnline();
+    }
+
+    private long toMicros(int second) {
+      return startMicros + second * Micros.SECOND;
     }
 
     /** Returns the first sample at or after {@code timeMicros}, within the window. */

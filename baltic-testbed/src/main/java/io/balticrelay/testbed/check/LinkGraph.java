@@ -18,8 +18,11 @@ import java.util.stream.Stream;
  * partition group. One that does not work for 30 s and is still reported is half done.
  */
 final class LinkGraph {
-  /** A link that ends this soon after a rebind is taken to have failed at the rebind. */
-  private static final long REBIND_MICROS = 10 * Micros.SECOND;
+  /**
+   * A link that ends this soon after a rebind is taken to have failed at the rebind. The longest
+   * lease is 16 s, and is checked once a second.
+   */
+  private static final long REBIND_MICROS = 17 * Micros.SECOND;
 
   /** A link during an interval in which it worked, with the channels that both ends report. */
   record Edge(int first, int second, Interval interval, List<Integer> channels) {}

@@ -19,7 +19,7 @@ public final class RunChecker {
     IsolationChecker isolation = new IsolationChecker(run);
     isolation.checkRun();
     Backlogs backlogs = new Backlogs(run);
-    new CompletenessChecker(run, backlogs, new HolderAvailability(run, isolation)).checkRun();
+    checkSessions(run, backlogs, new HolderAvailability(run, isolation));
     return new RunResult(
         workload,
         run.getFindings(),
@@ -32,6 +32,22 @@ public final class RunChecker {
         isolation.overlaySamples,
         run.getDevices().stream().map(device -> measureLoad(run, device)).toList(),
         run.outages);
+  }
+
+  private static void checkSessions(
+      MergedRecord run, Backlogs backlogs, HolderAvailability availability) {
+    CapacityModel capacity = new CapacityModel(run, backlogs, availability);
+    DeadlineChecker deadlineChecker = new DeadlineChecker(run, backlogs, availability, capacity);
+    LossChecker lossChecker = new LossChecker(run, backlogs, availability, capacity);
+    for (DeviceRecord device : run.getDevices()) {
+      for (DeviceRecord.Session session : device.sessions()) {
+        lossChecker.countUndelivered(device.device(), session);
+        if (session.interval().getLengthMicros() >= Limits.CATCH_UP_MICROS) {
+          deadlineChecker.checkSession(device.device(), session);
+          lossChecker.checkSession(device.device(), session);
+        }
+      }
+    }
   }
 
   private static RunResult.Load measureLoad(MergedRecord run, DeviceRecord device) {

@@ -23,6 +23,7 @@ final class SessionRecorder {
   private final Interval interval;
   private final DeliveredSet delivered;
   private final Deque<Delivery> lastBacklogPosts = new ArrayDeque<>(0);
+  private final Deque<Delivery> overdueDeliveries = new ArrayDeque<>(0);
   private final BitSet latePosts = new BitSet(0);
   private long remainingBacklogCount;
   private long fetchedBytes;
@@ -88,6 +89,7 @@ final class SessionRecorder {
         List.copyOf(lastBacklogPosts),
         earlierBacklogMicros,
         overdue,
+        List.copyOf(overdueDeliveries),
         latePosts,
         delivered.findMissing(interval.endMicros()));
   }
@@ -120,9 +122,25 @@ final class SessionRecorder {
       }
       lastBacklogPosts.addLast(new Delivery(index, nowMicros));
     }
+    if (nowMicros - interval.startMicros() >= Limits.CATCH_UP_MICROS) {
+      recordOverdue(nowMicros, index);
+    }
     if (--remainingBacklogCount == 0) {
       caughtUpMicros = Math.min(caughtUpMicros, nowMicros);
     }
+  }
+
+  /** Keeps one message for each second: the oldest, which the most members hold. */
+  private void recordOverdue(long nowMicros, int index) {
+    long secondStartMicros = nowMicros - (nowMicros - interval.startMicros()) % Micros.SECOND;
+    Delivery last = overdueDeliveries.peekLast();
+    if (last != null && last.timeMicros() >= secondStartMicros) {
+      if (last.index() < index) {
+        return;
+      }
+      overdueDeliveries.removeLast();
+    }
+    overdueDeliveries.addLast(new Delivery(index, nowMicros));
   }
 
   private void recordLatency(long nowMicros, long postMicros, int author) {

@@ -79,11 +79,16 @@ final class SummaryDecoder {
         readNumber(),
         readTime(),
         readTime(),
-        readList(() -> new DeviceRecord.Delivery(readIndex(), readTime())),
+        readList(this::readDelivery),
         readTime(),
         readMissing(),
+        readList(this::readDelivery),
         readBits(),
         readMissing());
+  }
+
+  private DeviceRecord.Delivery readDelivery() {
+    return new DeviceRecord.Delivery(readIndex(), readTime());
   }
 
   private DeviceRecord.Missing readMissing() {

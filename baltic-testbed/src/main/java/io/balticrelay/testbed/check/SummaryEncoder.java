@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Writes a {@link ShardSummary}. Times and indexes are differences, which compress well. */
 final class SummaryEncoder {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final long TIME_UNIT_MICROS = 1_000;
 
   private final WireWriter writer;
@@ -84,16 +84,17 @@ final class SummaryEncoder {
         session.fetchedBytes());
     writeTime(session.firstMessageMicros());
     writeTime(session.claimMicros());
-    writeList(
-        session.lastBacklogPosts(),
-        delivery -> {
-          writeIndex(delivery.index());
-          writeTime(delivery.timeMicros());
-        });
+    writeList(session.lastBacklogPosts(), this::writeDelivery);
     writeTime(session.earlierBacklogMicros());
     writeMissing(session.overdue());
+    writeList(session.overdueDeliveries(), this::writeDelivery);
     writeBits(session.latePosts());
     writeMissing(session.missingAtEnd());
+  }
+
+  private void writeDelivery(DeviceRecord.Delivery delivery) {
+    writeIndex(delivery.index());
+    writeTime(delivery.timeMicros());
   }
 
   private void writeMissing(DeviceRecord.Missing missing) {

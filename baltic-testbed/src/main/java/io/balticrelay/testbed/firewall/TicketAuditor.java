@@ -100,6 +100,11 @@ public final class TicketAuditor implements Transport {
     return transport.openRelay(nonce);
   }
 
+  @Override
+  public void closeRelays() {
+    transport.closeRelays();
+  }
+
   private AuditedConnection registerConnection(Connection inner, boolean isSignaling) {
     AuditedConnection connection = new AuditedConnection(inner, isSignaling);
     connections.put(inner, connection);

@@ -219,6 +219,83 @@ class CompletenessCheckTest {
     assertThat(report.at("/examples/no_reachable_holder/0/t").asDouble()).isEqualTo(80);
   }
 
+  /** The phone returns at 20 s, and is cut off between each pair of {@code partitionSeconds}. */
+  private static JsonNode checkPartitionedPhone(double deliverySeconds, int... partitionSeconds) {
+    WorkloadBuilder builder =
+        ScriptedRun.createBuilder().addOnline(toMicros(20), 5, Event.Disk.INTACT);
+    for (int index = 0; index < partitionSeconds.length; index += 2) {
+      builder.addEvent(new Event.Partition(toMicros(partitionSeconds[index]), List.of(List.of(5))));
+      builder.addEvent(new Event.Heal(toMicros(partitionSeconds[index + 1])));
+    }
+    ScriptedRun run = new ScriptedRun(builder.build());
+    run.deliveryRule = (device, index, time) -> toMicros(deliverySeconds);
+    return run.createReport();
+  }
+
+  @Test
+  void postponesTheDeadlineTo30SecondsAfterALateRoute() {
+    assertFindings(checkPartitionedPhone(107.9, 20, 78), "no_route", "partly_reachable_holder");
+
+    JsonNode report = checkPartitionedPhone(108.1, 20, 78);
+    assertFindings(report, "no_route", "incomplete_after_60_s");
+    assertThat(report.at("/examples/incomplete_after_60_s/0/t").asDouble()).isEqualTo(108);
+  }
+
+  @Test
+  void checksASessionWhoseFirstRouteComesAfter60Seconds() {
+    assertFindings(checkPartitionedPhone(129.9, 20, 100), "no_route", "no_reachable_holder");
+    assertFindings(checkPartitionedPhone(130.1, 20, 100), "no_route", "incomplete_after_60_s");
+  }
+
+  @Test
+  void keepsTheDeadlineAfter30ConsecutiveReachableSeconds() {
+    assertFindings(checkPartitionedPhone(80.1, 20, 50), "no_route", "incomplete_after_60_s");
+    assertFindings(checkPartitionedPhone(101, 50, 100), "no_route", "incomplete_after_60_s");
+  }
+
+  @Test
+  void postponesTheDeadlineByNoMoreThanTheUnreachableTime() {
+    assertFindings(
+        checkPartitionedPhone(83.9, 40, 42, 65, 67), "no_route", "partly_reachable_holder");
+    assertFindings(
+        checkPartitionedPhone(84.1, 40, 42, 65, 67), "no_route", "incomplete_after_60_s");
+  }
+
+  /**
+   * The phone returns at 20 s and catches up at 85 s. Its only holder is d1, from {@code
+   * returnSeconds}.
+   */
+  private static JsonNode checkReturningHolder(double returnSeconds) {
+    WorkloadBuilder builder =
+        ScriptedRun.createBuilder(AccessLink.IDEAL, new AccessLink(50, 10, 25, 0));
+    IntStream.range(0, 5)
+        .forEach(
+            device ->
+                builder.addEvent(new Event.Offline(toMicros(5), device, Event.OfflineMode.KILL)));
+    builder
+        .addOnline(toMicros(10), 0, Event.Disk.EMPTY)
+        .addOnline(toMicros(20), 5, Event.Disk.INTACT);
+    ScriptedRun run =
+        new ScriptedRun(builder.addOnline(toMicros(returnSeconds), 1, Event.Disk.INTACT).build());
+    run.deliveryRule = (device, index, time) -> toMicros(85);
+    return run.createReport().at("/examples");
+  }
+
+  @Test
+  void keepsTheDeadlineOfAConnectedFollowerWhoseHolderReturnsLate() {
+    assertThat(checkReturningHolder(75).path("incomplete_after_60_s").findValuesAsText("device"))
+        .contains("d5");
+  }
+
+  @Test
+  void postponesTheDeadlineIfTheHolderIsLinkedTooLateForARequest() {
+    JsonNode examples = checkReturningHolder(78);
+
+    assertThat(examples.path("incomplete_after_60_s").findValuesAsText("device"))
+        .doesNotContain("d5");
+    assertThat(examples.path("partly_reachable_holder").findValuesAsText("device")).contains("d5");
+  }
+
   @Test
   void doesNotExemptASmallBacklogBesideALargeOne() {
     WorkloadBuilder builder =

@@ -220,6 +220,9 @@ class TicketAuditorTest {
     public boolean openRelay(long nonce) {
       return true;
     }
+
+    @Override
+    public void closeRelays() {}
   }
 
   private static final class FakeConnection implements Connection {

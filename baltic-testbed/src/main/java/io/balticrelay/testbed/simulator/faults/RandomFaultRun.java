@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** One seed of the random-fault simulation: a random workload, and disk faults on top of it. */
 public final class RandomFaultRun {
@@ -96,7 +97,7 @@ public final class RandomFaultRun {
       } else if (device.isRunning() && !workload.getChannelNames().isEmpty()) {
         int channel = random.nextInt(workload.getChannelNames().size());
         Random damageRandom = new Random(random.nextLong());
-        if (hasRedundantHistory(simulation, channel)) {
+        if (hasOtherHistoryCopy(simulation, index, channel)) {
           output.accept(prefix + "is damaged in " + workload.getChannelNames().get(channel));
           device
               .getStore()
@@ -107,15 +108,22 @@ public final class RandomFaultRun {
   }
 
   /**
-   * Returns whether two disks hold the history of {@code channel}. A workload declares its history
-   * saved however few devices hold it, and no protocol survives damage to the only copy.
+   * Returns whether the history of {@code channel} is on a disk that is not that of {@code device}
+   * and that the workload does not replace later. A workload declares its history saved however few
+   * devices hold it, and no protocol survives the loss of every copy.
    */
-  private boolean hasRedundantHistory(Simulation simulation, int channel) {
+  private boolean hasOtherHistoryCopy(Simulation simulation, int device, int channel) {
     ChannelId channelId = simulation.getDirectory().getChannelId(channel);
     int historyCount = workload.getMessages(channel).getHistoryCount();
-    return simulation.getDevices().stream()
-            .filter(device -> device.getDisk().getLog(channelId).getMessageCount() >= historyCount)
-            .count()
-        >= 2;
+    return IntStream.range(0, workload.getDevices().size())
+        .filter(other -> other != device)
+        .filter(
+            other ->
+                workload.getTimeline(other).findDiskLossTime(simulation.getTimeMicros())
+                    == Micros.NEVER)
+        .anyMatch(
+            other ->
+                simulation.getDevice(other).getDisk().getLog(channelId).getMessageCount()
+                    >= historyCount);
   }
 }

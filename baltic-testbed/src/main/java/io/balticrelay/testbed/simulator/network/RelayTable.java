@@ -35,6 +35,10 @@ final class RelayTable {
     return true;
   }
 
+  void closeAll() {
+    relays.clear();
+  }
+
   void forward(Packet packet) {
     Relay relay = relays.get(packet.connectionId);
     Endpoint target = null;

@@ -87,6 +87,11 @@ public final class SimulatedTransport implements Transport {
     return relayTable.open(nonce);
   }
 
+  @Override
+  public void closeRelays() {
+    relayTable.closeAll();
+  }
+
   void receive(Packet packet) {
     if (packet.isForRelay) {
       relayTable.forward(packet);

@@ -1,0 +1,100 @@
+package io.balticrelay.testbed.check;
+
+import io.balticrelay.testbed.check.DeviceRecord.Delivery;
+import io.balticrelay.testbed.check.DeviceRecord.Session;
+import io.balticrelay.testbed.workload.Interval;
+import io.balticrelay.testbed.workload.Micros;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Checks promise 2: a session has each message that was saved before it by that message's {@link
+ * Reachability#findDeadline deadline}. A session that is incomplete after 60 s gets one finding.
+ */
+final class DeadlineChecker {
+  private static final Comparator<Reachability> BY_TOTAL_TIME =
+      Comparator.comparingLong(Reachability::getTotalMicros);
+
+  private final MergedRecord run;
+  private final Backlogs backlogs;
+  private final HolderAvailability availability;
+  private final CapacityModel capacity;
+
+  DeadlineChecker(
+      MergedRecord run,
+      Backlogs backlogs,
+      HolderAvailability availability,
+      CapacityModel capacity) {
+    this.run = run;
+    this.backlogs = backlogs;
+    this.availability = availability;
+    this.capacity = capacity;
+  }
+
+  void checkSession(int device, Session session) {
+    long startMicros = session.interval().startMicros();
+    Interval firstMinute = new Interval(startMicros, startMicros + Limits.CATCH_UP_MICROS);
+    List<Reachability> overdue =
+        availability.new Window(device, session.channel(), firstMinute)
+            .measureMessages(
+                backlogs.selectCandidates(session.channel(), session.overdue(), startMicros));
+    if (overdue.isEmpty()) {
+      return;
+    }
+    Optional<Reachability> late =
+        overdue.stream()
+            .filter(message -> message.findDeadline() != Micros.NEVER)
+            .max(BY_TOTAL_TIME)
+            .or(() -> findMissedLaterDeadline(device, session));
+    Reachability witness = late.orElseGet(() -> overdue.stream().max(BY_TOTAL_TIME).orElseThrow());
+    long timeMicros = late.map(Reachability::findDeadline).orElse(firstMinute.endMicros());
+    Finding finding;
+    if (late.isPresent()) {
+      // A capacity exemption requires the node to admit that it is behind.
+      finding =
+          capacity
+              .findExemption(device, session, witness)
+              .filter(exemption -> session.claimMicros() >= timeMicros)
+              .orElse(Finding.INCOMPLETE_AFTER_60_S);
+    } else {
+      finding =
+          witness.getTotalMicros() == 0
+              ? Finding.NO_REACHABLE_HOLDER
+              : Finding.PARTLY_REACHABLE_HOLDER;
+    }
+    run.getFindings()
+        .add(
+            finding,
+            timeMicros,
+            device,
+            session.channel(),
+            backlogs.describeMissing(session, session.overdue(), startMicros, witness));
+  }
+
+  /** Returns the most reachable message that missed a postponed deadline, up to that deadline. */
+  private Optional<Reachability> findMissedLaterDeadline(int device, Session session) {
+    Interval interval = session.interval();
+    // Each entry is a message and the time until which it was missing.
+    List<Delivery> lateMessages = new ArrayList<>(session.overdueDeliveries());
+    lateMessages.removeIf(delivery -> !backlogs.isRequired(session, delivery));
+    backlogs
+        .selectCandidates(session.channel(), session.missingAtEnd(), interval.startMicros())
+        .forEach(index -> lateMessages.add(new Delivery(index, interval.endMicros())));
+    long endMicros =
+        lateMessages.stream().mapToLong(Delivery::timeMicros).max().orElse(interval.startMicros());
+    HolderAvailability.Window window =
+        availability
+        .new Window(device, session.channel(), new Interval(interval.startMicros(), endMicros));
+    List<Reachability> missed = new ArrayList<>();
+    for (Delivery message : lateMessages) {
+      Reachability reachability = window.measureMessage(message.index());
+      long deadlineMicros = reachability.findDeadline();
+      if (deadlineMicros <= message.timeMicros()) {
+        missed.add(reachability.truncateAt(deadlineMicros));
+      }
+    }
+    return missed.stream().max(BY_TOTAL_TIME);
+  }
+}
