@@ -14,9 +14,30 @@ the read, and the receiver's downlink timer. Conditions of the figures: transpor
 I expected a quarter from the first change, since it removes two of eight wake-ups, and got about a tenth. The transfer
 time is the same with and without both (6.30 to 6.40 s).
 
-The sender writes its delay into a 5-byte header that counts as no bytes. The modelled path is uplink queue, both NATs,
-downlink queue, then both delays. For each flow that is equivalent to delaying first. A packet that is due within 1 ms
-leaves at once, so the uplink's serialization time can be up to 1 ms too short.
+## No timer at the sender
+
+On one core, the five sources of an eight-hour return spent 23 s in their event loops, or 87 µs for a packet that costs
+6 µs in a burst. A 20 Mbit/s uplink released two packets for each 1 ms tick, each time with a wake-up and a system call,
+and the 4 ms tick applied only behind a backlog, which BBR avoids.
+
+The uplink is now arithmetic alone, the same `LinkQueue` as in the simulator. The packet leaves at once, with its waiting
+time and the sender's delay in a 5-byte header that counts as no bytes, so a burst stays one system call. The receiver
+holds it for that time and its own delay, then passes it through its downlink's queue, all with one timer. The tick is
+4 ms while 32 packets are pending.
+
+| `transfer 8 37`, three runs side by side, load 30 | Senders, CPU ms | Receiver, CPU ms | Seconds |
+| --- | --- | --- | --- |
+| Before | 1,624, 1,860, 1,990 | 1,255, 1,518, 1,604 | 6.29 to 6.30 |
+| After | 1,425, 1,553, 1,567 | 1,213, 1,416, 1,475 | 6.27 to 6.31 |
+
+I expected half and got a sixth. With eight senders the acknowledgements, not the uplink, set the rate of wake-ups; see
+transport-cpu.md.
+
+Two consequences. A packet that waited in the sender's queue could be overtaken by a later one if the real network
+delayed it more, so the receiver keeps each sender's order. And up to 100 ms of queued packets still arrive after their
+sender was killed, as if the queue were in its modem.
+
+## Limits
 
 Rejected:
 

@@ -52,6 +52,20 @@ On loopback, 48% of the samples were Java code, 19% quiche and 13% the kernel. N
 - No gain beyond the noise: the pooled or unpooled allocator, leak detection off, lower compile thresholds.
 - C2 cut the receiver's loopback CPU time by about 40% (1,128 to 1,348 ms against 1,993 to 2,392 ms) in a warm JVM.
 
+## Sustained downloads
+
+The delay above ends at any small packet or any frame to send, and after 48 packets of all connections together. A phone
+with eight sources therefore acknowledged every four packets of each, and each acknowledgement woke a source twice. After
+2,000 full packets without a pause of 50 ms, slow start is over, so the wait is now a quarter of the round trip, at most
+20 ms, and nothing ends it early. The cost is that such a node's replies on its busy links wait as long.
+
+| `transfer 8 37`, three runs side by side, load 30 | Senders, CPU ms | Receiver, CPU ms | Returned bytes | Seconds |
+| --- | --- | --- | --- | --- |
+| Before | 1,425, 1,553, 1,567 | 1,213, 1,416, 1,475 | 1.5% | 6.27 to 6.31 |
+| After | 961, 1,036, 1,039 | 1,030, 1,087, 1,139 | 0.6% | 6.27 to 6.28 |
+
+Two groups of ten one-core machines could not show this gain: they differed more from each other than the builds did.
+
 ## Large packets: a switch, off by default
 
 `-Dbaltic.maxPacketBytes=16000` takes `loopback 300` from 1.35 to 1.59 s down to 0.56 to 0.61 s, and the receiver's CPU
@@ -70,7 +84,11 @@ lever is fewer packets, and that is the protocol's: one timer tick for all links
 
 Each such packet is acknowledged by a packet of 60 bytes. Letting the next heartbeat carry the acknowledgement needs a
 `max_ack_delay` of a second, which the sender adds to every probe timeout. A lost offer would then stall a join by more
-than a second. I did not build it.
+than a second. Netty also completes the reads of all connections together, so one link cannot wait while another
+replies. I did not build it. Heartbeats every 2 s took the same packets from the other end.
+
+A later profile on the one-core machines (6,600 samples of event loops with live traffic) was as flat: the context switch
+11%, `sendmmsg` 10%, quiche's receive and send 10%, the protocol 7%, and no Java method above 1.3%.
 
 ## Start-up
 
