@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.BindException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,7 +27,11 @@ final class LiveViewServer implements AutoCloseable {
 
   LiveViewServer(int port, FleetView view) throws IOException {
     this.view = view;
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+    try {
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+    } catch (BindException e) {
+      throw new IOException("cannot listen on TCP port " + port + ": " + e.getMessage(), e);
+    }
     server.createContext("/", this::handleRequest);
     server.start();
   }

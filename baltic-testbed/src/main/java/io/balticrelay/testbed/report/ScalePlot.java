@@ -86,6 +86,9 @@ public final class ScalePlot {
   }
 
   private static JsonNode readReport(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a directory, expected a report.json");
+    }
     try {
       JsonNode report = new ObjectMapper().readTree(Files.readAllBytes(file));
       if (!report.has("device_count") || !report.has("violations")) {

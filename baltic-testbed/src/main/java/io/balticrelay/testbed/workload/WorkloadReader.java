@@ -53,6 +53,7 @@ public final class WorkloadReader {
    * @throws IllegalArgumentException if it is invalid, with the line number and the cause
    */
   public static Workload read(Path file) throws IOException {
+    require(!Files.isDirectory(file), "%s is a directory, expected a workload file", file);
     WorkloadReader reader = new WorkloadReader();
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
       return reader.readRecords(

@@ -104,6 +104,13 @@ class WorkloadReaderTest {
   }
 
   @Test
+  void namesThePathOfADirectory() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> WorkloadReader.read(directory))
+        .withMessageStartingWith(directory + " is a directory");
+  }
+
+  @Test
   void refusesEmptyDeeplyNestedAndTruncatedFiles() throws IOException {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readText(""))
