@@ -81,3 +81,9 @@ The guard for seed 33440 drops 5 of 2,668 injections over seeds 1 to 2,500, by i
 A link that ends within this time of a rebind counts as dead from the rebind on. A congested lease lasts up to 16 s, so 10 s
 let a dead link count as working. The change starts isolation clocks earlier, which is stricter. It also stops the checker
 from assuming that the member learned the contact's new address over that link, which it could not have.
+
+## `simultaneousOffersYieldExactlyOneLink` (d61c94b): accepted only beside the old case
+
+The test requires that some of its 100 seeds make two offers cross. The commit delays every offer by 500 ms so that they
+do. That is stricter for crossed offers, but drops the undelayed races, in which an offer arrives as the link opens.
+Verdict: run every seed with both delays.
