@@ -50,6 +50,17 @@ final class FakeFleet {
     return mesh;
   }
 
+  /** Adds devices that follow nothing and are all linked with each other. */
+  List<FakeDevice> addBystanders(int count, DeviceClass deviceClass) {
+    List<FakeDevice> bystanders = new ArrayList<>();
+    while (bystanders.size() < count) {
+      FakeDevice device = addDevice(deviceClass);
+      linkToAll(device, bystanders);
+      bystanders.add(device);
+    }
+    return bystanders;
+  }
+
   void linkToAll(FakeDevice device, List<FakeDevice> peers) {
     peers.forEach(peer -> linkDevices(device, peer));
   }

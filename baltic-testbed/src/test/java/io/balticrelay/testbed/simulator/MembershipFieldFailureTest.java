@@ -72,6 +72,22 @@ class MembershipFieldFailureTest {
     }
   }
 
+  @Test
+  void contactThatGoesOfflineStopsRelaying() {
+    Scenario scenario = new Scenario("offline-relay", 1, 30);
+    int contact = scenario.addLaptop(NatType.PUBLIC);
+    int phone = scenario.addPhone(NatType.SYMMETRIC, CREW);
+    List<Integer> laptops = addLaptops(scenario, 3, CREW);
+    scenario.addOffline(10, contact, Event.OfflineMode.GRACEFUL);
+
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 10);
+      assertThat(getLinkedDevices(simulation, phone)).containsAnyElementsOf(laptops);
+      runUntil(simulation, 30);
+      assertThat(getLinkedDevices(simulation, phone)).isEmpty();
+    }
+  }
+
   /** A delay of 3 s holds the old links' closing packets back. */
   @Test
   void lateDisconnectDoesNotRemoveTheNewLink() {

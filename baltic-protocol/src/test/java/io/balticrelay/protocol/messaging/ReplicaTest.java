@@ -1,0 +1,210 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.replication.RecruitFrame;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recruiting replicas, handing a channel over, and retired holders. */
+class ReplicaTest {
+  private static final ChannelId CHANNEL = FakeFleet.CHANNEL;
+
+  private final FakeFleet fleet = new FakeFleet(1);
+  private final FakeDevice author = fleet.addFollower(DeviceClass.PHONE);
+
+  @Test
+  void retiredHolderFetchesNothingButRestoresItsMessagesWhenSuccessorsLoseThem() {
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    fleet.linkToAll(author, laptops);
+    long postId = laptops.get(0).postMessage();
+    fleet.advanceTime(1_000);
+    author.service.unfollow(CHANNEL);
+    fleet.advanceTime(30_000);
+    laptops.get(0).postMessage();
+    author.restart();
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(30_000);
+    assertThat(author.getCounter("replicas_retired")).isEqualTo(1);
+    assertThat(author.getLog().getPostIds()).containsExactly(postId);
+
+    laptops.forEach(FakeDevice::disconnect);
+    FakeDevice follower = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(author, follower);
+    fleet.advanceTime(15_000);
+
+    assertThat(follower.getLog().getPostIds()).containsExactly(postId);
+  }
+
+  @Test
+  void retiredHolderThatStaysOnlineBecomesReplicaWhenSuccessorsAreGone() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    fleet.linkToAll(author, laptops);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    author.postMessage();
+    author.service.unfollow(CHANNEL);
+    fleet.advanceTime(60_000);
+    assertThat(author.getDescriptor().channels()).isEmpty();
+
+    laptops.forEach(FakeDevice::disconnect);
+    fleet.advanceTime(30_000);
+
+    assertThat(author.getDescriptor().channels()).containsExactly(CHANNEL);
+  }
+
+  @Test
+  void recruitsFewReplicasWhenNoAcknowledgementGetsThrough() {
+    List<FakeDevice> laptops = fleet.addMesh(6);
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(2_000);
+    laptops.forEach(laptop -> author.findLink(laptop).close());
+    fleet.linkToAll(author, fleet.addBystanders(40, DeviceClass.LAPTOP));
+    author.links.forEach(link -> link.reverse.filter = frame -> null);
+
+    author.postMessage();
+    fleet.advanceTime(120_000);
+
+    int recruitCount =
+        author.links.stream().mapToInt(link -> link.getSentFrames(RecruitFrame.class).size()).sum();
+    assertThat(recruitCount).isBetween(3, 10);
+  }
+
+  @Test
+  void retiredHolderThatStaysLinkedRestoresNeighborsWhoseDisksWereEmptied() {
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    fleet.linkToAll(author, laptops);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    long postId = laptops.get(0).postMessage();
+    author.service.unfollow(CHANNEL);
+    fleet.advanceTime(60_000);
+    assertThat(author.getDescriptor().channels()).isEmpty();
+
+    laptops.forEach(FakeDevice::restartWithEmptyDisk);
+    for (FakeDevice laptop : laptops) {
+      laptop.service.follow(CHANNEL);
+      fleet.linkToAll(laptop, laptops);
+    }
+    fleet.linkDevices(author, laptops.get(0));
+    fleet.advanceTime(15_000);
+
+    assertThat(laptops).allMatch(laptop -> laptop.getLog().getPostIds().equals(List.of(postId)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 17, 38, 59})
+  void retiredHolderRestoresOneLostFeedThatNewMessagesOutnumber(int lostFeedIndex) {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    List<List<VerifiedRange>> feeds =
+        Stream.generate(() -> fleet.createFeed(1, 10)).limit(60).collect(Collectors.toList());
+    feeds.forEach(feed -> FakeFleet.storeRanges(List.of(author), feed));
+    fleet.linkToAll(author, laptops);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    author.service.unfollow(CHANNEL);
+    fleet.advanceTime(60_000);
+    assertThat(author.getDescriptor().channels()).isEmpty();
+
+    FeedPosition lostPosition = feeds.set(lostFeedIndex, fleet.createFeed(5, 10)).get(0).getEnd();
+    laptops.forEach(FakeDevice::restartWithEmptyDisk);
+    feeds.forEach(feed -> FakeFleet.storeRanges(laptops, feed));
+    for (FakeDevice laptop : laptops) {
+      laptop.service.follow(CHANNEL);
+      fleet.linkToAll(laptop, laptops);
+    }
+    fleet.linkDevices(author, laptops.get(0));
+    fleet.advanceTime(30_000);
+
+    assertThat(laptops).allMatch(laptop -> laptop.getLog().contains(lostPosition));
+  }
+
+  @Test
+  void recruitsReplicasOfWhichOneSufficesAfterRestart() {
+    List<FakeDevice> bystanders = fleet.addBystanders(4, DeviceClass.PHONE);
+    fleet.linkToAll(author, bystanders);
+    long postId = author.postMessage();
+    fleet.advanceTime(3_000);
+    assertThat(author.getHolders(postId)).hasSize(3);
+    FakeDevice holder =
+        bystanders.stream().filter(d -> author.getHolders(postId).contains(d.id)).findFirst().get();
+
+    fleet.devices.forEach(FakeDevice::disconnect);
+    holder.restart();
+    FakeDevice follower = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(follower, holder);
+    fleet.advanceTime(1_000);
+
+    assertThat(follower.getLog().getPostIds()).containsExactly(postId);
+  }
+
+  @Test
+  void carriesMessageThroughCompleteTurnoverOfReplicas() {
+    List<FakeDevice> laptops = fleet.addBystanders(10, DeviceClass.LAPTOP);
+    fleet.linkToAll(author, laptops);
+    long postId = author.postMessage();
+    fleet.advanceTime(3_000);
+    author.disconnect();
+
+    for (FakeDevice laptop : List.copyOf(laptops)) {
+      if (author.getHolders(postId).contains(laptop.id)) {
+        laptop.disconnect();
+        laptops.remove(laptop);
+        fleet.advanceTime(40_000);
+      }
+    }
+    FakeDevice follower = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(follower, laptops);
+    fleet.advanceTime(1_000);
+
+    assertThat(laptops).hasSize(7);
+    assertThat(follower.getLog().getPostIds()).containsExactly(postId);
+  }
+
+  @Test
+  void refusesToReplicateBeyondQuota() {
+    FakeDevice bystander = fleet.addDevice(DeviceClass.PHONE);
+    fleet.linkDevices(author, bystander);
+
+    author.links.get(0).send(new RecruitFrame(CHANNEL, 1L << 30));
+    fleet.advanceTime(100);
+
+    assertThat(bystander.getDescriptor().channels()).isEmpty();
+  }
+
+  @Test
+  void carriesUnfollowedChannelUntilThreeOthersHoldIt() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    FakeFleet.storeRanges(List.of(author), fleet.createFeed(30, 10));
+    author.service.unfollow(CHANNEL);
+
+    fleet.linkToAll(author, laptops.subList(0, 2));
+    fleet.advanceTime(60_000);
+    assertThat(author.getDescriptor().channels()).containsExactly(CHANNEL);
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(30_000);
+
+    assertThat(author.getDescriptor().channels()).isEmpty();
+    assertThat(laptops).allMatch(laptop -> laptop.getLog().getMessageCount() == 30);
+    assertThat(laptops.get(0).getStatus().lazyPeers()).doesNotContain(author.id);
+    author.restart();
+    assertThat(author.getDescriptor().channels()).isEmpty();
+  }
+
+  @Test
+  void keepsThreeCarriersWhenAllFollowersUnfollowAtOnce() {
+    List<FakeDevice> laptops = fleet.addMesh(6);
+    laptops.get(0).postMessage();
+    fleet.advanceTime(1_000);
+
+    laptops.forEach(laptop -> laptop.service.unfollow(CHANNEL));
+    fleet.advanceTime(120_000);
+
+    assertThat(laptops.stream().filter(d -> d.getDescriptor().carries(CHANNEL))).hasSize(3);
+  }
+}
