@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
 
 /**
  * Loads the classes that node processes and clients use. The launcher runs it once, records the
@@ -15,6 +16,11 @@ import java.util.jar.JarFile;
  */
 public final class TrainingRun {
   private static final int TIMEOUT_SECONDS = 60;
+
+  /** Only node processes and clients map the archive, and all its pages become resident. */
+  private static final Pattern ARCHIVED_CLASS =
+      Pattern.compile(
+          "io/balticrelay/(?!cli/testbed/|testbed/(?!firewall/|fleet/child/)).*\\.class");
 
   private TrainingRun() {}
 
@@ -32,7 +38,7 @@ public final class TrainingRun {
     try (JarFile jar = new JarFile(System.getProperty("java.class.path"))) {
       for (JarEntry entry : Collections.list(jar.entries())) {
         String name = entry.getName();
-        if (name.startsWith("io/balticrelay/") && name.endsWith(".class")) {
+        if (ARCHIVED_CLASS.matcher(name).matches()) {
           String className = name.substring(0, name.lastIndexOf('.')).replace('/', '.');
           Class.forName(className, false, TrainingRun.class.getClassLoader());
         }

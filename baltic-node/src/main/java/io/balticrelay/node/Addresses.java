@@ -2,10 +2,12 @@ package io.balticrelay.node;
 
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.regex.Pattern;
 
 /** The text form of socket addresses: {@code HOST:PORT}, with an IPv6 host in brackets. */
 public final class Addresses {
   private static final int MAX_PORT = 65_535;
+  private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9._-]+");
 
   private Addresses() {}
 
@@ -15,20 +17,24 @@ public final class Addresses {
    * @throws IllegalArgumentException if the text is malformed or the host is unknown
    */
   public static InetSocketAddress parse(String text) {
-    return resolve(parseUnresolved(text));
+    return resolve(parseUnresolved(text, 0));
   }
 
   /**
-   * Parses {@code text} without a name lookup.
+   * Parses the address of a contact, without a name lookup.
    *
-   * @throws IllegalArgumentException if the text is malformed
+   * @throws IllegalArgumentException if the text is malformed or its port is 0
    */
-  public static InetSocketAddress parseUnresolved(String text) {
+  public static InetSocketAddress parseContact(String text) {
+    return parseUnresolved(text, 1);
+  }
+
+  private static InetSocketAddress parseUnresolved(String text, int minPort) {
     int colonIndex = text.lastIndexOf(':');
     int port = colonIndex > 0 ? parsePort(text.substring(colonIndex + 1)) : -1;
-    if (port < 0 || port > MAX_PORT) {
+    if (port < minPort || port > MAX_PORT || !isHost(text.substring(0, colonIndex))) {
       throw new IllegalArgumentException(
-          "expected HOST:PORT with a port from 0 to 65535, got '" + text + "'");
+          "expected HOST:PORT with a port from " + minPort + " to 65535, got '" + text + "'");
     }
     return InetSocketAddress.createUnresolved(text.substring(0, colonIndex), port);
   }
@@ -45,6 +51,10 @@ public final class Addresses {
   /** Returns the numeric form of {@code address}. */
   public static String format(InetSocketAddress address) {
     return NetUtil.toSocketAddressString(address);
+  }
+
+  private static boolean isHost(String text) {
+    return NetUtil.isValidIpV6Address(text) || HOST_NAME.matcher(text).matches();
   }
 
   private static int parsePort(String text) {

@@ -19,7 +19,7 @@ public final class BalticException extends RuntimeException {
   public enum Reason {
     /** The device does not follow the channel. */
     NOT_FOLLOWED,
-    /** The device already follows {@link BalticNode#MAX_CHANNEL_COUNT} channels. */
+    /** The device already follows, or carries for others, as many channels as it can. */
     TOO_MANY_CHANNELS,
     /** The call needs the node to be online. */
     OFFLINE,

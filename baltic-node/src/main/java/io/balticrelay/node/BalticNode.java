@@ -8,9 +8,11 @@ import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +82,38 @@ public final class BalticNode implements AutoCloseable {
    * holds a different payload under the key.
    */
   public PostReceipt post(String channel, byte[] payload, String idempotencyKey) {
+    return post(channel, payload, toPostId(idempotencyKey));
+  }
+
+  /**
+   * Like {@link #post(String, byte[], String)}, with a number that becomes the message's post id.
+   */
+  public PostReceipt post(String channel, byte[] payload, long postId) {
+    return engine.posts.submitPosts(channel, List.of(payload), List.of(postId)).last();
+  }
+
+  /**
+   * Posts {@code payloads} in order, with one sync. If one is refused, no later one is posted, so a
+   * retry keeps the order; separate calls of {@link #post} fail independently.
+   */
+  public BatchReceipt postAll(String channel, List<byte[]> payloads) {
+    List<Long> postIds = new ArrayList<>();
+    payloads.forEach(payload -> postIds.add(engine.random.nextLong()));
+    return engine.posts.submitPosts(channel, payloads, postIds);
+  }
+
+  /** Like {@link #postAll(String, List)}, with an idempotency key for each payload. */
+  public BatchReceipt postAll(String channel, List<byte[]> payloads, List<String> idempotencyKeys) {
+    if (idempotencyKeys.size() != payloads.size()) {
+      throw new IllegalArgumentException(
+          "expected " + payloads.size() + " idempotency keys, got " + idempotencyKeys.size());
+    }
+    List<Long> postIds = new ArrayList<>();
+    idempotencyKeys.forEach(key -> postIds.add(toPostId(key)));
+    return engine.posts.submitPosts(channel, payloads, postIds);
+  }
+
+  private static long toPostId(String idempotencyKey) {
     if (idempotencyKey.isEmpty() || idempotencyKey.length() > MAX_KEY_LENGTH) {
       throw new IllegalArgumentException(
           "an idempotency key must have 1 to "
@@ -87,15 +121,7 @@ public final class BalticNode implements AutoCloseable {
               + " characters, got "
               + idempotencyKey.length());
     }
-    return post(
-        channel, payload, Identifiers.hashToLong(idempotencyKey.getBytes(StandardCharsets.UTF_8)));
-  }
-
-  /**
-   * Like {@link #post(String, byte[], String)}, with a number that becomes the message's post id.
-   */
-  public PostReceipt post(String channel, byte[] payload, long postId) {
-    return engine.posts.submitPost(channel, payload, postId);
+    return Identifiers.hashToLong(idempotencyKey.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the state of an own post, or fails with {@link Reason#UNKNOWN_MESSAGE}. */
@@ -156,7 +182,19 @@ public final class BalticNode implements AutoCloseable {
   public CompletableFuture<Void> follow(String channel) {
     ChannelId id = ChannelNames.toChannelId(channel);
     return changeChannels(
-        () -> engine.followedChannels.addAll(List.of(channel)), () -> messaging.follow(id));
+        () -> checkCapacity(id),
+        () -> engine.followedChannels.addAll(List.of(channel)),
+        () -> messaging.follow(id));
+  }
+
+  private void checkCapacity(ChannelId channel) {
+    if (!messaging.canFollow(channel)) {
+      throw new BalticException(
+          Reason.TOO_MANY_CHANNELS,
+          "a device carries at most "
+              + PeerDescriptor.MAX_CHANNEL_COUNT
+              + " channels, including those that it still serves after an unfollow");
+    }
   }
 
   /**
@@ -166,6 +204,7 @@ public final class BalticNode implements AutoCloseable {
   public CompletableFuture<Void> unfollow(String channel) {
     ChannelId id = ChannelNames.toChannelId(channel);
     return changeChannels(
+        () -> {},
         () -> {
           engine.followedChannels.remove(channel);
           engine.subscriptions.terminateChannel(
@@ -175,12 +214,12 @@ public final class BalticNode implements AutoCloseable {
   }
 
   private synchronized CompletableFuture<Void> changeChannels(
-      Runnable fileChange, Runnable protocolChange) {
+      Runnable protocolCheck, Runnable fileChange, Runnable protocolChange) {
     CompletableFuture<Void> change =
         lastChannelChange
             .exceptionally(earlierFailure -> null)
-            // Fails if the node is closed, before the file changes.
-            .thenCompose(earlierResult -> engine.calls.run(() -> {}))
+            // Also fails if the node is closed, before the file changes.
+            .thenCompose(earlierResult -> engine.calls.run(protocolCheck))
             .thenRunAsync(fileChange, engine.runtime.getDiskExecutor())
             .thenCompose(written -> engine.calls.run(protocolChange));
     lastChannelChange = change;

@@ -42,7 +42,7 @@ public final class NodeConfiguration {
 
   /** Returns the configured contacts. Their hosts are not resolved. */
   public List<InetSocketAddress> readContacts() throws IOException {
-    return readEntries(contactsFile, Addresses::parseUnresolved);
+    return readEntries(contactsFile, Addresses::parseContact);
   }
 
   /** Replaces the configured contacts, each {@code HOST:PORT}. A running node does not notice. */

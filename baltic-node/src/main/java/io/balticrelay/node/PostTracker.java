@@ -8,7 +8,7 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.ChannelLog;
-import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.store.DiskStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ final class PostTracker {
 
   private final MemberId self;
   private final Messaging messaging;
-  private final MessageStore store;
+  private final DiskStore store;
   private final ProtocolCalls calls;
   private final FollowedChannels followedChannels;
   private final Semaphore unstoredBytes = new Semaphore(MAX_UNSTORED_BYTES);
@@ -39,7 +39,7 @@ final class PostTracker {
   PostTracker(
       MemberId self,
       Messaging messaging,
-      MessageStore store,
+      DiskStore store,
       ProtocolCalls calls,
       FollowedChannels followedChannels) {
     this.self = self;
@@ -49,28 +49,59 @@ final class PostTracker {
     this.followedChannels = followedChannels;
   }
 
-  PostReceipt submitPost(String channelName, byte[] payload, long postId) {
+  /** Stores copies of {@code payloads} in order, and stops at the first that is refused. */
+  BatchReceipt submitPosts(String channelName, List<byte[]> payloads, List<Long> postIds) {
     ChannelId channel = ChannelNames.toChannelId(channelName);
-    if (payload.length > Post.MAX_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException(
-          "payload must have at most " + Post.MAX_PAYLOAD_BYTES + " bytes, got " + payload.length);
-    }
-    MessageId id = new MessageId(self, postId);
-    int byteCount = payload.length + POST_OVERHEAD_BYTES;
+    int byteCount = countBatchBytes(payloads);
+    List<MessageId> ids = new ArrayList<>();
+    postIds.forEach(postId -> ids.add(new MessageId(self, postId)));
+    MessageId lastId = ids.get(ids.size() - 1);
     if (!unstoredBytes.tryAcquire(byteCount)) {
       BalticException refusal =
           new BalticException(
               Reason.OVERLOADED, MAX_UNSTORED_BYTES + " bytes of posts are waiting for the disk");
-      return new PostReceipt(
-          id, CompletableFuture.failedFuture(refusal), CompletableFuture.failedFuture(refusal));
+      return new BatchReceipt(
+          ids,
+          new PostReceipt(
+              lastId,
+              CompletableFuture.failedFuture(refusal),
+              CompletableFuture.failedFuture(refusal)));
     }
-    Post post = new Post(postId, ByteBuffer.wrap(payload.clone()));
+    List<Post> posts = new ArrayList<>();
+    for (byte[] payload : payloads) {
+      posts.add(new Post(postIds.get(posts.size()), ByteBuffer.wrap(payload.clone())));
+    }
     CompletableFuture<Void> stored =
         calls
-            .<Void>submit(promise -> storePost(channelName, channel, post, promise))
+            .<Void>submit(promise -> storePosts(channelName, channel, posts, promise))
             .whenComplete((result, failure) -> unstoredBytes.release(byteCount));
     // The application gets a copy, so that its timeout or cancellation affects nothing else.
-    return new PostReceipt(id, stored.copy(), awaitSavedAfter(stored, channel, id));
+    return new BatchReceipt(
+        ids, new PostReceipt(lastId, stored.copy(), awaitSavedAfter(stored, channel, lastId)));
+  }
+
+  private static int countBatchBytes(List<byte[]> payloads) {
+    long byteCount = 0;
+    for (byte[] payload : payloads) {
+      if (payload.length > Post.MAX_PAYLOAD_BYTES) {
+        throw new IllegalArgumentException(
+            "payload must have at most "
+                + Post.MAX_PAYLOAD_BYTES
+                + " bytes, got "
+                + payload.length);
+      }
+      byteCount += payload.length + POST_OVERHEAD_BYTES;
+    }
+    if (payloads.isEmpty() || byteCount > MAX_UNSTORED_BYTES) {
+      throw new IllegalArgumentException(
+          "a batch must have at least 1 payload and at most "
+              + MAX_UNSTORED_BYTES
+              + " bytes, counting "
+              + POST_OVERHEAD_BYTES
+              + " more for each payload, got "
+              + byteCount);
+    }
+    return (int) byteCount;
   }
 
   /** Unlike {@code thenCompose}, passes a cancellation on, which releases the waiter. */
@@ -99,48 +130,55 @@ final class PostTracker {
     return saved;
   }
 
-  private void storePost(
-      String channelName, ChannelId channel, Post post, ProtocolCalls.Promise<Void> promise) {
+  private void storePosts(
+      String channelName,
+      ChannelId channel,
+      List<Post> posts,
+      ProtocolCalls.Promise<Void> promise) {
     followedChannels.checkFollowed(channelName);
-    ByteBuffer earlierPayload = findPayload(channel, post.id());
-    if (earlierPayload != null && !earlierPayload.equals(post.payload())) {
+    // The followed set changes on another thread, possibly just before the protocol is told.
+    messaging.follow(channel);
+    for (int index = 0; index < posts.size(); index++) {
+      Post post = posts.get(index);
+      boolean isLast = index == posts.size() - 1;
+      checkKeyConflict(channel, post);
+      messaging.post(
+          channel,
+          post,
+          failure -> {
+            if (failure != null) {
+              promise.fail(failure);
+            } else if (isLast) {
+              promise.complete(null);
+            }
+          });
+      // The outbox has refused the post, and its callback follows. A later post would overtake it.
+      if (messaging.getHolders(channel, post.id()) == null) {
+        return;
+      }
+    }
+  }
+
+  private void checkKeyConflict(ChannelId channel, Post post) {
+    Post earlier = findPost(channel, post.id());
+    if (earlier != null && !earlier.payload().equals(post.payload())) {
       throw new BalticException(
           Reason.KEY_CONFLICT,
           "message "
               + new MessageId(self, post.id())
               + " has the same idempotency key and a different payload");
     }
-    // The followed set changes on another thread, possibly just before the protocol is told.
-    messaging.follow(channel);
-    messaging.post(
-        channel,
-        post,
-        failure -> {
-          if (failure == null) {
-            promise.complete(null);
-          } else {
-            promise.fail(failure);
-          }
-        });
   }
 
-  /** Returns the payload of an own post, or null if the store does not have it. */
-  private @Nullable ByteBuffer findPayload(ChannelId channel, long postId) {
+  /** Returns an own post, or null if the store does not have it. */
+  private @Nullable Post findPost(ChannelId channel, long postId) {
     ChannelLog log = store.openLog(channel);
     FeedPosition position = log.findOwnPost(postId);
-    List<Post> candidates = List.of();
-    if (position != null) {
-      MessageRange range = log.read(position, position.sequence(), position.sequence(), 0);
-      candidates = range == null ? candidates : range.posts();
-    } else if (store.getOutbox().isPending(channel, postId)) {
-      candidates = store.getOutbox().getPendingPosts(channel);
+    if (position == null) {
+      return store.findPendingPost(channel, postId);
     }
-    for (Post candidate : candidates) {
-      if (candidate.id() == postId) {
-        return candidate.payload();
-      }
-    }
-    return null;
+    MessageRange range = log.read(position, position.sequence(), position.sequence(), 0);
+    return range == null ? null : range.posts().get(0);
   }
 
   /** Syncs first, because the post may be in the outbox and not yet be durable. */

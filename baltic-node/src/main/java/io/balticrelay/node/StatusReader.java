@@ -39,6 +39,7 @@ final class StatusReader {
     return new ChannelProgress(
         engine.store.getReader(channel).getMessageCount(),
         status.missingCount(),
+        engine.store.countPendingPosts(channel),
         status.isCaughtUp(),
         List.copyOf(status.eagerPeers()),
         List.copyOf(status.lazyPeers()));

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ public final class Subscription implements AutoCloseable {
 
   // Confined to the one task that runs serveRequests.
   private long offset;
-  private Predicate<ChannelReader> isExpectedPrefix;
+  private Consumer<ChannelReader> startCheck;
 
   // Guarded by this.
   private CompletableFuture<List<Message>> request = CompletableFuture.completedFuture(List.of());
@@ -42,12 +41,12 @@ public final class Subscription implements AutoCloseable {
   Subscription(
       Supplier<ChannelReader> readerSupplier,
       long afterOffset,
-      Predicate<ChannelReader> isExpectedPrefix,
+      Consumer<ChannelReader> startCheck,
       Executor diskExecutor,
       Consumer<Subscription> onClosed) {
     this.readerSupplier = readerSupplier;
     this.offset = afterOffset;
-    this.isExpectedPrefix = isExpectedPrefix;
+    this.startCheck = startCheck;
     this.diskExecutor = diskExecutor;
     this.onClosed = onClosed;
   }
@@ -166,14 +165,8 @@ public final class Subscription implements AutoCloseable {
   }
 
   private List<Message> readBatch(ChannelReader reader) {
-    if (!isExpectedPrefix.test(reader)) {
-      throw new BalticException(
-          Reason.OFFSET_MISMATCH,
-          "the stream up to offset "
-              + offset
-              + " is not the one that was read; read again from offset 0 and skip the ids that you have processed");
-    }
-    isExpectedPrefix = checkedReader -> true;
+    startCheck.accept(reader);
+    startCheck = checkedReader -> {};
     List<Message> batch = new ArrayList<>();
     for (StoredMessage message :
         reader.read(offset, MAX_BATCH_MESSAGE_COUNT, MAX_BATCH_PAYLOAD_BYTES)) {

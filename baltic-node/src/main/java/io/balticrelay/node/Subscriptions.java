@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A node's open subscriptions. Thread-safe. */
@@ -31,9 +32,27 @@ final class Subscriptions {
   Subscription resume(String name, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
     ChannelId channel = checkArguments(name, afterOffset);
     // Compared now, because catch-up may pass afterOffset before the first read.
-    boolean isStored =
-        isClosed || afterOffset == 0 || afterOffset <= store.getReader(channel).getMessageCount();
-    return open(channel, afterOffset, reader -> isStored && isExpectedPrefix.test(reader));
+    long lastOffset =
+        isClosed || afterOffset == 0 ? afterOffset : store.getReader(channel).getMessageCount();
+    return open(
+        channel,
+        afterOffset,
+        reader -> {
+          if (afterOffset > lastOffset) {
+            throw createMismatchException(
+                "offset " + afterOffset + " is beyond the last offset " + lastOffset);
+          }
+          if (!isExpectedPrefix.test(reader)) {
+            throw createMismatchException(
+                "the stream up to offset " + afterOffset + " is not the one that was read");
+          }
+        });
+  }
+
+  private static BalticException createMismatchException(String cause) {
+    return new BalticException(
+        BalticException.Reason.OFFSET_MISMATCH,
+        cause + "; read again from offset 0 and skip the ids that you have processed");
   }
 
   CompletableFuture<Void> awaitMessageCount(String name, long messageCount) {
@@ -41,7 +60,7 @@ final class Subscriptions {
     if (messageCount == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    Subscription subscription = open(channel, messageCount - 1, reader -> true);
+    Subscription subscription = open(channel, messageCount - 1, reader -> {});
     CompletableFuture<Void> result = subscription.readNext().thenAccept(batch -> {});
     // The caller's timeout or cancellation closes the subscription too.
     CompletableFuture<?> unused = result.whenComplete((value, failure) -> subscription.close());
@@ -58,14 +77,14 @@ final class Subscriptions {
   }
 
   private Subscription open(
-      ChannelId channel, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
+      ChannelId channel, long afterOffset, Consumer<ChannelReader> startCheck) {
     Set<Subscription> subscriptions =
         byChannel.computeIfAbsent(channel, key -> ConcurrentHashMap.newKeySet());
     Subscription subscription =
         new Subscription(
             () -> store.getReader(channel),
             afterOffset,
-            isExpectedPrefix,
+            startCheck,
             diskExecutor,
             subscriptions::remove);
     subscriptions.add(subscription);

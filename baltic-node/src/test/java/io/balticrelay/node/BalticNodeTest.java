@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -62,6 +63,35 @@ class BalticNodeTest {
                 receipt.id(),
                 1,
                 ByteBuffer.wrap(payload)));
+  }
+
+  @Test
+  void stopsABatchAtAPostThatTheOutboxRefuses() throws IOException {
+    BalticNode node = startOfflineNode();
+    List<byte[]> largePayloads = Collections.nCopies(128, new byte[BalticNode.MAX_PAYLOAD_BYTES]);
+    for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
+      await(node.postAll(CHANNEL, largePayloads).last().stored());
+    }
+    List<byte[]> payloads = new ArrayList<>(largePayloads);
+    payloads.add(new byte[1]);
+
+    BatchReceipt receipt = node.postAll(CHANNEL, payloads);
+
+    assertThatThrownBy(() -> await(receipt.last().stored())).hasMessageContaining("outbox is full");
+    assertRefused(node.getPostStatus(CHANNEL, receipt.last().id()), Reason.UNKNOWN_MESSAGE);
+    assertThat(await(node.getStatus()).channels().get(CHANNEL).unsavedCount()).isEqualTo(511);
+  }
+
+  @Test
+  void stopsABatchAtAKeyConflict() throws IOException {
+    BalticNode node = startOfflineNode();
+    await(node.post(CHANNEL, encodeText("first"), "a").stored());
+
+    BatchReceipt receipt =
+        node.postAll(CHANNEL, List.of(encodeText("other"), encodeText("next")), List.of("a", "b"));
+
+    assertRefused(receipt.last().stored(), Reason.KEY_CONFLICT);
+    assertRefused(node.getPostStatus(CHANNEL, receipt.ids().get(1)), Reason.UNKNOWN_MESSAGE);
   }
 
   @Test

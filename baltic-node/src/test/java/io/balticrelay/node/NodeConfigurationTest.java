@@ -40,6 +40,20 @@ class NodeConfigurationTest {
         .withMessageContaining("contacts, line 3: expected HOST:PORT");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:0", "http://host:7400", "a:1,b:2", "a b:1"})
+  void refusesAMalformedContact(String text) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Addresses.parseContact(text))
+        .withMessageContaining(text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:7400", "[::1]:7400", "relay-1.example:7400"})
+  void acceptsAContactByAddressOrName(String text) {
+    assertThat(Addresses.parseContact(text).getPort()).isEqualTo(7400);
+  }
+
   @Test
   void namesAFileThatIsNotUtf8() throws IOException {
     Files.writeString(identityDirectory.resolve("channels"), "crew", StandardCharsets.UTF_16);

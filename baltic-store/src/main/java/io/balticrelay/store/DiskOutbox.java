@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The outbox, held in memory and logged to one file. */
 final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
@@ -71,7 +72,15 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
 
   @Override
   public boolean isPending(ChannelId channel, long postId) {
-    return pendingPosts.getOrDefault(channel, Map.of()).containsKey(postId);
+    return findPendingPost(channel, postId) != null;
+  }
+
+  @Nullable Post findPendingPost(ChannelId channel, long postId) {
+    return pendingPosts.getOrDefault(channel, Map.of()).get(postId);
+  }
+
+  int countPendingPosts(ChannelId channel) {
+    return pendingPosts.getOrDefault(channel, Map.of()).size();
   }
 
   @Override

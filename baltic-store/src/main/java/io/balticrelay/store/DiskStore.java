@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
@@ -108,6 +109,16 @@ public final class DiskStore implements MessageStore, Closeable {
   @Override
   public Outbox getOutbox() {
     return outbox;
+  }
+
+  /** Returns the own post {@code postId} if it is in the outbox and not yet saved, or null. */
+  public @Nullable Post findPendingPost(ChannelId channel, long postId) {
+    return outbox.findPendingPost(channel, postId);
+  }
+
+  /** Returns the number of own posts in {@code channel} that are not yet saved. */
+  public int countPendingPosts(ChannelId channel) {
+    return outbox.countPendingPosts(channel);
   }
 
   @Override

@@ -69,7 +69,8 @@ final class ApiClient {
   JsonNode postPayload(String target, byte[] payload, String idempotencyKey, int waitMillis)
       throws IOException {
     HttpURLConnection request = createRequest("POST", target);
-    request.setReadTimeout(RESPONSE_TIMEOUT_MILLIS + waitMillis);
+    request.setReadTimeout(
+        (int) Math.min(Integer.MAX_VALUE, (long) RESPONSE_TIMEOUT_MILLIS + waitMillis));
     request.setRequestProperty("Idempotency-Key", idempotencyKey);
     return sendBody(request, payload);
   }

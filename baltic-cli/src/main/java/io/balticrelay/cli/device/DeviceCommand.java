@@ -45,7 +45,11 @@ public final class DeviceCommand {
       @Mixin JsonOption json)
       throws IOException {
     if (contacts != null) {
-      contacts.forEach(Addresses::parseUnresolved);
+      contacts.forEach(Addresses::parseContact);
+    }
+    if (Authority.hasKey(data.directory)) {
+      throw new IllegalArgumentException(
+          data.directory + " holds a deployment's authority key; use another directory for --data");
     }
     DeviceIdentity identity = Authority.load(deployment.directory).enrollDevice(deviceClass);
     identity.save(data.directory);

@@ -6,6 +6,7 @@ import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.testbed.firewall.NatBehavior;
+import io.balticrelay.testbed.fleet.child.ChildExercise;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -35,10 +36,15 @@ public final class NodeExercise {
     NodeExercise exercise = new NodeExercise(directory);
     try {
       exercise.saveMessages();
+      ChildExercise child =
+          new ChildExercise(
+              exercise.enrollDevice("child"), Addresses.parse(exercise.contacts.get(0)), CHANNEL);
       BalticNode phone = exercise.startNode("phone", NatBehavior.CONE);
-      phone.awaitMessageCount(CHANNEL, MESSAGE_COUNT).join();
+      phone.awaitMessageCount(CHANNEL, MESSAGE_COUNT + 1).join();
+      child.sampleDevice();
       phone.close();
       callApi(exercise.startNode("phone", NatBehavior.CONE));
+      child.stopDevice();
     } finally {
       exercise.nodes.forEach(BalticNode::close);
     }
@@ -56,15 +62,19 @@ public final class NodeExercise {
     author.post(CHANNEL, new byte[BalticNode.MAX_PAYLOAD_BYTES]).saved().join();
   }
 
-  private BalticNode startNode(String name, NatBehavior firewall) throws IOException {
+  private Path enrollDevice(String name) throws IOException {
     Path dataDirectory = directory.resolve(name);
     if (Files.notExists(dataDirectory)) {
       authority
           .enrollDevice(name.equals("phone") ? DeviceClass.PHONE : DeviceClass.LAPTOP)
           .save(dataDirectory);
     }
+    return dataDirectory;
+  }
+
+  private BalticNode startNode(String name, NatBehavior firewall) throws IOException {
     NodeRunCommand command = new NodeRunCommand();
-    command.data.directory = dataDirectory;
+    command.data.directory = enrollDevice(name);
     command.listenAddress = ANY_PORT;
     command.contacts = contacts;
     command.channels = List.of(CHANNEL);

@@ -156,7 +156,7 @@ public final class NodeRunCommand implements Callable<Integer> {
         BalticNode.builder(data.directory)
             .setListenAddress(Addresses.parse(listenAddress))
             .setOffline(isOffline);
-    contacts.forEach(contact -> builder.addContact(Addresses.parseUnresolved(contact)));
+    contacts.forEach(contact -> builder.addContact(Addresses.parseContact(contact)));
     channels.forEach(builder::addChannel);
     if (firewall == NatBehavior.PUBLIC) {
       builder.setReachability(Reachability.PUBLIC);

@@ -16,8 +16,23 @@ final class StatusChecks {
     findings.add(checkLinks(status));
     findings.add(checkContacts(status));
     findings.add(checkNat(status));
+    if (status.path("counters").path("own_feed_losses").asLong() > 0) {
+      findings.add(
+          Finding.createWarning(
+              "own-feed",
+              "the store has lost saved posts of this device",
+              "New posts wait until a member supplies the lost ones. See docs/operations.md."));
+    }
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
       findings.add(checkChannel(channel.getKey(), channel.getValue()));
+      long unsavedCount = channel.getValue().path("unsavedCount").asLong();
+      if (unsavedCount > 0) {
+        findings.add(
+            Finding.createWarning(
+                "unsaved",
+                channel.getKey() + ": " + unsavedCount + " own posts are not yet saved",
+                "Stay online until they are, before you erase or retire this device."));
+      }
     }
     return findings;
   }

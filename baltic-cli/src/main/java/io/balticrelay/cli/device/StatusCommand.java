@@ -101,13 +101,15 @@ public final class StatusCommand implements Callable<Integer> {
         status.path("deviceClass").asText(),
         status.path("natType").asText().replace("public", "no"),
         status.path("state").asText());
-    String channelFormat = "%10s %10s  %-9s  %s%n";
-    System.out.printf("%n" + channelFormat, "MESSAGES", "MISSING", "CAUGHT UP", "CHANNEL");
+    String channelFormat = "%10s %10s %10s  %-9s  %s%n";
+    System.out.printf(
+        "%n" + channelFormat, "MESSAGES", "MISSING", "UNSAVED", "CAUGHT UP", "CHANNEL");
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
       System.out.printf(
           channelFormat,
           channel.getValue().path("messageCount"),
           channel.getValue().path("missingCount"),
+          channel.getValue().path("unsavedCount"),
           channel.getValue().path("caughtUp").asBoolean() ? "yes" : "no",
           channel.getKey());
     }

@@ -1,6 +1,7 @@
 package io.balticrelay.cli.http;
 
 import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.BatchReceipt;
 import io.balticrelay.node.Cursor;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
@@ -10,14 +11,13 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
 /** The routes that post and read messages. */
 final class MessageRoutes {
@@ -45,10 +45,13 @@ final class MessageRoutes {
 
   private void postMessage(Exchange exchange, List<String> pathParameters) {
     long timeoutMillis = getSavedTimeoutMillis(exchange);
+    String channel = pathParameters.get(0);
+    String key = exchange.getHeader(KEY_HEADER);
+    byte[] payload = exchange.getBody();
     PostReceipt receipt =
-        submitPost(pathParameters.get(0), exchange.getBody(), exchange.getHeader(KEY_HEADER));
+        key == null ? node.post(channel, payload) : node.post(channel, payload, key);
     exchange.sendWhenComplete(
-        awaitPosts(exchange, List.of(receipt), timeoutMillis)
+        awaitPost(exchange, receipt, timeoutMillis)
             .thenApply(status -> createResponse(status, describePost(status))));
   }
 
@@ -64,34 +67,35 @@ final class MessageRoutes {
               + " characters, got "
               + key.length());
     }
-    List<PostReceipt> receipts = new ArrayList<>();
-    for (String line : splitLines(exchange.getBody())) {
-      String lineKey = key == null ? null : key + "/" + (firstIndex + receipts.size());
-      PostReceipt receipt =
-          submitPost(pathParameters.get(0), line.getBytes(StandardCharsets.ISO_8859_1), lineKey);
-      receipts.add(receipt);
-      if (receipt.stored().isCompletedExceptionally()) {
-        break;
-      }
-    }
+    List<byte[]> lines = splitLines(exchange.getBody());
+    BatchReceipt receipt =
+        key == null
+            ? node.postAll(pathParameters.get(0), lines)
+            : node.postAll(
+                pathParameters.get(0),
+                lines,
+                LongStream.range(firstIndex, firstIndex + lines.size())
+                    .mapToObj(index -> key + "/" + index)
+                    .toList());
     exchange.sendWhenComplete(
-        awaitPosts(exchange, receipts, timeoutMillis)
+        awaitPost(exchange, receipt.last(), timeoutMillis)
             .thenApply(
                 status -> {
                   Map<String, Object> fields = describePost(status);
-                  fields.put("ids", receipts.stream().map(PostReceipt::id).toList());
+                  fields.put("ids", receipt.ids());
                   return createResponse(status, fields);
                 }));
   }
 
   /** ISO-8859-1 maps bytes to characters one to one, so a line keeps its bytes. */
-  private static List<String> splitLines(byte[] body) {
-    List<String> lines =
+  private static List<byte[]> splitLines(byte[] body) {
+    List<byte[]> lines =
         Arrays.stream(
                 new String(body, StandardCharsets.ISO_8859_1)
                     .replaceFirst("^\u00EF\u00BB\u00BF", "")
                     .split("\r?\n"))
             .filter(line -> !line.isEmpty())
+            .map(line -> line.getBytes(StandardCharsets.ISO_8859_1))
             .toList();
     if (lines.isEmpty() || lines.size() > ApiServer.MAX_LINE_COUNT) {
       throw new IllegalArgumentException(
@@ -103,10 +107,6 @@ final class MessageRoutes {
     return lines;
   }
 
-  private PostReceipt submitPost(String channel, byte[] payload, @Nullable String key) {
-    return key == null ? node.post(channel, payload) : node.post(channel, payload, key);
-  }
-
   /** Returns 0 if the request waits only for stored. */
   private static long getSavedTimeoutMillis(Exchange exchange) {
     long timeoutMillis =
@@ -116,24 +116,19 @@ final class MessageRoutes {
         : 0;
   }
 
-  /**
-   * Returns the status of the last post, whose holders also hold the earlier ones. The timeout
-   * never shortens the wait for stored, because 202 promises durability.
-   */
-  private static CompletableFuture<PostStatus> awaitPosts(
-      Exchange exchange, List<PostReceipt> receipts, long timeoutMillis) {
-    PostReceipt last = receipts.get(receipts.size() - 1);
-    receipts.subList(0, receipts.size() - 1).forEach(receipt -> receipt.saved().cancel(false));
+  /** The timeout never shortens the wait for stored, because 202 promises durability. */
+  private static CompletableFuture<PostStatus> awaitPost(
+      Exchange exchange, PostReceipt receipt, long timeoutMillis) {
     Future<?> timer =
         exchange
             .getConnection()
             .eventLoop()
-            .schedule(() -> last.saved().cancel(false), timeoutMillis, TimeUnit.MILLISECONDS);
-    return CompletableFuture.allOf(
-            receipts.stream().map(PostReceipt::stored).toArray(CompletableFuture[]::new))
-        .thenCompose(stored -> last.saved().exceptionally(failure -> List.of()))
+            .schedule(() -> receipt.saved().cancel(false), timeoutMillis, TimeUnit.MILLISECONDS);
+    return receipt
+        .stored()
+        .thenCompose(stored -> receipt.saved().exceptionally(failure -> List.of()))
         .whenComplete((holders, failure) -> timer.cancel(false))
-        .thenApply(holders -> new PostStatus(last.id(), holders));
+        .thenApply(holders -> new PostStatus(receipt.id(), holders));
   }
 
   private void getPostStatus(Exchange exchange, List<String> pathParameters) {

@@ -27,12 +27,20 @@ final class Metrics {
     metrics.addMetric("heap_used_bytes", "gauge", runtime.totalMemory() - runtime.freeMemory());
     metrics.addChannelGauge("channel_messages", status, ChannelProgress::messageCount);
     metrics.addChannelGauge("channel_missing_messages", status, ChannelProgress::missingCount);
+    metrics.addChannelGauge("channel_unsaved_posts", status, ChannelProgress::unsavedCount);
     metrics.addChannelGauge("channel_caught_up", status, channel -> channel.isCaughtUp() ? 1 : 0);
     metrics.addChannelGauge("channel_eager_peers", status, channel -> channel.eagerPeers().size());
-    status
-        .counters()
-        .forEach((name, value) -> metrics.addMetric(name + "_total", "counter", value));
+    status.counters().forEach(metrics::addCounter);
     return metrics.text.toString();
+  }
+
+  /** The node reports its high-water marks among its counters. */
+  private void addCounter(String name, long value) {
+    if (name.startsWith("max_")) {
+      addMetric(name, "gauge", value);
+    } else {
+      addMetric(name + "_total", "counter", value);
+    }
   }
 
   private void addMetric(String name, String type, long value) {

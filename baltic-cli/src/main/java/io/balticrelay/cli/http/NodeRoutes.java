@@ -128,6 +128,7 @@ final class NodeRoutes {
         "id", id,
         "messageCount", progress.messageCount(),
         "missingCount", progress.missingCount(),
+        "unsavedCount", progress.unsavedCount(),
         "caughtUp", progress.isCaughtUp(),
         "eagerPeers", progress.eagerPeers(),
         "lazyPeers", progress.lazyPeers());

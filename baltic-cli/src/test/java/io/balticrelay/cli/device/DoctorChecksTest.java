@@ -40,6 +40,13 @@ class DoctorChecksTest {
         .isEqualTo(expectedProblems);
   }
 
+  @Test
+  void warnsAboutUnsavedPosts() {
+    String status = "{\"channels\":{\"crew\":{\"caughtUp\":true,\"unsavedCount\":2}}}";
+    assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status))))
+        .endsWith("unsaved WARNING");
+  }
+
   @ParameterizedTest
   @CsvSource({"0, ERROR", "100, WARNING", "2000, OK"})
   void gradesTheFreeSpace(long freeMebibytes, Finding.Level expectedLevel) {

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.identity.Revocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -43,6 +44,11 @@ public final class Authority {
     SecretDirectory files = new SecretDirectory(directory);
     files.requireFile(KEY_FILE, "create a deployment with `baltic deployment create`");
     return new Authority(files.readHex(KEY_FILE, CryptoProvider.KEY_BYTES));
+  }
+
+  /** Returns whether {@code directory} holds an authority's private key. */
+  public static boolean hasKey(Path directory) {
+    return Files.exists(directory.resolve(KEY_FILE));
   }
 
   /** Derives a test deployment's authority. Whoever knows {@code seed} has all its keys. */

@@ -75,7 +75,7 @@ final class SecretDirectory {
   void requireFile(String fileName, String advice) throws NoSuchFileException {
     Path file = directory.resolve(fileName);
     if (!Files.exists(file)) {
-      throw new NoSuchFileException(file.toString(), null, advice);
+      throw new NoSuchFileException(file.toString(), null, "the file does not exist; " + advice);
     }
   }
 

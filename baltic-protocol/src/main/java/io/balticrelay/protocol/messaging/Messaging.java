@@ -17,6 +17,9 @@ public interface Messaging {
    */
   void follow(ChannelId channel);
 
+  /** Returns false if {@link #follow} would exceed the limit on carried channels. */
+  boolean canFollow(ChannelId channel);
+
   /** Stops following. The device stays a replica while others may depend on its copy. */
   void unfollow(ChannelId channel);
 

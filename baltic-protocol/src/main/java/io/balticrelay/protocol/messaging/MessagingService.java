@@ -78,10 +78,15 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   }
 
   @Override
+  public boolean canFollow(ChannelId channel) {
+    return sessions.size() < PeerDescriptor.MAX_CHANNEL_COUNT || sessions.containsKey(channel);
+  }
+
+  @Override
   public void follow(ChannelId channel) {
     ChannelSession session = sessions.get(channel);
     if (session == null) {
-      if (sessions.size() >= PeerDescriptor.MAX_CHANNEL_COUNT) {
+      if (!canFollow(channel)) {
         throw new IllegalStateException(
             "a device can carry at most " + PeerDescriptor.MAX_CHANNEL_COUNT + " channels");
       }
