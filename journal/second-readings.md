@@ -14,7 +14,7 @@ The old expectation was doubtful: 100 B/s of pushes cannot cause a queue of 2 s,
 the tree. But the edit also dropped the only case with small posts behind a stalled catch-up, and left the new threshold
 tested from one side. With only that one assertion removed, the old case passes: 515 messages and one parent after
 recovery. Verdict: restore the 100-byte case beside the new one, with its final assertions unchanged, and assert that the
-phone keeps its parent.
+phone keeps its parent. The test now has both rows.
 
 ## `RandomFaultTest` (238c1ba): stricter than its predecessor, and accepted
 
@@ -37,6 +37,9 @@ And none of the 20 default seeds reaches the 5-minute wait, so seed 349 should j
 reader* never got it. It now requires that no reader on any node got it, in a stream or a snapshot, and that the damage
 was an overwrite: a truncated or deleted outbox loses the later post as well. The mutation
 `skip_unsaved_post_of_damaged_outbox` hides such a post from one reader only.
+
+With both narrowed exemptions (see promise 2 below), two runs on two cores passed: seed 32 on 729f503 (7,245 saved posts, 7
+outbox exemptions) and seed 2027 on d75c466 (7,376 and 15). All 17 mutations of the first record were detected.
 
 ## Promise 2 when a holder is reachable for only part of the 60 s: partly accepted
 

@@ -56,7 +56,7 @@ def run_scenario(arguments: argparse.Namespace) -> None:
     output_directory.mkdir(parents=True)
     recorder = Recorder(output_directory / RECORD_NAME)
     try:
-        Scenario(arguments.seed, launcher, output_directory, recorder).run()
+        Scenario(arguments.seed, launcher, output_directory, recorder).run_scenario()
     finally:
         recorder.close()
 

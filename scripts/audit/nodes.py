@@ -80,7 +80,7 @@ class Node:
         self._process: subprocess.Popen[bytes] | None = None
         self._token = ""
 
-    def enroll(self, authority_directory: Path) -> None:
+    def enroll_device(self, authority_directory: Path) -> None:
         self._data_directory.mkdir(parents=True)
         mount_options = f"size={DISK_SIZE},mode=700"
         subprocess.run(["mount", "-n", "-t", "tmpfs", "-o", mount_options, "tmpfs", self._data_directory], check=True)
@@ -93,7 +93,7 @@ class Node:
         self.state = NodeState(**asdict(self.state) | changes)
         self.recorder.add_event("state", node=self.index, **asdict(self.state))
 
-    def start(self, offline: bool = False) -> None:
+    def start_process(self, offline: bool = False) -> None:
         """Only the first start passes --follow, so later ones test that following is persistent."""
         command = [str(self._launcher), "node", "run", "--data", str(self._data_directory)]
         command += ["--listen", f"{self.config.address}:{UDP_PORT}", "--firewall", self.config.firewall]
@@ -114,7 +114,7 @@ class Node:
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
             )
 
-    def kill(self) -> None:
+    def kill_process(self) -> None:
         if self._process is None or not self.state.running:
             return
         if self._process.poll() is not None:
@@ -124,7 +124,7 @@ class Node:
         self._process.wait()
 
     @contextlib.contextmanager
-    def pause(self) -> Iterator[None]:
+    def pause_process(self) -> Iterator[None]:
         assert self._process is not None
         self.update_state(paused=True)
         self._process.send_signal(signal.SIGSTOP)
@@ -165,7 +165,7 @@ class Node:
 
     def back_up_store(self) -> None:
         shutil.rmtree(self._backup_directory, ignore_errors=True)
-        with self.pause():
+        with self.pause_process():
             time.sleep(0.2)  # SIGSTOP is asynchronous.
             self._store_directory.mkdir(exist_ok=True)
             shutil.copytree(self._store_directory, self._backup_directory)

@@ -80,7 +80,7 @@ def read_snapshots(node: Node, purpose: str) -> None:
 
 def start_offline_and_read(node: Node) -> None:
     """Reads what the disk alone holds, before any peer can supply a message again."""
-    node.start(offline=True)
+    node.start_process(offline=True)
     node.send_command("GET", "/healthz")
     read_snapshots(node, "offline")
     node.update_state(connected=True)
@@ -91,7 +91,7 @@ def inject_fault(node: Node, fault: Fault, generator: random.Random) -> None:
     wait_for_end = partial(time.sleep, fault.duration_s)
     match fault.kind:
         case "pause":
-            with node.pause():
+            with node.pause_process():
                 wait_for_end()
         case "disconnect":
             node.update_state(connected=False)
@@ -109,17 +109,17 @@ def inject_fault(node: Node, fault: Fault, generator: random.Random) -> None:
             node.send_command("GET", "/healthz")
             with node.fill_disk():
                 if fault.kind == "start_on_full_disk":
-                    node.kill()
-                    node.start()
+                    node.kill_process()
+                    node.start_process()
                 wait_for_end()
         case "old_disk":
             node.back_up_store()
             wait_for_end()
-            node.kill()
+            node.kill_process()
             node.restore_store()
-            node.start()
+            node.start_process()
         case _:
-            node.kill()
+            node.kill_process()
             if fault.kind == "empty_disk":
                 node.delete_store()
             elif fault.kind == "corrupt_disk":
@@ -128,7 +128,7 @@ def inject_fault(node: Node, fault: Fault, generator: random.Random) -> None:
             if fault.kind == "kill_and_start_offline":
                 start_offline_and_read(node)
             else:
-                node.start()
+                node.start_process()
 
 
 def run_concurrently(tasks: list[Callable[[], None]]) -> None:
@@ -153,7 +153,7 @@ class Scenario:
             for channel in node.config.channels
         }
 
-    def run(self) -> None:
+    def run_scenario(self) -> None:
         try:
             self._start_nodes()
             self._start_clients()
@@ -170,15 +170,15 @@ class Scenario:
         finally:
             self._stop_event.set()
             for node in self._nodes:
-                node.kill()
+                node.kill_process()
 
     def _start_nodes(self) -> None:
         subprocess.run(
             [self._launcher, "deployment", "create", self._authority_directory], check=True, stdout=subprocess.DEVNULL
         )
-        run_concurrently([partial(node.enroll, self._authority_directory) for node in self._nodes])
+        run_concurrently([partial(node.enroll_device, self._authority_directory) for node in self._nodes])
         for node in self._nodes:
-            node.start()
+            node.start_process()
         for node in self._nodes:
             node.send_command("GET", "/healthz")
             member_id = send_request(node, "GET", "/v1/status")["body"]["id"]
@@ -241,11 +241,11 @@ class Scenario:
         self._recorder.add_event("survivor", node=survivor.index, held_channel=channel)
         # With a seed that is divisible by 4, the survivor gets no restart that could prompt it to look for peers.
         keeps_running = self._seed % 4 == 0
-        run_concurrently([node.kill for node in self._nodes if node is not survivor or not keeps_running])
+        run_concurrently([node.kill_process for node in self._nodes if node is not survivor or not keeps_running])
         for node in self._nodes:
             if node is not survivor:
                 node.delete_store()
-                node.start()
+                node.start_process()
         if not keeps_running:
             # With a delay, the authors reuse sequence numbers before the survivor returns.
             time.sleep(survivor_delay_s)
