@@ -49,6 +49,7 @@ seeds 1 to 10,000 that failed once the checker counted any reachable second, are
 | 39075, 53897 | Product | A public member that had gone offline kept relaying, in the real transport too. A symmetric member therefore had working links, and so a route, but no way to open another. `disconnect` now closes the relays. I first suspected the checker. |
 | 33440, 50094 | Test | In 33440 the history was on two disks. Injected damage destroyed one copy during a partition, and the workload emptied the other disk 19 s later. Damage now needs another copy on a disk that is not replaced. Over seeds 1 to 2,500 that drops 5 of 2,668 injections and adds 4. |
 | 2173, 2183, 8439, 24611, 57487, 59807 | Checker | The holder was reachable only in pieces. In 24611, 20 symmetric members shared one 5 Mbit/s contact that partitions kept cutting off, and the phone finished 3 s late. See checker.md. |
+| 459 | Simulator | The handshake's round-trip sample had a floor that left out the relay: 81 ms on a path of 640 ms. The window control took the rest for a queue and stayed at four packets, 9 KB/s. A delay that grew later had the same effect. The minimum now follows the path. |
 | 54244, 59325 | Checker | A link that a contact's rebind had broken counted as working during its congested lease. |
 
 The trace of 24611 also shows time that the product loses: 6 s of failed punches before a member with one contact suspects

@@ -42,6 +42,11 @@ final class CongestionControl {
     minRoundTripMicros = Math.min(minRoundTripMicros, sampleMicros);
   }
 
+  /** Follows a path whose delay has grown, as BBR does when its minimum round trip expires. */
+  void raiseMinRoundTrip(long baseRoundTripMicros) {
+    minRoundTripMicros = Math.max(minRoundTripMicros, baseRoundTripMicros);
+  }
+
   /** Reacts to consecutive lost datagrams, which indicate a full queue and not random loss. */
   void onBurstLost(int byteCount) {
     isInStartup = false;

@@ -30,6 +30,13 @@ final class NetworkPath {
     return candidates.isEmpty() ? Network.createPrivateAddress(0) : candidates.get(0).toAddress();
   }
 
+  /** Returns the round trip to {@code peer} without queues, through the relay if there is one. */
+  long getBaseRoundTripMicros(Host peer) {
+    Host nextHop = Objects.requireNonNull(remote).host();
+    return 2
+        * (host.getPathDelayMicros(nextHop) + (isRelayed ? nextHop.getPathDelayMicros(peer) : 0));
+  }
+
   /** Returns whether the NAT lets {@code packet} in, and if so follows the peer to its source. */
   boolean accept(Packet packet) {
     if (remote != null && remote.matches(packet.source, packet.sourcePort)) {

@@ -132,6 +132,10 @@ final class SimulatedConnection implements Connection {
     return Objects.requireNonNull(remoteEnd, "the connection is not established");
   }
 
+  long getBaseRoundTripMicros() {
+    return path.getBaseRoundTripMicros(getRemoteEnd().transport.host);
+  }
+
   boolean isEstablished() {
     return state == State.ESTABLISHED;
   }
@@ -227,11 +231,11 @@ final class SimulatedConnection implements Connection {
       state = State.ESTABLISHED;
       isKnownToListener = true;
       // A repeated flight may have crossed the answer to an earlier one.
-      long leastRoundTripMicros =
-          2 * transport.host.getPathDelayMicros(getRemoteEnd().transport.host);
+
       streamSender.congestion.onRoundTrip(
           Math.max(
-              leastRoundTripMicros, transport.process.getVirtualTimeMicros() - lastFlightMicros));
+              getBaseRoundTripMicros(),
+              transport.process.getVirtualTimeMicros() - lastFlightMicros));
       requestFlush();
       transport.onEstablished(this);
     }

@@ -60,6 +60,7 @@ final class StreamSender {
 
   void onAcknowledged(Segment segment) {
     long nowMicros = getTimeMicros();
+    congestion.raiseMinRoundTrip(connection.getBaseRoundTripMicros());
     congestion.onAcknowledged(
         segment.windowBytes, nowMicros - segment.sentTimeMicros, inFlightBytes);
     inFlightBytes -= segment.windowBytes;

@@ -57,6 +57,21 @@ class SimulatedTransportTest {
     assertThat(acceptor.frames).hasSize(isLinkExpected ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"150, 150", "10, 150"})
+  void opensItsWindowThroughADistantRelay(int handshakeDelayMillis, int laterDelayMillis) {
+    contact.host.setLink(new AccessLink(100, 20, handshakeDelayMillis, 0));
+    TestPeer receiver = addPeer(NatType.SYMMETRIC, LAPTOP);
+    Connection link = openLink(addPeer(NatType.CONE, LAPTOP), receiver, true);
+    runFor(2000);
+    contact.host.setLink(new AccessLink(100, 20, laterDelayMillis, 0));
+
+    sendBulk(link, 20);
+    runFor(10_000);
+
+    assertThat(receiver.frames).hasSize(20);
+  }
+
   @Test
   void refusesSignalingConnectionsBehindNat() {
     TestPeer firewalled = addPeer(NatType.CONE, LAPTOP);
