@@ -27,6 +27,10 @@ final class RootedTree implements TreePolicy {
   private static final int PHONE_COST = 150;
   private static final int CATCHING_UP_COST = 300;
   private static final int CONGESTED_COST = 1_000;
+
+  /** Above that of a congested member, whose children would otherwise move onto a public uplink. */
+  private static final int RELAYED_COST = 2_000;
+
   private static final int SWITCH_MARGIN = 8;
   private static final int UPDATE_DELAY_MILLIS = 20;
   private static final int REFUSAL_RETRY_MILLIS = 3_000;
@@ -185,7 +189,7 @@ final class RootedTree implements TreePolicy {
     Edge previousHop = nextHop;
     nextHop = selectNextHop(ownRank);
     boolean isRouteChanged = advertiseRoute(ownRank);
-    if (context.getAccessLink().isSaturated()) {
+    if (context.getAccessLink().isPulling()) {
       graftAlarm.cancel();
       setParent(null);
     } else if (parent == null || context.getTimeMillis() < parent.suspectedUntilMillis) {
@@ -285,7 +289,7 @@ final class RootedTree implements TreePolicy {
 
   private int getForwardingCost() {
     boolean isPoorForwarder =
-        context.getAccessLink().isSaturated()
+        context.getAccessLink().isPulling()
             || context.getAccessLink().wasCongestedWithin(CONGESTION_MEMORY_MILLIS);
     return (context.isLaptop() ? 0 : PHONE_COST)
         + (channel.isCaughtUp() ? 0 : CATCHING_UP_COST)
@@ -294,7 +298,10 @@ final class RootedTree implements TreePolicy {
 
   private static int getLinkCost(Edge edge) {
     Link link = edge.peer.getLink();
-    return HOP_COST + link.getBaseRoundTripMillis() / 2 + (link.isScarce() ? SCARCE_COST : 0);
+    return HOP_COST
+        + link.getBaseRoundTripMillis() / 2
+        + (link.isScarce() ? SCARCE_COST : 0)
+        + (link.getNeighbor().isRelayed() ? RELAYED_COST : 0);
   }
 
   private void refuseChild(Edge edge) {

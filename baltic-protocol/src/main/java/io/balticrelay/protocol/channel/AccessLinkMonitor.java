@@ -37,6 +37,7 @@ public final class AccessLinkMonitor {
   private int consecutiveCount;
   private long lastCongestionMillis = Long.MIN_VALUE / 2;
   private long saturatedUntilMillis;
+  private long laggingUntilMillis;
   private long lastSampleMillis;
 
   /** The pushed payload bytes received, less the catch-up bytes in both directions, of late. */
@@ -105,12 +106,24 @@ public final class AccessLinkMonitor {
   }
 
   /**
-   * Returns whether the link is too slow for the channels' live traffic, so that the device takes
-   * no pushes and requests at its own pace. This begins when pushes overload the link, and lasts
-   * until the device has kept up for a while.
+   * Returns whether the link is too slow for the channels' live traffic, so that the device pulls.
+   * This begins when pushes overload the link, and lasts until the device has kept up for a while.
    */
   public boolean isSaturated() {
     return lastSampleMillis < saturatedUntilMillis;
+  }
+
+  /** Records that live messages have long been due, because their sources are overloaded. */
+  public void recordLag(long nowMillis) {
+    laggingUntilMillis = nowMillis + RECOVERY_MILLIS;
+  }
+
+  /**
+   * Returns whether the device takes no pushes and requests at its own pace. Late pushes would
+   * duplicate its requests, and would overtake the older messages that it lacks.
+   */
+  public boolean isPulling() {
+    return isSaturated() || lastSampleMillis < laggingUntilMillis;
   }
 
   /**

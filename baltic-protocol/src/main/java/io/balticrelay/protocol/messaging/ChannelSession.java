@@ -318,6 +318,7 @@ final class ChannelSession implements Publisher.Host {
   /** Runs the tasks of each second. Returns true if the channel need no longer be carried. */
   boolean runMaintenance() {
     onProgress();
+    tracker.checkLag();
     tree.updateTree();
     tracker.requestSources();
     recruiter.recruitCarriers();

@@ -25,6 +25,8 @@ public final class CatchUpTracker {
   /** Behind a symmetric NAT the sources are few and shared, so they are the usual bottleneck. */
   private static final int SYMMETRIC_SLOW_BACKLOG_SECONDS = 5;
 
+  private static final int LAG_MILLIS = 3_000;
+  private static final int LAG_BYTES = 128 * 1024;
   private static final int RAMP_SECONDS = 2;
 
   /** A smaller backlog is fetched before further links to public members are up. */
@@ -88,6 +90,16 @@ public final class CatchUpTracker {
 
   private boolean isFarBehind() {
     return missingFeeds.getDueCount() > MAX_DUE_COUNT;
+  }
+
+  /** Reports to the access link's monitor if live messages lag. Called once a second. */
+  public void checkLag() {
+    long nowMillis = context.getTimeMillis();
+    if (channel.isWritable()
+        && missingFeeds.getDueBytes() > LAG_BYTES
+        && missingFeeds.getDueFeeds().hasFeedDueBefore(nowMillis - LAG_MILLIS)) {
+      context.getAccessLink().recordLag(nowMillis);
+    }
   }
 
   /** Asks for a further source if the backlog shrinks slowly. Called once a second. */

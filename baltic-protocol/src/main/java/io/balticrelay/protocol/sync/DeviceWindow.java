@@ -18,7 +18,7 @@ final class DeviceWindow {
   /** By then a dead source has lost its link. */
   private static final int MAX_SLACK_MILLIS = 4_000;
 
-  private static final int MAX_TOLERATED_MILLIS = 1_000;
+  private static final int MAX_TOLERATED_MILLIS = 2_000;
 
   /** With more in flight, the answers for a single long feed overflow {@link HeldRanges}. */
   private static final int MAX_TOLERATED_BYTES = 2 * 1024 * 1024;

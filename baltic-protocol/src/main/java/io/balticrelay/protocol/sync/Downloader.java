@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Downloader {
 
   private static final int REPAIR_MAX_BYTES = 128 * 1024;
-  private static final int SMALL_BACKLOG_COUNT = 256;
+  private static final int SMALL_BACKLOG_BYTES = 256 * 1024;
   private static final int CHECK_INTERVAL_MILLIS = 50;
   private static final int ABANDON_TIMEOUT_MILLIS = 30_000;
   private static final int SCARCE_COST_MILLIS = 100;
@@ -104,7 +104,7 @@ public final class Downloader {
         }
       }
     }
-    dueDownloads.sort((left, right) -> Long.compare(getPriority(right), getPriority(left)));
+    dueDownloads.sort(Downloader::comparePriority);
     for (Download download : dueDownloads) {
       List<ChannelPeer> peers = new ArrayList<>(download.channel().getPeers());
       peers.sort((left, right) -> Integer.compare(getSourceCost(left), getSourceCost(right)));
@@ -117,10 +117,21 @@ public final class Downloader {
     }
   }
 
-  /** Small backlogs go first. Then the largest, which has the fewest sources per byte. */
-  private static long getPriority(Download download) {
-    long dueCount = download.missingFeeds().getDueCount();
-    return dueCount <= SMALL_BACKLOG_COUNT ? Long.MAX_VALUE - dueCount : dueCount;
+  /**
+   * Small backlogs go first, and the others by age. Among equals the largest has the fewest sources
+   * per byte.
+   */
+  private static int comparePriority(Download left, Download right) {
+    int order = Long.compare(getRank(left.missingFeeds()), getRank(right.missingFeeds()));
+    return order != 0
+        ? order
+        : Long.compare(right.missingFeeds().getDueBytes(), left.missingFeeds().getDueBytes());
+  }
+
+  private static long getRank(MissingFeeds missingFeeds) {
+    return missingFeeds.getDueBytes() <= SMALL_BACKLOG_BYTES
+        ? Long.MIN_VALUE
+        : missingFeeds.getDueFeeds().getNextDueSecond();
   }
 
   private static int getSourceCost(ChannelPeer peer) {
@@ -138,7 +149,8 @@ public final class Downloader {
     long nowMillis = context.getTimeMillis();
     boolean isBulk =
         missingFeeds.getDueCount() > RequestFrame.MAX_REPAIR_MESSAGE_COUNT
-            || context.getAccessLink().isSaturated()
+            || missingFeeds.getDueBytes() > SMALL_BACKLOG_BYTES
+            || context.getAccessLink().isPulling()
             || !(download.channel().isCaughtUp() || source.isRefusingBulk(nowMillis));
     int deviceLimit =
         context.getAccessLink().isThrottled()
@@ -163,11 +175,13 @@ public final class Downloader {
     int maxMessageCount =
         isBulk ? Math.max(1, requestBytes / messageBytes) : RequestFrame.MAX_REPAIR_MESSAGE_COUNT;
     List<Piece> pieces =
-        missingFeeds.claimPieces(
-            peer,
-            maxMessageCount,
-            isBulk && heldRanges.hasRoomForSplit(deviceWindow.getRequestedBytes()),
-            deviceWindow.getRequestedFraction());
+        missingFeeds
+            .getDueFeeds()
+            .claimPieces(
+                peer,
+                maxMessageCount,
+                isBulk && heldRanges.hasRoomForSplit(deviceWindow.getRequestedBytes()),
+                deviceWindow.getRequestedFraction());
     if (pieces.isEmpty()) {
       if (isBulk) {
         overtakeSlowRequests(download, source);

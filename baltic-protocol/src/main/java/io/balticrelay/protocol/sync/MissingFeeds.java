@@ -7,6 +7,7 @@ import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.ChannelLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MissingFeeds {
 
-  /** How long a message that a peer asks this device to hold may take to arrive by push. */
-  private static final int HOLD_TIMEOUT_MILLIS = 100;
+  /** A message that a peer asks this device to hold is requested this much earlier than others. */
+  private static final int HOLD_ADVANCE_MILLIS = 150;
 
   /** The delay before a gap that a push has revealed is requested. */
   private static final int GAP_TIMEOUT_MILLIS = 25;
 
   /** A longer gap is not expected to close by push once a request for it has been due. */
   private static final int LIVE_GAP_COUNT = 16;
-
-  /** A feed is split until this multiple of its share of the open requests is under way. */
-  private static final int SPLIT_SHARE_FACTOR = 2;
 
   private static final int DEFAULT_PAYLOAD_BYTES = 1024;
   private static final int MAX_FEED_COUNT = 65_536;
@@ -48,8 +45,7 @@ public final class MissingFeeds {
   private final PushTimeout pushTimeout;
   private final Map<MemberId, MissingFeed> feeds = new LinkedHashMap<>();
   private final Set<MissingFeed> waitingFeeds = new LinkedHashSet<>();
-  private final TreeSet<MissingFeed> readyFeeds = new TreeSet<>(MissingFeeds::comparePriority);
-  private final Set<MissingFeed> claimedFeeds = new TreeSet<>(MissingFeeds::comparePriority);
+  private final DueFeeds dueFeeds = new DueFeeds();
   private final Map<ChannelPeer, Integer> offerCounts = new HashMap<>();
   private long missingCount;
   private long dueCount;
@@ -69,6 +65,10 @@ public final class MissingFeeds {
   /** Returns the missing messages that are no longer expected to arrive by push. */
   public long getDueCount() {
     return dueCount;
+  }
+
+  DueFeeds getDueFeeds() {
+    return dueFeeds;
   }
 
   long getDueBytes() {
@@ -124,13 +124,18 @@ public final class MissingFeeds {
     int timeoutMillis =
         (peer.isEager() && !isDigest) || channel.countPeers(ChannelPeer::isEager) == 0
             ? GAP_TIMEOUT_MILLIS
-            : pushTimeout.getMillis() + peer.getLink().getNeighbor().getRoundTripMillis();
+            : getPushTimeoutMillis() + peer.getLink().getNeighbor().getRoundTripMillis();
     for (FeedPosition head : heads) {
       if (!channel.getLog().contains(head)) {
         addOffer(peer, head, !head.author().equals(replacedAuthor), isDigest, timeoutMillis);
         replacedAuthor = head.author();
       }
     }
+  }
+
+  private int getPushTimeoutMillis() {
+    ChannelLog log = channel.getLog();
+    return pushTimeout.getMillis(log.getPayloadBytes() / Math.max(1, log.getMessageCount()));
   }
 
   void recordRepair(FeedPosition head) {
@@ -157,7 +162,7 @@ public final class MissingFeeds {
 
   /** Fetches {@code position} ahead of other feeds, because {@code peer} waits for that. */
   public void addUrgentOffer(ChannelPeer peer, FeedPosition position) {
-    MissingFeed feed = addPosition(peer, position, HOLD_TIMEOUT_MILLIS);
+    MissingFeed feed = addPosition(peer, position, getPushTimeoutMillis() - HOLD_ADVANCE_MILLIS);
     if (feed != null && !feed.isUrgent) {
       detachFeed(feed);
       feed.isUrgent = true;
@@ -214,7 +219,7 @@ public final class MissingFeeds {
       feed.isBacklog = false;
       feed.targetSequence = feed.getOfferedSequence();
       feed.isDue &= feed.targetSequence - feed.storedSequence > LIVE_GAP_COUNT;
-      feed.dueMillis = context.getTimeMillis() + pushTimeout.getMillis();
+      feed.dueMillis = context.getTimeMillis() + getPushTimeoutMillis();
     }
     attachFeed(feed);
   }
@@ -258,76 +263,6 @@ public final class MissingFeeds {
     return nextMillis;
   }
 
-  /**
-   * Claims up to {@code maxMessageCount} messages that {@code peer} can supply. The longest feeds
-   * come first, since one feed is fetched in sequence. The shortest fill the rest, which spreads
-   * their signature checks over the whole catch-up. A feed that is under way is split if it would
-   * otherwise finish after the others, or if {@code peer} would be idle.
-   *
-   * @param requestedFraction the fraction of the device's due bytes that is requested
-   */
-  List<Piece> claimPieces(
-      ChannelPeer peer, long maxMessageCount, boolean isSplitAllowed, double requestedFraction) {
-    if (isSplitAllowed) {
-      List<Piece> split = splitFeed(peer, maxMessageCount, SPLIT_SHARE_FACTOR * requestedFraction);
-      if (!split.isEmpty()) {
-        return split;
-      }
-    }
-    List<Piece> pieces = new ArrayList<>();
-    long remaining = maxMessageCount;
-    remaining -= selectPieces(readyFeeds, peer, remaining - remaining / 4, pieces);
-    selectPieces(readyFeeds.descendingSet(), peer, remaining, pieces);
-    return pieces.isEmpty() && isSplitAllowed
-        ? splitFeed(peer, maxMessageCount, Double.POSITIVE_INFINITY)
-        : pieces;
-  }
-
-  /** Claims a further span of a feed, of which at most {@code maxFraction} is then under way. */
-  private List<Piece> splitFeed(ChannelPeer peer, long maxMessageCount, double maxFraction) {
-    for (MissingFeed feed : claimedFeeds) {
-      double maxClaimedCount = maxFraction * feed.missingCount;
-      if (maxClaimedCount < maxMessageCount) {
-        break;
-      }
-      long splitCount = Math.max(maxMessageCount, feed.getMinSplitCount());
-      Piece piece =
-          feed.countClaimedMessages() + splitCount <= maxClaimedCount
-              ? feed.findPiece(peer, splitCount)
-              : null;
-      if (piece != null) {
-        feed.pieces.add(piece);
-        return List.of(piece);
-      }
-    }
-    return List.of();
-  }
-
-  private long selectPieces(
-      Set<MissingFeed> candidates, ChannelPeer peer, long maxMessageCount, List<Piece> pieces) {
-    int firstIndex = pieces.size();
-    long remaining = maxMessageCount;
-    for (MissingFeed feed : candidates) {
-      if (remaining == 0 || pieces.size() == RequestFrame.MAX_SPAN_COUNT) {
-        break;
-      }
-      Piece piece = feed.findPiece(peer, maxMessageCount);
-      if (piece != null) {
-        if (piece.span.getMessageCount() > remaining) {
-          break; // Cutting the span would cost a further signature.
-        }
-        pieces.add(piece);
-        remaining -= piece.span.getMessageCount();
-      }
-    }
-    for (Piece piece : pieces.subList(firstIndex, pieces.size())) {
-      detachFeed(piece.feed);
-      piece.feed.pieces.add(piece);
-      attachFeed(piece.feed);
-    }
-    return maxMessageCount - remaining;
-  }
-
   /** Ends a claim whose answer is processed, and withdraws an offer that it has disproved. */
   void completePiece(ChannelPeer peer, Piece piece, boolean isAttempted) {
     MissingFeed feed = piece.feed;
@@ -365,9 +300,7 @@ public final class MissingFeeds {
       waitingFeeds.remove(feed);
     } else {
       dueCount -= feed.missingCount;
-      if (!claimedFeeds.remove(feed)) {
-        readyFeeds.remove(feed);
-      }
+      dueFeeds.removeFeed(feed);
     }
   }
 
@@ -387,7 +320,7 @@ public final class MissingFeeds {
       downloader.scheduleRequests(Math.max(0, feed.dueMillis - context.getTimeMillis()));
     } else {
       dueCount += feed.missingCount;
-      (feed.pieces.isEmpty() ? readyFeeds : claimedFeeds).add(feed);
+      dueFeeds.addFeed(feed);
       if (feed.pieces.isEmpty()) {
         downloader.scheduleRequests(0);
       }
@@ -401,13 +334,5 @@ public final class MissingFeeds {
         offerCounts.computeIfPresent(peer, (unused, count) -> count == 1 ? null : count - 1);
       }
     }
-  }
-
-  private static int comparePriority(MissingFeed left, MissingFeed right) {
-    if (left.isUrgent != right.isUrgent) {
-      return left.isUrgent ? -1 : 1;
-    }
-    int order = Long.compare(right.missingCount, left.missingCount);
-    return order != 0 ? order : left.author.compareTo(right.author);
   }
 }

@@ -18,6 +18,9 @@ final class PushTimeout {
   /** On a congested access link, an early request would only add a second copy to the queue. */
   private static final int CONGESTED_MILLIS = 3_000;
 
+  /** Each member on the way sends a message to all its children before the last one has it. */
+  private static final int TREE_BYTES_PER_MILLI = 20;
+
   private static final int MAX_REMEMBERED_COUNT = 32;
 
   private final AccessLinkMonitor accessLink;
@@ -28,8 +31,9 @@ final class PushTimeout {
     this.accessLink = accessLink;
   }
 
-  int getMillis() {
-    int millis = (int) timeoutMillis;
+  /** Returns the timeout in a channel whose messages have {@code meanPayloadBytes}. */
+  int getMillis(long meanPayloadBytes) {
+    int millis = (int) Math.max(timeoutMillis, (double) meanPayloadBytes / TREE_BYTES_PER_MILLI);
     return accessLink.wasCongestedWithin(CONGESTED_MILLIS)
         ? Math.max(millis, CONGESTED_MILLIS)
         : millis;

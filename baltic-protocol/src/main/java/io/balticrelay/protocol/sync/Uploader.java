@@ -28,6 +28,12 @@ public final class Uploader {
 
   private static final int MAX_LAPTOP_CLIENT_COUNT = 12;
   private static final int MAX_PHONE_CLIENT_COUNT = 3;
+
+  /**
+   * A refusal would only send such a client to another public member, so congestion causes none.
+   */
+  private static final int MAX_SYMMETRIC_CLIENT_COUNT = 32;
+
   private static final int RETRY_MILLIS = 400;
 
   /** After this many refusals in a row one request is served, so that no neighbor starves. */
@@ -139,6 +145,10 @@ public final class Uploader {
   }
 
   private int getSlotCount(Client client) {
+    if (context.getOverlay().getDescriptor().isPublic()
+        && client.link.getNeighbor().getDescriptor().isSymmetric()) {
+      return MAX_SYMMETRIC_CLIENT_COUNT;
+    }
     if (context.getAccessLink().isCongested() || context.getAccessLink().isSaturated()) {
       return 1;
     }

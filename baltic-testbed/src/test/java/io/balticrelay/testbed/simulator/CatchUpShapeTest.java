@@ -13,7 +13,9 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,9 +33,13 @@ class CatchUpShapeTest {
     }
   }
 
-  /** The first row is 77% of what the downlink carries in 60 s. */
+  /** The first two rows are 77% of what the downlink carries in 60 s. */
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"slow link, 2, 1, 25, 0.1, 11280", "25% loss, 50, 10, 25, 25, 30000"})
+  @CsvSource({
+    "slow link, 2, 1, 25, 0.1, 11280",
+    "satellite link, 10, 2, 300, 0.5, 56400",
+    "25% loss, 50, 10, 25, 25, 30000"
+  })
   void catchesUpWithinSixtySecondsAndFetchesLittleTwice(
       String name,
       double downMbit,
@@ -54,6 +60,28 @@ class CatchUpShapeTest {
 
       assertThat(getCounter(simulation, phone, "fetched_messages"))
           .isLessThan(messageCount * 105L / 100);
+    }
+  }
+
+  /** The posts take 72% of the two public uplinks, so duplicates would overload them for good. */
+  @Test
+  void largePostsReachEveryMemberBehindSymmetricNatInTime() {
+    Scenario scenario = new Scenario("large posts", 1, 150);
+    List<Integer> authors = new ArrayList<>();
+    IntStream.range(0, 2).forEach(index -> authors.add(scenario.addLaptop(NatType.PUBLIC, CREW)));
+    authors.addAll(addLaptops(scenario, 8, CREW));
+    IntStream.range(0, 20)
+        .forEach(index -> authors.add(scenario.addPhone(NatType.SYMMETRIC, CREW)));
+    Random random = new Random(1);
+    for (double seconds = 0; seconds < 120; seconds -= Math.log(random.nextDouble()) / 3) {
+      scenario.addPost(
+          seconds,
+          authors.get((int) Math.pow(authors.size(), random.nextDouble()) - 1),
+          CREW,
+          60_000);
+    }
+    try (Simulation simulation = createSimulation(scenario)) {
+      finishCleanly(simulation);
     }
   }
 
