@@ -14,49 +14,48 @@ final class LineReader {
   private int start;
   private int end;
 
+  /** The bytes from {@link #start} to this index hold no line feed. */
+  private int scanEnd;
+
   LineReader(InputStream input) {
     this.input = input;
   }
 
   /** Returns the next line without its line feed, or null at the end of the stream. */
   byte @Nullable [] readLine() throws IOException {
-    int index = start;
-    while (true) {
-      while (index < end && buffer[index] != '\n') {
-        index++;
-      }
-      if (index < end) {
-        return takeLine(index, index + 1);
-      }
+    while (!hasBufferedLine()) {
       if (end - start == BUFFER_BYTES) {
         throw new IllegalArgumentException("a line exceeds " + BUFFER_BYTES + " bytes");
       }
       if (end == BUFFER_BYTES) {
         System.arraycopy(buffer, start, buffer, 0, end - start);
         end -= start;
-        index = end;
+        scanEnd = end;
         start = 0;
       }
       int byteCount = input.read(buffer, end, BUFFER_BYTES - end);
       if (byteCount < 0) {
-        return start == end ? null : takeLine(end, end);
+        return start == end ? null : takeLine(end);
       }
       end += byteCount;
     }
+    return takeLine(scanEnd + 1);
   }
 
   /** Returns whether the buffer holds a whole line, so that {@link #readLine} cannot block. */
   boolean hasBufferedLine() {
-    int index = end - 1;
-    while (index >= start && buffer[index] != '\n') {
-      index--;
+    int index = scanEnd;
+    while (index < end && buffer[index] != '\n') {
+      index++;
     }
-    return index >= start;
+    scanEnd = index;
+    return index < end;
   }
 
-  private byte[] takeLine(int lineEnd, int nextStart) {
-    byte[] line = Arrays.copyOfRange(buffer, start, lineEnd);
+  private byte[] takeLine(int nextStart) {
+    byte[] line = Arrays.copyOfRange(buffer, start, scanEnd);
     start = nextStart;
+    scanEnd = nextStart;
     return line;
   }
 }

@@ -151,11 +151,7 @@ final class MessageRoutes {
   }
 
   private void streamMessages(Exchange exchange, List<String> pathParameters) {
-    String acceptedTypes = exchange.getHeader(HttpHeaderNames.ACCEPT);
-    StreamFormat format =
-        acceptedTypes != null && acceptedTypes.contains(StreamFormat.EVENTS.getContentType())
-            ? StreamFormat.EVENTS
-            : StreamFormat.JSON_LINES;
+    StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getHeader(HttpHeaderNames.ACCEPT));
     boolean follows =
         exchange.getParameter("follow") == null
             ? format == StreamFormat.EVENTS

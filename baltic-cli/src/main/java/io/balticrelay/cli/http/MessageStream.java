@@ -102,7 +102,7 @@ final class MessageStream {
 
   private void sendKeepAlive() {
     if (connection.isWritable()) {
-      connection.writeAndFlush(new DefaultHttpContent(format.encodeKeepAlive(connection.alloc())));
+      connection.writeAndFlush(new DefaultHttpContent(format.encodeKeepAlive()));
     }
   }
 

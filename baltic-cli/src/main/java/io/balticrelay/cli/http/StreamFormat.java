@@ -3,14 +3,19 @@ package io.balticrelay.cli.http;
 import io.balticrelay.node.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The encodings of a message stream. No field needs escaping: all are numbers, hex or base64. */
 enum StreamFormat {
   JSON_LINES("application/x-ndjson", "\n"),
-  EVENTS("text/event-stream", ":\n\n");
+  EVENTS("text/event-stream", ":\n\n"),
+  /** A JSON line with the payload's size, then the payload itself and a line feed. */
+  RAW("application/vnd.baltic-relay.raw", "\n");
 
   private static final int MAX_METADATA_BYTES = 224;
 
@@ -22,46 +27,62 @@ enum StreamFormat {
     this.keepAlive = keepAlive;
   }
 
+  /** Returns the format that an {@code Accept} header asks for. */
+  static StreamFormat fromAcceptHeader(@Nullable String acceptedTypes) {
+    for (StreamFormat format : List.of(EVENTS, RAW)) {
+      if (acceptedTypes != null && acceptedTypes.contains(format.contentType)) {
+        return format;
+      }
+    }
+    return JSON_LINES;
+  }
+
   String getContentType() {
     return contentType;
   }
 
-  ByteBuf encodeKeepAlive(ByteBufAllocator allocator) {
-    ByteBuf buffer = allocator.buffer(keepAlive.length());
-    writeAscii(buffer, keepAlive);
-    return buffer;
+  ByteBuf encodeKeepAlive() {
+    return Unpooled.wrappedBuffer(encodeAscii(keepAlive));
   }
 
+  /** Uses all cores, because base64 limits one to 200 MB/s (journal/loopback-benchmarks.md). */
   ByteBuf encodeMessages(ByteBufAllocator allocator, List<Message> messages) {
-    int capacity = 0;
-    for (Message message : messages) {
-      capacity += MAX_METADATA_BYTES + message.payload().remaining() * 4 / 3;
-    }
-    ByteBuf buffer = allocator.buffer(capacity);
-    for (Message message : messages) {
-      if (this == EVENTS) {
-        writeAscii(buffer, "id: " + message.cursor() + "\ndata: ");
-      }
-      writeAscii(
-          buffer,
-          "{\"offset\":"
-              + message.offset()
-              + ",\"cursor\":\""
-              + message.cursor()
-              + "\",\"id\":\""
-              + message.id()
-              + "\",\"author\":\""
-              + message.id().author()
-              + "\",\"sequence\":"
-              + message.sequence()
-              + ",\"payload\":\"");
-      buffer.writeBytes(Base64.getEncoder().encode(message.payload()));
-      writeAscii(buffer, this == EVENTS ? "\"}\n\n" : "\"}\n");
-    }
+    List<ByteBuffer> parts = messages.parallelStream().map(this::encodeMessage).toList();
+    ByteBuf buffer = allocator.buffer(parts.stream().mapToInt(ByteBuffer::remaining).sum());
+    parts.forEach(buffer::writeBytes);
     return buffer;
   }
 
-  private static void writeAscii(ByteBuf buffer, String text) {
-    buffer.writeBytes(text.getBytes(StandardCharsets.ISO_8859_1));
+  private ByteBuffer encodeMessage(Message message) {
+    StringBuilder head = new StringBuilder(MAX_METADATA_BYTES);
+    String cursor = message.cursor().toString();
+    if (this == EVENTS) {
+      head.append("id: ").append(cursor).append("\ndata: ");
+    }
+    head.append("{\"offset\":").append(message.offset());
+    head.append(",\"cursor\":\"").append(cursor);
+    head.append("\",\"id\":\"").append(message.id());
+    head.append("\",\"author\":\"").append(message.id().author());
+    head.append("\",\"sequence\":").append(message.sequence());
+    if (this == RAW) {
+      head.append(",\"size\":").append(message.payload().remaining()).append("}\n");
+      return joinParts(head, message.payload(), "\n");
+    }
+    return joinParts(
+        head.append(",\"payload\":\""),
+        Base64.getEncoder().encode(message.payload()),
+        this == EVENTS ? "\"}\n\n" : "\"}\n");
+  }
+
+  private static ByteBuffer joinParts(StringBuilder head, ByteBuffer payload, String tail) {
+    return ByteBuffer.allocate(head.length() + payload.remaining() + tail.length())
+        .put(encodeAscii(head.toString()))
+        .put(payload)
+        .put(encodeAscii(tail))
+        .flip();
+  }
+
+  private static byte[] encodeAscii(String text) {
+    return text.getBytes(StandardCharsets.ISO_8859_1);
   }
 }

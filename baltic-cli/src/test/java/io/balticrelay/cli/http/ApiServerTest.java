@@ -38,7 +38,7 @@ class ApiServerTest {
   private static final String HEADERS =
       "Host: localhost\r\nAuthorization: Bearer " + TOKEN + "\r\n";
   private static final List<String> CHANNELS =
-      List.of("limits", "keys", "events", "stalled", "resume", "lines", "empty");
+      List.of("limits", "keys", "events", "stalled", "resume", "lines", "raw", "empty");
   private static final List<BalticNode> nodes = new ArrayList<>();
   private static ApiServer server;
   private static TestClient client;
@@ -193,6 +193,24 @@ class ApiServerTest {
     assertThat(client.awaitMessages("lines", 3))
         .map(message -> new String(message.path("payload").binaryValue(), StandardCharsets.UTF_8))
         .containsExactly("a", "ī", "c");
+  }
+
+  @Test
+  void streamsRawPayloadsAfterTheirSizes() {
+    client.saveMessage("raw", "a\nb".getBytes(StandardCharsets.UTF_8));
+    client.saveMessage("raw", new byte[0]);
+    client.awaitMessages("raw", 2);
+
+    HttpResponse<String> response =
+        client.sendRequest(
+            "GET",
+            "/v1/channels/raw/messages",
+            new byte[0],
+            "Accept",
+            "application/vnd.baltic-relay.raw");
+
+    assertThat(response.body())
+        .matches("\\{\"offset\":1,.*,\"size\":3}\na\nb\n\\{\"offset\":2,.*,\"size\":0}\n\n");
   }
 
   @Test

@@ -2,12 +2,16 @@ package io.balticrelay.testbed.bench;
 
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.testbed.workload.Payloads;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.Proxy;
 import java.net.URI;
+import java.net.URLConnection;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -92,23 +96,21 @@ public record ApiBenchmark(
 
   private void measureHttp(Measurements measurements, String address, String token)
       throws IOException {
-    HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(
-                URI.create(address + "/v1/channels/" + BenchFixture.CHANNEL + "/messages"))
-            .header("Authorization", "Bearer " + token);
-    BenchNodes.awaitResult(
-        client.sendAsync(
-            HttpRequest.newBuilder(URI.create(address + "/healthz")).build(),
-            HttpResponse.BodyHandlers.discarding()));
+    URI messages = URI.create(address + "/v1/channels/" + BenchFixture.CHANNEL + "/messages");
+    openStream(URI.create(address + "/healthz"), token, "text/plain").close();
     long startNanos = System.nanoTime();
-    HttpResponse<InputStream> stream =
-        BenchNodes.awaitResult(
-            client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofInputStream()));
     measurements.addRate(
-        "readsPerSecond", countMessages(stream.body()), Measurements.getSecondsSince(startNanos));
+        "readsPerSecond",
+        countMessages(openStream(messages, token, "application/x-ndjson")),
+        Measurements.getSecondsSince(startNanos));
+    startNanos = System.nanoTime();
+    readRawMessages(openStream(messages, token, "application/vnd.baltic-relay.raw"));
+    measurements.addRate(
+        "rawReadsPerSecond", messageCount, Measurements.getSecondsSince(startNanos));
+    HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     HttpRequest post =
-        request
+        HttpRequest.newBuilder(messages)
+            .header("Authorization", "Bearer " + token)
             .POST(HttpRequest.BodyPublishers.ofByteArray(Payloads.create(0, payloadBytes)))
             .build();
     PostLoad.measurePosts(
@@ -118,6 +120,29 @@ public record ApiBenchmark(
             client
                 .sendAsync(post, HttpResponse.BodyHandlers.ofString())
                 .thenAccept(ApiBenchmark::requireSaved));
+  }
+
+  /** Blocking, because {@link HttpClient} hands every 16 KB between threads and limits the rate. */
+  private static InputStream openStream(URI target, String token, String acceptedType)
+      throws IOException {
+    URLConnection connection = target.toURL().openConnection(Proxy.NO_PROXY);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setRequestProperty("Accept", acceptedType);
+    connection.setReadTimeout(BenchNodes.TIMEOUT_SECONDS * 1000);
+    return connection.getInputStream();
+  }
+
+  private void readRawMessages(InputStream stream) throws IOException {
+    try (DataInputStream input = new DataInputStream(new BufferedInputStream(stream, 1 << 16))) {
+      byte[] payload = new byte[payloadBytes];
+      for (int index = 0; index < messageCount; index++) {
+        while (input.readByte() != '\n') {}
+        input.readFully(payload);
+        if (input.readByte() != '\n') {
+          throw new IOException("expected a line feed after the payload at offset " + (index + 1));
+        }
+      }
+    }
   }
 
   /** Every figure includes the start of the command's JVM. */
