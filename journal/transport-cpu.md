@@ -50,6 +50,9 @@ On loopback, 48% of the samples were Java code, 19% quiche and 13% the kernel. N
 - The reused buffer first seemed useless. A fleet's profile had shown a buffer allocated and cleared for every read, but
   my benchmark showed that cost only once it had the node's `-Xmx512m`.
 - No gain beyond the noise: the pooled or unpooled allocator, leak detection off, lower compile thresholds.
+- Netty's conversion of the virtual IPv6 address was 4% to 9% of a receiver's samples. IPv4 addresses with a lookup table
+  gave 963 to 975 ms against 950 to 1,072 ms on `transfer 8 37`, and 1,133 to 1,334 against 1,204 to 1,370 ms on
+  `loopback 300`: within the noise, so the address still encodes the id.
 - C2 cut the receiver's loopback CPU time by about 40% (1,128 to 1,348 ms against 1,993 to 2,392 ms) in a warm JVM.
 
 ## Sustained downloads

@@ -21,8 +21,8 @@ final class ShardBalancer {
 
   // Relative CPU use while online; see journal/fleet-scale.md.
   private static final int PHONE_LOAD = 2;
-  private static final int LAPTOP_LOAD = 3;
-  private static final int CONTACT_LOAD = 6;
+  private static final int LAPTOP_LOAD = 4;
+  private static final int CONTACT_LOAD = 14;
   private static final int RETURN_LOAD = 20;
 
   // On a shared core, a return lasts for the process's start and the time of its missing messages.
