@@ -90,3 +90,9 @@ from assuming that the member learned the contact's new address over that link, 
 The test requires that some of its 100 seeds make two offers cross. The commit delays every offer by 500 ms so that they
 do. That is stricter for crossed offers, but drops the undelayed races, in which an offer arrives as the link opens.
 Verdict: run every seed with both delays.
+
+## The simulator's minimum round trip on relayed links (8d72e5c): accepted
+
+Seed 459 failed because the model took the direct path's delay as a relayed link's minimum round trip, which kept its
+window at the minimum. No packet can make that time, so the model was wrong. The workload and the checks are unchanged. One
+optimism remains: when a path's delay grows, the model follows at once, where BBR needs up to 10 s.
