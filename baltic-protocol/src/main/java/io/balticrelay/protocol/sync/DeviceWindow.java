@@ -10,6 +10,7 @@ final class DeviceWindow {
   private static final int MAX_BYTES = 8 * 1024 * 1024;
   private static final double GAIN = 2.5;
   private static final int RATE_PERIOD_MILLIS = 1_000;
+  private static final int PEAK_PERIOD_MILLIS = 10_000;
   private static final double MIN_BYTES_PER_MILLI = 16;
 
   /** A request may take this fraction of the remaining time without delaying the end. */
@@ -31,11 +32,15 @@ final class DeviceWindow {
   /** The delivered bytes, decayed exponentially up to {@link #lastDeliveryMillis}. */
   private double recentBytes;
 
+  /** The estimate of the downlink's capacity. The recent rate also falls when a source dies. */
+  private double peakBytesPerMilli = MIN_BYTES_PER_MILLI;
+
   void addRequest(int byteCount, long nowMillis) {
     if (requestedBytes == 0 && nowMillis - lastDeliveryMillis > RATE_PERIOD_MILLIS) {
       startMillis = nowMillis;
       lastDeliveryMillis = nowMillis;
       recentBytes = 0;
+      peakBytesPerMilli = MIN_BYTES_PER_MILLI;
     }
     requestedBytes += byteCount;
   }
@@ -45,8 +50,11 @@ final class DeviceWindow {
   }
 
   void addDeliveredBytes(int byteCount, long nowMillis) {
-    recentBytes = recentBytes * computeDecay(nowMillis - lastDeliveryMillis) + byteCount;
+    long elapsedMillis = nowMillis - lastDeliveryMillis;
+    recentBytes = recentBytes * computeDecay(elapsedMillis) + byteCount;
     lastDeliveryMillis = nowMillis;
+    double peakDecay = StrictMath.exp(-(double) elapsedMillis / PEAK_PERIOD_MILLIS);
+    peakBytesPerMilli = Math.max(getBytesPerMilli(), peakBytesPerMilli * peakDecay);
   }
 
   int getRequestedBytes() {
@@ -84,7 +92,7 @@ final class DeviceWindow {
             source.getLoadedLatencyMillis(),
             source.isQueueing() ? 0 : Math.min(getSlackMillis(), MAX_TOLERATED_MILLIS));
     boolean isStarting = nowMillis - startMillis < 4L * targetLatencyMillis;
-    double limit = isStarting ? MAX_BYTES : GAIN * getBytesPerMilli() * targetLatencyMillis;
+    double limit = isStarting ? MAX_BYTES : GAIN * peakBytesPerMilli * targetLatencyMillis;
     return (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, limit));
   }
 
@@ -95,9 +103,9 @@ final class DeviceWindow {
             MIN_SATURATED_BYTES, Math.min(MAX_BYTES, getBytesPerMilli() * targetLatencyMillis));
   }
 
-  /** Returns how long the open requests other than {@code ownBytes} take at the recent rate. */
+  /** Returns how long the open requests other than {@code ownBytes} take on the downlink. */
   long getDrainMillis(int ownBytes) {
-    return (long) ((requestedBytes - ownBytes) / getBytesPerMilli());
+    return (long) ((requestedBytes - ownBytes) / peakBytesPerMilli);
   }
 
   private double getBytesPerMilli() {
