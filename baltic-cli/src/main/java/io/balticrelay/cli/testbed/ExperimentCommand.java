@@ -103,11 +103,11 @@ public final class ExperimentCommand {
 
   @Command(name = "turnover", description = "Measure the overlay through ten turnovers of phones.")
   int runTurnover(@Mixin FleetOptions options) {
-    RunResult result =
+    TurnoverExperiment.Result result =
         TurnoverExperiment.run(options.deviceCount, options.seed, options.threadCount);
     printRow(
         "t | online | degree | clustering | of a random graph | mean path | of a random graph");
-    for (RunResult.OverlaySample sample : result.overlay()) {
+    for (RunResult.OverlaySample sample : result.run().overlay()) {
       printRow(
           "%.0f s | %d | %.1f | %.4f | %.4f | %.2f | %.2f",
           Micros.toSeconds(sample.timeMicros()),
@@ -118,7 +118,15 @@ public final class ExperimentCommand {
           sample.meanPathLength(),
           TurnoverExperiment.computeRandomPathLength(sample));
     }
-    return reportViolations(Problems.describeViolations(result));
+    printRow(
+        "end, and shuffled with degrees, device kinds and shared channels kept | %d | %.1f | %.4f | %.4f | %.2f | %.2f",
+        result.finalOverlay().onlineCount(),
+        result.finalOverlay().meanDegree(),
+        result.finalOverlay().clustering(),
+        result.shuffledOverlay().clustering(),
+        result.finalOverlay().meanPathLength(),
+        result.shuffledOverlay().meanPathLength());
+    return reportViolations(Problems.describeViolations(result.run()));
   }
 
   private int reportViolations(List<String> violations) {

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.handshake;
 
 import io.balticrelay.protocol.identity.MemberId;
+import java.util.List;
 
 /** The offering end of handshakes. */
 public final class Offerer {
@@ -40,14 +41,12 @@ public final class Offerer {
     boolean needsRelay =
         !isTargetPublic && !self.getDescriptor().isPublic() && relays.shouldOfferRelay(target);
     int timeoutMillis =
-        sessions.isCongested()
-            ? Offer.MAX_TIMEOUT_MILLIS
-            : (int)
-                Math.min(
-                    Offer.MAX_TIMEOUT_MILLIS,
-                    BASE_TIMEOUT_MILLIS
-                        + (long) TIMEOUT_ROUND_TRIP_COUNT
-                            * broker.getConnection().getRoundTripMillis());
+        (int)
+            Math.min(
+                Offer.MAX_TIMEOUT_MILLIS,
+                BASE_TIMEOUT_MILLIS
+                    + (long) TIMEOUT_ROUND_TRIP_COUNT
+                        * broker.getConnection().getRoundTripMillis());
     Offer offer =
         new Offer(
             nonce,
@@ -104,6 +103,14 @@ public final class Offerer {
     if (handshake.isOfferer) {
       self.incrementCounter(MembershipCounter.HANDSHAKES_REFUSED);
       seniority = Math.min(Offer.MAX_SENIORITY, seniority + 1);
+    }
+    Session broker = handshake.broker;
+    if (refusal.reason() == Refusal.Reason.NO_ROUTE
+        && broker != null
+        && broker.getRole() == Session.Role.SIGNALING) {
+      // A contact's proposals are never updated, and retries would keep its connection from being
+      // renewed.
+      broker.updateView(List.of(), List.of(handshake.getPeerId()));
     }
     pending.fail(handshake, refusal);
   }

@@ -3,10 +3,12 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.handshake.SessionTable;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ final class BackgroundDialer {
   private @Nullable Session standby;
   private long nextStandbyMillis;
   private long nextProbeMillis;
+  private long nextChannelProbeMillis;
   private long replyMillis;
 
   BackgroundDialer(
@@ -41,9 +44,10 @@ final class BackgroundDialer {
   /**
    * Starts the dials that are due, if this member has links.
    *
+   * @param ledChannels the channels in which this member speaks for a component
    * @param isPunchingFailing whether new links probably need a relay
    */
-  void onTick(boolean isMembershipLeader, boolean isPunchingFailing) {
+  void onTick(boolean isMembershipLeader, List<ChannelId> ledChannels, boolean isPunchingFailing) {
     long nowMillis = self.getTimeMillis();
     if (activeView.isEmpty()) {
       return;
@@ -57,6 +61,11 @@ final class BackgroundDialer {
           nowMillis
               + self.addJitter(isMembershipLeader ? LEADER_PROBE_MILLIS : CONTACT_PROBE_MILLIS);
       dialLeastRecent(isMembershipLeader ? 2 : 1);
+    }
+    if (!ledChannels.isEmpty() && nowMillis >= nextChannelProbeMillis) {
+      // After a partition, a contact in the channel is nearer than a walk through the rendezvous.
+      nextChannelProbeMillis = nowMillis + self.addJitter(LEADER_PROBE_MILLIS);
+      dialLeastRecent(1, entry -> ledChannels.stream().anyMatch(entry::carries));
     }
     if (own.isLaptop() && own.natType() == NatType.CONE) {
       maintainStandby(own);
@@ -81,7 +90,12 @@ final class BackgroundDialer {
   }
 
   private void dialLeastRecent(int limit) {
+    dialLeastRecent(limit, entry -> true);
+  }
+
+  private void dialLeastRecent(int limit, Predicate<ContactDirectory.Entry> filter) {
     List<ContactDirectory.Entry> entries = dialer.getDialableEntries();
+    entries.removeIf(filter.negate());
     entries.sort(Comparator.comparingLong(entry -> entry.dialMillis));
     dialer.dialFirst(entries, limit, Join.Purpose.PROBE);
   }

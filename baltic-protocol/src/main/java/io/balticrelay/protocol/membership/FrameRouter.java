@@ -45,7 +45,7 @@ final class FrameRouter implements Transport.Listener {
       return;
     }
     parts.descriptors.applyNatType();
-    parts.heartbeats.send(parts.sessions.open(connection, Session.Role.SIGNALING, false, false));
+    parts.sessions.open(connection, Session.Role.SIGNALING, false, false);
   }
 
   @Override
@@ -147,6 +147,7 @@ final class FrameRouter implements Transport.Listener {
     } else if (frame instanceof Join join) {
       if (parts.self.getDescriptor().isPublic()) {
         parts.contactService.onJoin(session, peer, join);
+        parts.heartbeats.send(session);
       }
     } else if (frame instanceof JoinReply reply) {
       onJoinReply(session, reply);

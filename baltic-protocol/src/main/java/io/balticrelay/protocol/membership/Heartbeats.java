@@ -3,14 +3,16 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends heartbeats, and compares leaders across signaling connections to merge islands. */
 final class Heartbeats {
   /** Two members whose leaders are both this old and differ are in different components. */
-  private static final int STABLE_LEADER_MILLIS = 2500;
+  static final int STABLE_LEADER_MILLIS = 2500;
 
   /** Batches the extra heartbeats that spread a change of leader. */
   private static final int TRIGGER_DELAY_MILLIS = 50;
@@ -81,15 +83,12 @@ final class Heartbeats {
               parts.election.getBeacons(peer), leaderDistance, parts.sessions.isCongested()));
       return;
     }
-    Beacon beacon =
-        session.getRole() == Session.Role.SIGNALING && !session.isInitiator()
-            ? getStableBeacon()
-            : null;
-    session.send(
-        new Heartbeat(
-            beacon == null ? List.of() : List.of(beacon),
-            Heartbeat.MAX_DISTANCE,
-            parts.sessions.isCongested()));
+    List<Beacon> beacons = new ArrayList<>();
+    if (peer != null && session.getRole() == Session.Role.SIGNALING && !session.isInitiator()) {
+      beacons.addAll(parts.election.getBeacons(peer));
+      beacons.removeIf(beacon -> getStableBeacon(beacon.scope()) == null);
+    }
+    session.send(new Heartbeat(beacons, Heartbeat.MAX_DISTANCE, parts.sessions.isCongested()));
   }
 
   void onHeartbeat(Session session, PeerDescriptor peer, Heartbeat heartbeat) {
@@ -97,21 +96,20 @@ final class Heartbeats {
     ActiveLink link =
         session.getRole() == Session.Role.LINK ? parts.activeView.get(peer.id()) : null;
     for (Beacon beacon : heartbeat.beacons()) {
-      boolean isMembership = beacon.scope().equals(Scopes.MEMBERSHIP);
       if (link != null) {
-        if (isMembership) {
+        if (beacon.scope().equals(Scopes.MEMBERSHIP)) {
           link.leader = beacon.leader();
           link.leaderDistance = heartbeat.leaderDistance();
         }
         parts.election.onBeacon(beacon);
-      } else if (isMembership && session.isInitiator() && !parts.activeView.isEmpty()) {
+      } else if (session.isInitiator() && !parts.activeView.isEmpty()) {
         mergeIfSeparate(peer, beacon);
       }
     }
   }
 
   private void mergeIfSeparate(PeerDescriptor contact, Beacon contactBeacon) {
-    Beacon own = getStableBeacon();
+    Beacon own = getStableBeacon(contactBeacon.scope());
     if (own != null
         && own.comparePrecedence(contactBeacon) != 0
         && parts.walker.startLink(
@@ -120,7 +118,7 @@ final class Heartbeats {
     }
   }
 
-  private @Nullable Beacon getStableBeacon() {
-    return parts.election.getStableBeacon(Scopes.MEMBERSHIP, STABLE_LEADER_MILLIS);
+  private @Nullable Beacon getStableBeacon(ChannelId scope) {
+    return parts.election.getStableBeacon(scope, STABLE_LEADER_MILLIS);
   }
 }

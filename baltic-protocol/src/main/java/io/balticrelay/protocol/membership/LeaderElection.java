@@ -163,6 +163,13 @@ final class LeaderElection {
         : null;
   }
 
+  /** Returns the channels that this member has led for {@code minMillis}. */
+  List<ChannelId> getLedChannels(long minMillis) {
+    List<ChannelId> scopes = new ArrayList<>(self.getDescriptor().channels());
+    scopes.removeIf(scope -> !isLeader(scope) || getStableBeacon(scope, minMillis) == null);
+    return scopes;
+  }
+
   MemberId getLeader(ChannelId scope) {
     return Objects.requireNonNull(states.get(scope)).current.leader();
   }

@@ -183,7 +183,16 @@ final class LinkPlanner {
       if (tier == Tier.PREFERRED && own.isSymmetric()) {
         int missingCount =
             Math.max(target - coverage.backboneCount(), directTarget - coverage.totalCount());
-        dialCount = dialer.dialCarriers(scope, missingCount, walker::isEligible);
+        dialCount =
+            dialer.dialCarriers(
+                scope,
+                missingCount,
+                member ->
+                    walker.isEligible(
+                        member,
+                        needsHighPriority
+                            ? Offer.Purpose.HIGH_PRIORITY
+                            : Offer.Purpose.LOW_PRIORITY));
         if (prefersRelay && coverage.totalCount() < totalTarget && !dialer.prepareRelay(scope)) {
           return true;
         }

@@ -70,7 +70,9 @@ final class Maintenance {
     }
     parts.dialer.expireDials();
     parts.backgroundDialer.onTick(
-        parts.election.isLeader(Scopes.MEMBERSHIP), parts.relays.isPunchingFailing());
+        parts.election.isLeader(Scopes.MEMBERSHIP),
+        parts.election.getLedChannels(Heartbeats.STABLE_LEADER_MILLIS),
+        parts.relays.isPunchingFailing());
     if (!parts.activeView.isEmpty()) {
       if (!parts.sessions.isCongested()) {
         parts.randomWalks.onTick();

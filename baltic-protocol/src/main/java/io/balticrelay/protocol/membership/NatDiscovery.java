@@ -22,9 +22,11 @@ final class NatDiscovery {
   private final MembershipConfig.Reachability reachability;
   private final SessionTable sessions;
   private final StateFile file;
+  private final StateFile suspicionFile;
   private NatType natType;
   private @Nullable InetSocketAddress lastAddress;
   private long suspectedUntilMillis;
+  private boolean isSuspicionStored;
 
   /** Whether {@link #natType} is what two peers have seen, and not the last process's guess. */
   private boolean isConfirmed;
@@ -35,6 +37,9 @@ final class NatDiscovery {
     this.self = self;
     this.reachability = reachability;
     this.file = new StateFile(self.getPorts().store(), "nat");
+    this.suspicionFile = new StateFile(self.getPorts().store(), "nat-suspicion");
+    isSuspicionStored = Objects.equals(suspicionFile.read(WireReader::readBoolean), true);
+    suspectedUntilMillis = isSuspicionStored ? self.getTimeMillis() + SUSPICION_MILLIS : 0;
     if (reachability == MembershipConfig.Reachability.PUBLIC) {
       natType = NatType.PUBLIC;
     } else {
@@ -112,11 +117,17 @@ final class NatDiscovery {
 
   /**
    * Covers the member that only one contact observes: it acts as symmetric while its punches fail,
-   * but only as long as there is a public member to relay for it.
+   * but only as long as there is a public member to relay for it. The next process starts with the
+   * suspicion.
    */
   void updateSuspicion(boolean isPunchingFailing) {
     if (isPunchingFailing && !isConfirmed) {
       suspectedUntilMillis = self.getTimeMillis() + SUSPICION_MILLIS;
+    }
+    boolean isSuspected = self.getTimeMillis() < suspectedUntilMillis;
+    if (isSuspected != isSuspicionStored) {
+      isSuspicionStored = isSuspected;
+      suspicionFile.write(writer -> writer.writeBoolean(isSuspected));
     }
   }
 

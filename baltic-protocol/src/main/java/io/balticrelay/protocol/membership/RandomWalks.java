@@ -113,7 +113,9 @@ final class RandomWalks {
     for (ActiveLink link : activeView.getLinks()) {
       if (Scopes.includes(link.getDescriptor(), scope)) {
         randomCount += link.origin == ActiveLink.Origin.RANDOM ? 1 : 0;
-        hasLocalLink |= link.origin == ActiveLink.Origin.LOCAL;
+        hasLocalLink |=
+            link.origin == ActiveLink.Origin.LOCAL
+                && (own.isLaptop() || !link.getDescriptor().isLaptop());
       }
     }
     boolean isOnlyScope = own.channels().isEmpty();
@@ -128,7 +130,7 @@ final class RandomWalks {
                           && Scopes.getSharedChannels(own, link.getDescriptor()).isEmpty())
               .isEmpty();
     }
-    // What contacts propose to a phone is a random sample already.
+    // A phone is a leaf where it links to laptops, so only its triangles with phones matter.
     return ((own.isLaptop() || isOnlyScope) && randomCount < LAPTOP_RANDOM_LINK_TARGET)
         || (hasLocalLink && randomCount < LinkTargets.getTarget(own, scope));
   }
@@ -142,7 +144,8 @@ final class RandomWalks {
         request.path().size() < ACTIVE_WALK_LENGTH ? pickNextHop(request.scope(), path) : null;
     if (next != null) {
       next.send(new ForwardJoin(request.scope(), request.joiner(), path));
-    } else {
+    } else if (activeView.countFreeSlots(request.joiner()) > 0) {
+      // A full member stays silent: the joiner would pay for every hop, and then be refused.
       activeView.sendTowardsOrigin(
           new PathReply(
               PathReply.Request.FORWARD_JOIN,

@@ -24,15 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Walker {
   private static final int MAX_ATTEMPT_COUNT = 48;
-  private static final int CONGESTED_ATTEMPT_COUNT = 4;
   private static final int MAX_AVOIDED_COUNT = 1024;
   private static final int FAILURE_RETRY_MILLIS = 2000;
   private static final int MAX_RETRY_DOUBLING_COUNT = 5;
   private static final int BASE_STEP_MILLIS = 250;
   private static final int STEP_ROUND_TRIP_COUNT = 5;
-
-  /** A new connection's round-trip time includes the wait for a route, which may be seconds. */
-  private static final int MAX_STEP_MILLIS = 3000;
 
   private final LocalMember self;
   private final SessionTable sessions;
@@ -43,6 +39,10 @@ final class Walker {
   private final Blocklist blocklist;
   private final Runnable failureListener;
   private final ExpiringSet<MemberId> avoidedMembers;
+
+  /** They have refused an offer of low priority, and would accept one of high priority. */
+  private final ExpiringSet<MemberId> fullMembers;
+
   private final Map<MemberId, Integer> failureCounts = new HashMap<>();
   private final Map<MemberId, Attempt> attempts = new LinkedHashMap<>();
 
@@ -64,13 +64,15 @@ final class Walker {
     this.blocklist = blocklist;
     this.failureListener = failureListener;
     this.avoidedMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
+    this.fullMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
   }
 
   /** Returns whether {@code member} is neither linked, nor being linked, nor to be left alone. */
-  boolean isEligible(MemberId member) {
+  boolean isEligible(MemberId member, Offer.Purpose purpose) {
     return !member.equals(self.getId())
         && activeView.get(member) == null
         && !avoidedMembers.contains(member)
+        && !(purpose == Offer.Purpose.LOW_PRIORITY && fullMembers.contains(member))
         && !blocklist.isBlocked(member)
         && !isLinking(member);
   }
@@ -82,6 +84,7 @@ final class Walker {
 
   void forgetFailures() {
     avoidedMembers.clear();
+    fullMembers.clear();
     failureCounts.clear();
   }
 
@@ -100,11 +103,6 @@ final class Walker {
   /** Returns whether either end is setting up a link to {@code member}. */
   boolean isLinking(MemberId member) {
     return attempts.containsKey(member) || pending.isLinkPending(member);
-  }
-
-  private boolean isBusy(Offer.Purpose purpose) {
-    boolean isOptional = sessions.isCongested() && purpose == Offer.Purpose.LOW_PRIORITY;
-    return attempts.size() >= (isOptional ? CONGESTED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT);
   }
 
   boolean hasAttempts() {
@@ -127,7 +125,7 @@ final class Walker {
 
   /** Starts to link to the member of {@code route}. Returns false if it is not eligible. */
   boolean startLink(Route route, Offer.Purpose purpose, ActiveLink.Origin origin) {
-    if (isBusy(purpose) || !isEligible(route.member().id())) {
+    if (attempts.size() >= MAX_ATTEMPT_COUNT || !isEligible(route.member().id(), purpose)) {
       return false;
     }
     Attempt attempt = new Attempt(route, purpose, origin);
@@ -189,10 +187,7 @@ final class Walker {
       dueMillis =
           self.getTimeMillis()
               + BASE_STEP_MILLIS
-              + Math.min(
-                  MAX_STEP_MILLIS,
-                  (long) STEP_ROUND_TRIP_COUNT * broker.getConnection().getRoundTripMillis())
-              + (sessions.isCongested() ? SessionTable.LEASE_MILLIS : 0);
+              + (long) STEP_ROUND_TRIP_COUNT * broker.getConnection().getRoundTripMillis();
       if (nextHop == null) {
         offerer.sendOffer(broker, getTarget(), route.member().isPublic(), purpose, this);
       } else {
@@ -219,9 +214,11 @@ final class Walker {
     public void onFailed(@Nullable Refusal refusal) {
       attempts.remove(getTarget());
       passiveView.remove(getTarget());
-      avoidMember(
-          getTarget(), refusal == null ? recordFailure(getTarget()) : refusal.retryAfterMillis());
-      if (refusal != null) {
+      if (refusal == null) {
+        avoidMember(getTarget(), recordFailure(getTarget()));
+      } else {
+        (refusal.reason() == Refusal.Reason.FULL ? fullMembers : avoidedMembers)
+            .add(getTarget(), refusal.retryAfterMillis());
         for (PeerDescriptor alternative : refusal.alternatives()) {
           passiveView.add(new Route(alternative, Route.extendPath(route.brokers(), getTarget())));
         }

@@ -40,6 +40,7 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   final List<Neighbor> neighbors = new ArrayList<>();
   MembershipService membership;
   TestTransport transport;
+  Ports ports;
   boolean isRunning;
   int partition;
 
@@ -108,11 +109,8 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
                 });
           }
         };
-    membership =
-        new MembershipService(
-            config,
-            new Ports(scheduler, transport, this, this, new Random(network.random.nextLong())),
-            new Membership.Listener() {});
+    ports = new Ports(scheduler, transport, this, this, new Random(network.random.nextLong()));
+    membership = new MembershipService(config, ports, new Membership.Listener() {});
     membership.start(this);
     membership.setCarriedChannels(channels);
     membership.connect();

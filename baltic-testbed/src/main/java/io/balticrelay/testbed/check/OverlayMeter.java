@@ -10,16 +10,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Measures the graph of the links that work at one time, on evenly spaced members. */
-final class OverlayMeter {
+public final class OverlayMeter {
   private static final int CLUSTERING_SAMPLE_COUNT = 1_000;
   private static final int PATH_SOURCE_COUNT = 16;
 
   private final int[] activeDevices;
   private final List<List<Integer>> neighbors;
 
+  /** Takes each device's neighbors, by device index. */
+  public OverlayMeter(int[] activeDevices, List<List<Integer>> neighbors) {
+    this.activeDevices = activeDevices.clone();
+    this.neighbors = neighbors;
+  }
+
   OverlayMeter(int[] activeDevices, int deviceCount, Stream<LinkGraph.Edge> edges) {
-    this.activeDevices = activeDevices;
-    neighbors = Stream.<List<Integer>>generate(ArrayList::new).limit(deviceCount).toList();
+    this(activeDevices, Stream.<List<Integer>>generate(ArrayList::new).limit(deviceCount).toList());
     edges.forEach(
         edge -> {
           neighbors.get(edge.first()).add(edge.second());
@@ -27,7 +32,7 @@ final class OverlayMeter {
         });
   }
 
-  RunResult.OverlaySample measureOverlay(long timeMicros, int isolatedCount) {
+  public RunResult.OverlaySample measureOverlay(long timeMicros, int isolatedCount) {
     var degrees =
         IntStream.of(activeDevices).map(device -> neighbors.get(device).size()).summaryStatistics();
     return new RunResult.OverlaySample(

@@ -20,6 +20,18 @@ public final class TurnoverExperiment {
   private static final int DEVICES_PER_CHANNEL = 200;
   private static final int CHANNELS_PER_DEVICE = 3;
 
+  /**
+   * The outcome.
+   *
+   * @param finalOverlay the overlay at the end
+   * @param shuffledOverlay a random graph under the same constraints, as {@link ShuffledOverlay}
+   *     describes
+   */
+  public record Result(
+      RunResult run,
+      RunResult.OverlaySample finalOverlay,
+      RunResult.OverlaySample shuffledOverlay) {}
+
   private TurnoverExperiment() {}
 
   /** Returns the expected clustering coefficient of a random graph of the same size and degree. */
@@ -33,7 +45,7 @@ public final class TurnoverExperiment {
     return (Math.log(sample.onlineCount()) - eulerGamma) / Math.log(sample.meanDegree()) + 0.5;
   }
 
-  public static RunResult run(int deviceCount, long seed, int threadCount) {
+  public static Result run(int deviceCount, long seed, int threadCount) {
     Scenario scenario = new Scenario("turnover", seed, DURATION_SECONDS);
     Random random = new Random(seed);
     int channelCount = Math.max(CHANNELS_PER_DEVICE + 1, deviceCount / DEVICES_PER_CHANNEL);
@@ -58,7 +70,11 @@ public final class TurnoverExperiment {
     }
     SimulationOptions options = SimulationOptions.DEFAULT.withThreadCount(threadCount);
     try (Simulation simulation = new Simulation(scenario.build(), options)) {
-      return simulation.finish();
+      RunResult run = simulation.finish();
+      ShuffledOverlay overlay = new ShuffledOverlay(simulation);
+      RunResult.OverlaySample finalOverlay = overlay.measureOverlay();
+      overlay.shuffleLinks(random);
+      return new Result(run, finalOverlay, overlay.measureOverlay());
     }
   }
 

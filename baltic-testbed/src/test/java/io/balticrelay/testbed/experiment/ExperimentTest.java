@@ -29,8 +29,9 @@ class ExperimentTest {
   }
 
   @Test
-  void pathsStayAsShortAsARandomGraphsAfterTenTurnovers() {
-    RunResult result = TurnoverExperiment.run(150, 1, 1);
+  void pathsAndClusteringStayNearARandomGraphsAfterTenTurnovers() {
+    TurnoverExperiment.Result turnover = TurnoverExperiment.run(150, 1, 1);
+    RunResult result = turnover.run();
     RunResult.OverlaySample first = result.overlay().get(0);
     RunResult.OverlaySample last = result.overlay().get(result.overlay().size() - 1);
 
@@ -38,5 +39,10 @@ class ExperimentTest {
     assertThat(last.meanPathLength())
         .isLessThan(1.2 * TurnoverExperiment.computeRandomPathLength(last));
     assertThat(last.clustering()).isLessThan(1.5 * first.clustering());
+    assertThat(turnover.shuffledOverlay().meanDegree())
+        .isEqualTo(turnover.finalOverlay().meanDegree());
+    assertThat(turnover.finalOverlay().clustering())
+        .isNotEqualTo(turnover.shuffledOverlay().clustering())
+        .isLessThan(1.2 * turnover.shuffledOverlay().clustering());
   }
 }

@@ -116,15 +116,18 @@ class MembershipFieldFailureTest {
   @Test
   void simultaneousOffersYieldExactlyOneLink() {
     Map<Boolean, Integer> crossingCountsBySameBroker = new HashMap<>();
-    for (int seed = 0; seed < 100; seed++) {
-      Scenario scenario = new Scenario("simultaneous-offers", seed, 12);
+    for (int run = 0; run < 200; run++) {
+      // Each seed runs twice. The delay at the broker makes offers cross more often.
+      int offerDelayMillis = run < 100 ? 0 : 500;
+      Scenario scenario = new Scenario("simultaneous-offers", run % 100, 12);
       scenario.addLaptop(NatType.PUBLIC);
       List<Integer> pair = addLaptops(scenario, 24).subList(0, 2);
       pair.forEach(
           device -> scenario.addEvent(new Event.Follow(0, device, scenario.getChannel(CREW))));
       try (Simulation simulation = createSimulation(scenario)) {
         runUntil(simulation, 0);
-        Map<Integer, Integer> brokersByOfferer = recordMutualOffers(simulation, pair);
+        Map<Integer, Integer> brokersByOfferer =
+            recordMutualOffers(simulation, pair, offerDelayMillis);
 
         finishCleanly(simulation);
 
@@ -217,7 +220,7 @@ class MembershipFieldFailureTest {
    * Returns a live map from each member of {@code pair} to the broker of its offer to the other.
    */
   private static Map<Integer, Integer> recordMutualOffers(
-      Simulation simulation, List<Integer> pair) {
+      Simulation simulation, List<Integer> pair, int offerDelayMillis) {
     Map<Integer, Integer> brokersByOfferer = new HashMap<>();
     simulation.setInterceptor(
         (sender, receiver, frame) -> {
@@ -226,8 +229,7 @@ class MembershipFieldFailureTest {
               && simulation.getDirectory().findDevice(offer.offerer().id()) == sender
               && pair.contains(simulation.getDirectory().findDevice(offer.target()))) {
             brokersByOfferer.putIfAbsent(sender, receiver);
-            // The offer waits at its broker, so that the other one is sent meanwhile.
-            return 500;
+            return offerDelayMillis;
           }
           return 0;
         });

@@ -1,0 +1,98 @@
+package io.balticrelay.protocol.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.handshake.LocalMember;
+import io.balticrelay.protocol.handshake.Session;
+import io.balticrelay.protocol.handshake.SessionTable;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import java.net.InetSocketAddress;
+import org.junit.jupiter.api.Test;
+
+/** Leases and leader timeouts, with ticks that the test runs itself. */
+class FailureDetectionTest {
+  private static final Beacon LEADER = new Beacon(Scopes.MEMBERSHIP, new MemberId(1), 1, 10);
+  private static final Beacon SUCCESSOR = new Beacon(Scopes.MEMBERSHIP, new MemberId(2), 2, 10);
+
+  private final TestNetwork network = new TestNetwork(1);
+  private final TestMember member = network.addMember(NatType.CONE, DeviceClass.PHONE);
+  private final LocalMember self = new LocalMember(member.ports, DeviceClass.PHONE);
+
+  @Test
+  void leaderThatAdvancesIsKeptWhenANeighborNamesAWorseOne() {
+    LeaderElection election = new LeaderElection(self, scope -> {});
+    election.onBeacon(LEADER);
+    network.runFor(SessionTable.HEARTBEAT_MILLIS);
+
+    election.onBeacon(SUCCESSOR);
+
+    assertThat(election.getLeader(Scopes.MEMBERSHIP)).isEqualTo(LEADER.leader());
+  }
+
+  @Test
+  void silentLeaderIsReplacedAsSoonAsANeighborHasReplacedIt() {
+    LeaderElection election = new LeaderElection(self, scope -> {});
+    election.onBeacon(LEADER);
+    network.runFor(3000);
+
+    election.onBeacon(SUCCESSOR);
+    election.onBeacon(LEADER);
+
+    assertThat(election.getLeader(Scopes.MEMBERSHIP)).isEqualTo(SUCCESSOR.leader());
+  }
+
+  @Test
+  void peersThatResumeTogetherIndicateCongestion() {
+    assertThat(resumeAfterSilence(/* tickDueMillis= */ 4500).isCongested()).isTrue();
+  }
+
+  @Test
+  void framesThatWaitedForAStalledProcessIndicateNoCongestion() {
+    assertThat(resumeAfterSilence(/* tickDueMillis= */ 500).isCongested()).isFalse();
+  }
+
+  /** Opens ten sessions at time 0, and receives a frame on each at 4,000 ms. */
+  private SessionTable resumeAfterSilence(long tickDueMillis) {
+    SessionTable sessions = new SessionTable(self, session -> {});
+    for (int index = 0; index < 10; index++) {
+      sessions.open(new SilentConnection(new MemberId(index)), Session.Role.LINK, true, true);
+    }
+    sessions.setTickDueMillis(tickDueMillis);
+    network.runFor(4000);
+    sessions.getAll().forEach(sessions::renewLease);
+    return sessions;
+  }
+
+  private record SilentConnection(MemberId peer) implements Connection {
+    @Override
+    public MemberId getPeer() {
+      return peer;
+    }
+
+    @Override
+    public InetSocketAddress getRemoteAddress() {
+      throw new AssertionError("a relayed session has no peer address");
+    }
+
+    @Override
+    public void send(Frame frame) {}
+
+    @Override
+    public long getQueuedBytes(Lane lane) {
+      return 0;
+    }
+
+    @Override
+    public int getRoundTripMillis() {
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,83 @@
+package io.balticrelay.testbed.simulator;
+
+import static io.balticrelay.testbed.simulator.Simulations.createSimulation;
+import static io.balticrelay.testbed.simulator.Simulations.getCounter;
+import static io.balticrelay.testbed.simulator.Simulations.runUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.check.RunResult;
+import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Hubs whose access link falls far below their channels' traffic (journal/congested-members.md).
+ */
+class SlowHubTest {
+  private static final int CHANNEL_COUNT = 50;
+  private static final int LAPTOP_COUNT = 150;
+  private static final int DURATION_SECONDS = 45;
+  private static final AccessLink FAST_LINK = new AccessLink(1000, 1000, 10, 0);
+  private static final AccessLink SLOW_LINK = new AccessLink(0.5, 0.5, 10, 0);
+
+  @Test
+  void hubsStayConnectedInEveryChannelWithoutADialOrOfferStorm() {
+    Scenario scenario = new Scenario("slow-hubs", 1, DURATION_SECONDS);
+    String[] channels =
+        IntStream.range(0, CHANNEL_COUNT).mapToObj(index -> "c" + index).toArray(String[]::new);
+    addPostingLaptops(scenario, channels);
+    List<Integer> hubs = new ArrayList<>();
+    for (NatType natType : List.of(NatType.CONE, NatType.SYMMETRIC)) {
+      int hub = scenario.addDevice(DeviceClass.LAPTOP, natType, FAST_LINK, true, channels);
+      scenario.addEvent(new Event.LinkChange(2 * Micros.SECOND, hub, SLOW_LINK));
+      hubs.add(hub);
+    }
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 2);
+      long requestCount = countRequests(simulation, hubs);
+
+      RunResult result = simulation.finish();
+
+      assertThat(Problems.describeViolations(result)).isEmpty();
+      assertThat(hubs).allMatch(hub -> getCounter(simulation, hub, "congestion_periods") > 0);
+      assertThat(countRequests(simulation, hubs) - requestCount).isLessThan(500);
+    }
+  }
+
+  /** Adds laptops, half of them public, that post 200 messages a second in all. */
+  private static void addPostingLaptops(Scenario scenario, String[] channels) {
+    Random random = new Random(1);
+    for (int index = 0; index < LAPTOP_COUNT; index++) {
+      String[] followed =
+          random
+              .ints(0, CHANNEL_COUNT)
+              .distinct()
+              .limit(3)
+              .mapToObj(channel -> channels[channel])
+              .toArray(String[]::new);
+      int laptop = scenario.addLaptop(index % 2 == 0 ? NatType.PUBLIC : NatType.CONE, followed);
+      scenario.addPosts(
+          random.nextDouble(),
+          DURATION_SECONDS - 5,
+          200.0 / LAPTOP_COUNT,
+          List.of(laptop),
+          followed[0]);
+    }
+  }
+
+  private static long countRequests(Simulation simulation, List<Integer> hubs) {
+    return hubs.stream()
+        .mapToLong(
+            hub ->
+                getCounter(simulation, hub, "offers_sent")
+                    + getCounter(simulation, hub, "contact_dials"))
+        .sum();
+  }
+}
