@@ -7,7 +7,10 @@ import java.util.regex.Pattern;
 /** The text form of socket addresses: {@code HOST:PORT}, with an IPv6 host in brackets. */
 public final class Addresses {
   private static final int MAX_PORT = 65_535;
-  private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9._-]+");
+
+  /** Not Netty's check: this runs while {@link Preloader} initializes Netty on another thread. */
+  private static final Pattern HOST =
+      Pattern.compile("[\\w.-]+|\\[?[\\p{XDigit}:.]+(%[\\w.-]+)?]?");
 
   private Addresses() {}
 
@@ -32,7 +35,9 @@ public final class Addresses {
   private static InetSocketAddress parseUnresolved(String text, int minPort) {
     int colonIndex = text.lastIndexOf(':');
     int port = colonIndex > 0 ? parsePort(text.substring(colonIndex + 1)) : -1;
-    if (port < minPort || port > MAX_PORT || !isHost(text.substring(0, colonIndex))) {
+    if (port < minPort
+        || port > MAX_PORT
+        || !HOST.matcher(text.substring(0, colonIndex)).matches()) {
       throw new IllegalArgumentException(
           "expected HOST:PORT with a port from " + minPort + " to 65535, got '" + text + "'");
     }
@@ -51,10 +56,6 @@ public final class Addresses {
   /** Returns the numeric form of {@code address}. */
   public static String format(InetSocketAddress address) {
     return NetUtil.toSocketAddressString(address);
-  }
-
-  private static boolean isHost(String text) {
-    return NetUtil.isValidIpV6Address(text) || HOST_NAME.matcher(text).matches();
   }
 
   private static int parsePort(String text) {

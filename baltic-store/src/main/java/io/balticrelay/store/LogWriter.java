@@ -14,10 +14,9 @@ final class LogWriter implements Closeable {
   /** Exceeds the largest header block: 19 bytes per message, and under 256 bytes more. */
   private static final int MAX_HEADER_BYTES = 20 * 1024;
 
-  /** On the heap, because each copy to a direct buffer is a native call without the C2 compiler. */
   private static final ThreadLocal<ByteBuffer> RECORD_BUFFERS =
       ThreadLocal.withInitial(
-          () -> ByteBuffer.allocate(MAX_HEADER_BYTES + RecordBody.MAX_BLOCK_BYTES));
+          () -> ByteBuffer.allocateDirect(MAX_HEADER_BYTES + RecordBody.MAX_BLOCK_BYTES));
 
   private final Disk disk;
   private final SegmentDirectory directory;
