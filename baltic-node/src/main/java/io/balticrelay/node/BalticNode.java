@@ -143,7 +143,7 @@ public final class BalticNode implements AutoCloseable {
    * @throws BalticException if the channel is not followed
    */
   public Subscription subscribe(String channel, Cursor cursor) {
-    return engine.subscriptions.resume(
+    return engine.subscriptions.resumeSubscription(
         channel,
         cursor.offset(),
         reader -> reader.getPrefixHash(cursor.offset()) == cursor.prefixHash());
@@ -154,7 +154,7 @@ public final class BalticNode implements AutoCloseable {
    * the channel's end. 0 reads the whole channel.
    */
   public Subscription subscribe(String channel, long afterOffset) {
-    return engine.subscriptions.resume(channel, afterOffset, reader -> true);
+    return engine.subscriptions.resumeSubscription(channel, afterOffset, reader -> true);
   }
 
   /**
@@ -163,7 +163,7 @@ public final class BalticNode implements AutoCloseable {
    */
   public Subscription subscribe(String channel, long afterOffset, MessageId afterId) {
     Objects.requireNonNull(afterId, "afterId");
-    return engine.subscriptions.resume(
+    return engine.subscriptions.resumeSubscription(
         channel,
         afterOffset,
         reader -> reader.hasMessage(afterOffset, afterId.author(), afterId.postId()));
@@ -219,9 +219,9 @@ public final class BalticNode implements AutoCloseable {
         lastChannelChange
             .exceptionally(earlierFailure -> null)
             // Also fails if the node is closed, before the file changes.
-            .thenCompose(earlierResult -> engine.calls.run(protocolCheck))
+            .thenCompose(earlierResult -> engine.calls.runCall(protocolCheck))
             .thenRunAsync(fileChange, engine.runtime.getDiskExecutor())
-            .thenCompose(written -> engine.calls.run(protocolChange));
+            .thenCompose(written -> engine.calls.runCall(protocolChange));
     lastChannelChange = change;
     return change.copy();
   }
@@ -244,7 +244,7 @@ public final class BalticNode implements AutoCloseable {
   }
 
   private CompletableFuture<Void> runIfFollowed(String channel, Runnable call) {
-    return engine.calls.run(
+    return engine.calls.runCall(
         () -> {
           engine.followedChannels.checkFollowed(channel);
           call.run();
@@ -256,27 +256,27 @@ public final class BalticNode implements AutoCloseable {
    * when the network has changed, so that the node dials at once instead of after its backoff.
    */
   public CompletableFuture<Void> connect() {
-    return engine.calls.run(membership::connect);
+    return engine.calls.runCall(membership::connect);
   }
 
   /** Goes offline. Posting and reading continue on the local disk. */
   public CompletableFuture<Void> disconnect() {
-    return engine.calls.run(membership::disconnect);
+    return engine.calls.runCall(membership::disconnect);
   }
 
   /** Returns the node's state, its links, and the progress of each followed channel. */
   public CompletableFuture<NodeStatus> getStatus() {
-    return engine.calls.supply(() -> StatusReader.readStatus(engine));
+    return engine.calls.supplyResult(() -> StatusReader.readStatus(engine));
   }
 
   /** Returns an offer as text, to pass by hand to a member with which no broker is shared. */
   public CompletableFuture<String> createInvite() {
-    return callIfOnline(promise -> promise.complete(membership.createInvite()));
+    return callIfOnline(promise -> promise.setResult(membership.createInvite()));
   }
 
   /** Takes another member's offer and returns the answer to pass back. An offer works once. */
   public CompletableFuture<String> acceptInvite(String offer) {
-    return callIfOnline(promise -> promise.complete(membership.acceptInvite(offer)));
+    return callIfOnline(promise -> promise.setResult(membership.acceptInvite(offer)));
   }
 
   /** Takes the answer to this node's offer, and starts to open the link. */
@@ -284,12 +284,12 @@ public final class BalticNode implements AutoCloseable {
     return callIfOnline(
         promise -> {
           membership.completeInvite(answer);
-          promise.complete(null);
+          promise.setResult(null);
         });
   }
 
   private <T> CompletableFuture<T> callIfOnline(Consumer<ProtocolCalls.Promise<T>> call) {
-    return engine.calls.submit(
+    return engine.calls.submitCall(
         promise -> {
           if (membership.getState() == Membership.State.OFFLINE) {
             throw new BalticException(Reason.OFFLINE, "an invite needs the node to be online");
@@ -299,8 +299,8 @@ public final class BalticNode implements AutoCloseable {
   }
 
   /** Applies and spreads a revocation. Fails unless the deployment's authority signed it. */
-  public CompletableFuture<Void> revoke(Revocation revocation) {
-    return engine.calls.run(() -> membership.revoke(revocation));
+  public CompletableFuture<Void> applyRevocation(Revocation revocation) {
+    return engine.calls.runCall(() -> membership.applyRevocation(revocation));
   }
 
   /**
@@ -309,11 +309,11 @@ public final class BalticNode implements AutoCloseable {
    */
   @Override
   public void close() {
-    engine.stop(true);
+    engine.stopNode(true);
   }
 
   /** Like {@link #close}, without the protocol's disconnect and the final sync, as in a crash. */
   public void abort() {
-    engine.stop(false);
+    engine.stopNode(false);
   }
 }

@@ -53,7 +53,7 @@ final class EventLoopScheduler implements Scheduler, Executor {
   }
 
   /** Discards all present and future tasks. */
-  void stop() {
+  void discardTasks() {
     isStopped = true;
   }
 

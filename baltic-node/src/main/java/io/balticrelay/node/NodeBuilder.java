@@ -104,6 +104,6 @@ public final class NodeBuilder {
    * @throws IllegalArgumentException if the identity or a configuration file is invalid
    */
   public BalticNode start() throws IOException {
-    return new BalticNode(NodeEngine.start(this));
+    return new BalticNode(NodeEngine.startNode(this));
   }
 }

@@ -53,7 +53,7 @@ final class NodeEngine {
 
   private boolean isStopped;
 
-  static NodeEngine start(NodeBuilder settings) throws IOException {
+  static NodeEngine startNode(NodeBuilder settings) throws IOException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
       return new NodeEngine(settings, resources);
@@ -75,7 +75,7 @@ final class NodeEngine {
     } else {
       runtime = settings.runtime;
     }
-    runtime.getCryptoExecutor().execute(Crypto::preload);
+    runtime.getCryptoExecutor().execute(Crypto::preloadProvider);
     eventLoop = runtime.selectEventLoop();
     scheduler = new EventLoopScheduler(eventLoop);
     calls = new ProtocolCalls(scheduler, runtime.getCallbackExecutor());
@@ -168,7 +168,7 @@ final class NodeEngine {
   }
 
   /** Stops the node. If {@code isGraceful}, first tells the neighbors and syncs the store. */
-  void stop(boolean isGraceful) {
+  void stopNode(boolean isGraceful) {
     if (eventLoop.inEventLoop()) {
       throw new IllegalStateException("a node cannot be closed from its protocol thread");
     }
@@ -180,7 +180,7 @@ final class NodeEngine {
       if (isGraceful) {
         disconnectAndSync();
       }
-      scheduler.stop();
+      scheduler.discardTasks();
       resources.push(subscriptions::close);
       resources.push(calls::close);
       releaseResources(resources);
@@ -205,7 +205,7 @@ final class NodeEngine {
   }
 
   private void closeStore() {
-    scheduler.stop();
+    scheduler.discardTasks();
     releaseResource(store);
   }
 

@@ -73,7 +73,7 @@ final class PostTracker {
     }
     CompletableFuture<Void> stored =
         calls
-            .<Void>submit(promise -> storePosts(channelName, channel, posts, promise))
+            .<Void>submitCall(promise -> storePosts(channelName, channel, posts, promise))
             .whenComplete((result, failure) -> unstoredBytes.release(byteCount));
     // The application gets a copy, so that its timeout or cancellation affects nothing else.
     return new BatchReceipt(
@@ -147,9 +147,9 @@ final class PostTracker {
           post,
           failure -> {
             if (failure != null) {
-              promise.fail(failure);
+              promise.setFailure(failure);
             } else if (isLast) {
-              promise.complete(null);
+              promise.setResult(null);
             }
           });
       // The outbox has refused the post, and its callback follows. A later post would overtake it.
@@ -183,26 +183,26 @@ final class PostTracker {
 
   /** Syncs first, because the post may be in the outbox and not yet be durable. */
   CompletableFuture<PostStatus> getPostStatus(ChannelId channel, MessageId id) {
-    return calls.submit(
+    return calls.submitCall(
         promise -> {
           PostStatus status = new PostStatus(id, getHolders(channel, id));
           if (status.isSaved()) {
-            promise.complete(status);
+            promise.setResult(status);
             return;
           }
           store.sync(
               failure -> {
                 if (failure == null) {
-                  promise.complete(status);
+                  promise.setResult(status);
                 } else {
-                  promise.fail(failure);
+                  promise.setFailure(failure);
                 }
               });
         });
   }
 
   CompletableFuture<List<MemberId>> awaitSaved(ChannelId channel, MessageId id) {
-    return calls.submit(
+    return calls.submitCall(
         promise -> {
           List<MemberId> holders = getHolders(channel, id);
           if (holders.isEmpty()) {
@@ -213,7 +213,7 @@ final class PostTracker {
             promises.add(promise);
             promise.onAbandoned(() -> promises.remove(promise));
           } else {
-            promise.complete(holders);
+            promise.setResult(holders);
           }
         });
   }
@@ -224,7 +224,7 @@ final class PostTracker {
     List<ProtocolCalls.Promise<List<MemberId>>> promises =
         channelWaiters == null ? null : channelWaiters.remove(postId);
     if (promises != null) {
-      promises.forEach(promise -> promise.complete(List.copyOf(holders)));
+      promises.forEach(promise -> promise.setResult(List.copyOf(holders)));
     }
   }
 

@@ -29,20 +29,20 @@ final class ProtocolCalls {
   }
 
   /** Returns the result of {@code call}, which runs on the protocol thread. */
-  <T> CompletableFuture<T> supply(Supplier<T> call) {
-    return submit(promise -> promise.complete(call.get()));
+  <T> CompletableFuture<T> supplyResult(Supplier<T> call) {
+    return submitCall(promise -> promise.setResult(call.get()));
   }
 
-  CompletableFuture<Void> run(Runnable call) {
-    return submit(
+  CompletableFuture<Void> runCall(Runnable call) {
+    return submitCall(
         promise -> {
           call.run();
-          promise.complete(null);
+          promise.setResult(null);
         });
   }
 
   /** Runs {@code call} on the protocol thread. It completes the promise then or later. */
-  <T> CompletableFuture<T> submit(Consumer<Promise<T>> call) {
+  <T> CompletableFuture<T> submitCall(Consumer<Promise<T>> call) {
     Promise<T> promise = new Promise<>();
     pendingPromises.add(promise);
     if (isClosed) {
@@ -54,7 +54,7 @@ final class ProtocolCalls {
           try {
             call.accept(promise);
           } catch (RuntimeException e) {
-            promise.fail(e);
+            promise.setFailure(e);
           }
         });
     return promise.future;
@@ -74,7 +74,7 @@ final class ProtocolCalls {
   final class Promise<T> {
     private final CompletableFuture<T> future = new CompletableFuture<>();
 
-    void complete(@Nullable T value) {
+    void setResult(@Nullable T value) {
       if (pendingPromises.remove(this)) {
         callbackExecutor.execute(() -> future.complete(value));
       }
@@ -93,7 +93,7 @@ final class ProtocolCalls {
           });
     }
 
-    void fail(Throwable failure) {
+    void setFailure(Throwable failure) {
       if (pendingPromises.remove(this)) {
         callbackExecutor.execute(() -> future.completeExceptionally(failure));
       }

@@ -72,10 +72,10 @@ public final class Subscription implements AutoCloseable {
   /** Ends the subscription, and fails its incomplete read. */
   @Override
   public void close() {
-    terminate(new BalticException(Reason.CLOSED, "the subscription is closed"));
+    closeWithReason(new BalticException(Reason.CLOSED, "the subscription is closed"));
   }
 
-  void terminate(BalticException reason) {
+  void closeWithReason(BalticException reason) {
     CompletableFuture<List<Message>> lastRequest;
     synchronized (this) {
       if (closeReason != null) {

@@ -29,12 +29,13 @@ final class Subscriptions {
    * Opens a subscription whose reads fail unless the store holds {@code afterOffset} now and {@code
    * isExpectedPrefix} accepts it. That test may read the disk, and runs before the first read.
    */
-  Subscription resume(String name, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
+  Subscription resumeSubscription(
+      String name, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
     ChannelId channel = checkArguments(name, afterOffset);
     // Compared now, because catch-up may pass afterOffset before the first read.
     long lastOffset =
         isClosed || afterOffset == 0 ? afterOffset : store.getReader(channel).getMessageCount();
-    return open(
+    return openSubscription(
         channel,
         afterOffset,
         reader -> {
@@ -60,7 +61,7 @@ final class Subscriptions {
     if (messageCount == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    Subscription subscription = open(channel, messageCount - 1, reader -> {});
+    Subscription subscription = openSubscription(channel, messageCount - 1, reader -> {});
     CompletableFuture<Void> result = subscription.readNext().thenAccept(batch -> {});
     // The caller's timeout or cancellation closes the subscription too.
     CompletableFuture<?> unused = result.whenComplete((value, failure) -> subscription.close());
@@ -76,7 +77,7 @@ final class Subscriptions {
     return channel;
   }
 
-  private Subscription open(
+  private Subscription openSubscription(
       ChannelId channel, long afterOffset, Consumer<ChannelReader> startCheck) {
     Set<Subscription> subscriptions =
         byChannel.computeIfAbsent(channel, key -> ConcurrentHashMap.newKeySet());
@@ -89,7 +90,7 @@ final class Subscriptions {
             subscriptions::remove);
     subscriptions.add(subscription);
     if (isClosed) {
-      subscription.terminate(ProtocolCalls.createClosedException());
+      subscription.closeWithReason(ProtocolCalls.createClosedException());
     }
     return subscription;
   }
@@ -101,7 +102,7 @@ final class Subscriptions {
   void terminateChannel(ChannelId channel, BalticException reason) {
     byChannel
         .getOrDefault(channel, Set.of())
-        .forEach(subscription -> subscription.terminate(reason));
+        .forEach(subscription -> subscription.closeWithReason(reason));
   }
 
   void close() {

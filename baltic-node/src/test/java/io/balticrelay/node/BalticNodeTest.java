@@ -1,7 +1,7 @@
 package io.balticrelay.node;
 
 import static io.balticrelay.node.TestDeployment.CHANNEL;
-import static io.balticrelay.node.TestDeployment.await;
+import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.encodeText;
 import static io.balticrelay.node.TestDeployment.readMessages;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,11 +49,11 @@ class BalticNodeTest {
 
     PostReceipt receipt = author.post(CHANNEL, payload);
 
-    assertThat(await(receipt.saved()))
+    assertThat(awaitResult(receipt.saved()))
         .hasSize(3)
         .doesNotHaveDuplicates()
         .doesNotContain(author.getId());
-    assertThat(await(author.getPostStatus(CHANNEL, receipt.id())).isSaved()).isTrue();
+    assertThat(awaitResult(author.getPostStatus(CHANNEL, receipt.id())).isSaved()).isTrue();
     BalticNode reader = deployment.startFollower("reader", contact);
     Message message = readMessages(reader.subscribe(CHANNEL, 0), 1).get(0);
     assertThat(message)
@@ -70,22 +70,23 @@ class BalticNodeTest {
     BalticNode node = startOfflineNode();
     List<byte[]> largePayloads = Collections.nCopies(128, new byte[BalticNode.MAX_PAYLOAD_BYTES]);
     for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
-      await(node.postAll(CHANNEL, largePayloads).last().stored());
+      awaitResult(node.postAll(CHANNEL, largePayloads).last().stored());
     }
     List<byte[]> payloads = new ArrayList<>(largePayloads);
     payloads.add(new byte[1]);
 
     BatchReceipt receipt = node.postAll(CHANNEL, payloads);
 
-    assertThatThrownBy(() -> await(receipt.last().stored())).hasMessageContaining("outbox is full");
+    assertThatThrownBy(() -> awaitResult(receipt.last().stored()))
+        .hasMessageContaining("outbox is full");
     assertRefused(node.getPostStatus(CHANNEL, receipt.last().id()), Reason.UNKNOWN_MESSAGE);
-    assertThat(await(node.getStatus()).channels().get(CHANNEL).unsavedCount()).isEqualTo(511);
+    assertThat(awaitResult(node.getStatus()).channels().get(CHANNEL).unsavedCount()).isEqualTo(511);
   }
 
   @Test
   void stopsABatchAtAKeyConflict() throws IOException {
     BalticNode node = startOfflineNode();
-    await(node.post(CHANNEL, encodeText("first"), "a").stored());
+    awaitResult(node.post(CHANNEL, encodeText("first"), "a").stored());
 
     BatchReceipt receipt =
         node.postAll(CHANNEL, List.of(encodeText("other"), encodeText("next")), List.of("a", "b"));
@@ -98,14 +99,14 @@ class BalticNodeTest {
   void savesAnOfflinePostAfterARestart() throws IOException {
     BalticNode offlineNode = startOfflineNode();
     PostReceipt receipt = offlineNode.post(CHANNEL, encodeText("offline"));
-    await(receipt.stored());
-    assertThat(await(offlineNode.getPostStatus(CHANNEL, receipt.id())).isSaved()).isFalse();
+    awaitResult(receipt.stored());
+    assertThat(awaitResult(offlineNode.getPostStatus(CHANNEL, receipt.id())).isSaved()).isFalse();
     offlineNode.abort();
     assertRefused(receipt.saved(), Reason.CLOSED);
 
     BalticNode restartedNode = deployment.startFollower("device", deployment.startHolders());
 
-    assertThat(await(restartedNode.awaitSaved(CHANNEL, receipt.id()))).hasSize(3);
+    assertThat(awaitResult(restartedNode.awaitSaved(CHANNEL, receipt.id()))).hasSize(3);
   }
 
   @Test
@@ -113,12 +114,12 @@ class BalticNodeTest {
     BalticNode node = deployment.startFollower("author", deployment.startHolders());
     PostReceipt first = node.post(CHANNEL, encodeText("one"), "key");
     assertRefused(node.post(CHANNEL, encodeText("other"), "key").stored(), Reason.KEY_CONFLICT);
-    await(first.saved());
+    awaitResult(first.saved());
 
     PostReceipt repeated = node.post(CHANNEL, encodeText("one"), "key");
     PostReceipt second = node.post(CHANNEL, encodeText("two"));
 
-    assertThat(await(repeated.saved())).containsAll(await(first.saved()));
+    assertThat(awaitResult(repeated.saved())).containsAll(awaitResult(first.saved()));
     assertRefused(node.post(CHANNEL, encodeText("other"), "key").stored(), Reason.KEY_CONFLICT);
     assertThat(readMessages(node.subscribe(CHANNEL, 0), 2))
         .extracting(Message::id)
@@ -132,7 +133,7 @@ class BalticNodeTest {
     MessageId secondId = node.post(CHANNEL, encodeText("two")).id();
     readMessages(node.subscribe(CHANNEL, 0), 2);
 
-    assertThat(await(node.subscribe(CHANNEL, 1, firstId).readNext()))
+    assertThat(awaitResult(node.subscribe(CHANNEL, 1, firstId).readNext()))
         .extracting(Message::id)
         .containsExactly(secondId);
     assertRefused(node.subscribe(CHANNEL, 1, secondId).readNext(), Reason.OFFSET_MISMATCH);
@@ -146,7 +147,7 @@ class BalticNodeTest {
     List<Message> lastMessages = new ArrayList<>();
     // The two channels stand for one channel before and after a restore.
     for (String channel : List.of("before", "after")) {
-      await(node.follow(channel));
+      awaitResult(node.follow(channel));
       node.post(channel, encodeText(channel), channel);
       node.post(channel, encodeText("same"), "same");
       lastMessages.add(readMessages(node.subscribe(channel, Cursor.START), 2).get(1));
@@ -154,7 +155,7 @@ class BalticNodeTest {
     Cursor cursor = Cursor.parse(lastMessages.get(0).cursor().toString());
 
     assertThat(lastMessages.get(1).id()).isEqualTo(lastMessages.get(0).id());
-    assertThat(await(node.subscribe("before", cursor).readAvailable())).isEmpty();
+    assertThat(awaitResult(node.subscribe("before", cursor).readAvailable())).isEmpty();
     assertRefused(node.subscribe("after", cursor).readAvailable(), Reason.OFFSET_MISMATCH);
   }
 
@@ -165,7 +166,7 @@ class BalticNodeTest {
     node.post(CHANNEL, encodeText("one"));
     node.post(CHANNEL, encodeText("two"));
 
-    await(node.awaitMessageCount(CHANNEL, 2));
+    awaitResult(node.awaitMessageCount(CHANNEL, 2));
 
     assertRefused(subscription.readNext(), Reason.OFFSET_MISMATCH);
   }
@@ -179,7 +180,7 @@ class BalticNodeTest {
 
     BalticNode node = deployment.startNode(builder);
 
-    assertThat(await(node.post(CHANNEL, encodeText("one")).saved())).hasSize(3);
+    assertThat(awaitResult(node.post(CHANNEL, encodeText("one")).saved())).hasSize(3);
   }
 
   @Test
@@ -189,9 +190,9 @@ class BalticNodeTest {
     subscription.readNext().cancel(false);
 
     PostReceipt receipt = node.post(CHANNEL, encodeText("one"));
-    await(receipt.saved());
+    awaitResult(receipt.saved());
 
-    assertThat(await(subscription.readNext()))
+    assertThat(awaitResult(subscription.readNext()))
         .extracting(Message::id)
         .containsExactly(receipt.id());
   }
@@ -201,10 +202,10 @@ class BalticNodeTest {
     BalticNode node = deployment.startFollower("author", deployment.startHolders());
     CompletableFuture<Void> unblockSignal = new CompletableFuture<>();
     CompletableFuture<Void> blockedRead =
-        node.subscribe(CHANNEL, 0).readNext().thenAccept(batch -> await(unblockSignal));
+        node.subscribe(CHANNEL, 0).readNext().thenAccept(batch -> awaitResult(unblockSignal));
 
     for (int index = 0; index < 20; index++) {
-      await(node.post(CHANNEL, new byte[1024]).saved());
+      awaitResult(node.post(CHANNEL, new byte[1024]).saved());
     }
 
     assertThat(readMessages(node.subscribe(CHANNEL, 0), 20)).hasSize(20);
@@ -244,8 +245,8 @@ class BalticNodeTest {
 
     assertThat(states.poll(60, TimeUnit.SECONDS)).isEqualTo(Membership.State.JOINING);
     assertThat(states.poll(60, TimeUnit.SECONDS)).isEqualTo(Membership.State.CONNECTED);
-    assertThat(await(caughtUpChannel)).isEqualTo(CHANNEL);
-    await(node.disconnect());
+    assertThat(awaitResult(caughtUpChannel)).isEqualTo(CHANNEL);
+    awaitResult(node.disconnect());
     assertThat(states).last().isEqualTo(Membership.State.OFFLINE);
   }
 
@@ -253,8 +254,8 @@ class BalticNodeTest {
   void keepsTheFollowedChannelsWhenTheStoreIsLost() throws IOException {
     BalticNode node = startOfflineNode();
     CompletableFuture<List<Message>> pendingRead = node.subscribe(CHANNEL, 0).readNext();
-    await(node.follow("harbor / Rīga"));
-    await(node.unfollow(CHANNEL));
+    awaitResult(node.follow("harbor / Rīga"));
+    awaitResult(node.unfollow(CHANNEL));
     assertRefused(pendingRead, Reason.NOT_FOLLOWED);
     assertRefused(node.post(CHANNEL, encodeText("one")).stored(), Reason.NOT_FOLLOWED);
     node.close();
@@ -263,7 +264,7 @@ class BalticNodeTest {
 
     BalticNode restartedNode = deployment.startNode(deployment.createBuilder("device"));
 
-    assertThat(await(restartedNode.getStatus()).channels()).containsOnlyKeys("harbor / Rīga");
+    assertThat(awaitResult(restartedNode.getStatus()).channels()).containsOnlyKeys("harbor / Rīga");
   }
 
   @Test
@@ -282,14 +283,14 @@ class BalticNodeTest {
 
   @Test
   void releasesTheDataDirectoryWhenThePortIsTaken() throws IOException {
-    InetSocketAddress takenAddress = await(startOfflineNode().getStatus()).addresses().get(0);
+    InetSocketAddress takenAddress = awaitResult(startOfflineNode().getStatus()).addresses().get(0);
 
     assertThatThrownBy(deployment.createBuilder("second").setListenAddress(takenAddress)::start)
         .isInstanceOf(IOException.class)
         .hasMessageContaining("cannot listen on UDP");
 
     BalticNode node = deployment.startNode(deployment.createBuilder("second").setOffline(true));
-    assertThat(await(node.getStatus()).state()).isEqualTo(Membership.State.OFFLINE);
+    assertThat(awaitResult(node.getStatus()).state()).isEqualTo(Membership.State.OFFLINE);
   }
 
   @Test
@@ -301,8 +302,9 @@ class BalticNodeTest {
 
       PostReceipt receipt = survivor.post(CHANNEL, encodeText("one"));
 
-      await(receipt.stored());
-      assertThat(await(survivor.getPostStatus(CHANNEL, receipt.id())).id()).isEqualTo(receipt.id());
+      awaitResult(receipt.stored());
+      assertThat(awaitResult(survivor.getPostStatus(CHANNEL, receipt.id())).id())
+          .isEqualTo(receipt.id());
     }
   }
 
@@ -312,7 +314,7 @@ class BalticNodeTest {
   }
 
   private static void assertRefused(CompletableFuture<?> future, Reason expectedReason) {
-    assertThatThrownBy(() -> await(future))
+    assertThatThrownBy(() -> awaitResult(future))
         .cause()
         .isInstanceOfSatisfying(
             BalticException.class,

@@ -26,7 +26,7 @@ final class TestDeployment implements AutoCloseable {
     this.directory = directory;
   }
 
-  static <T> T await(CompletableFuture<T> future) {
+  static <T> T awaitResult(CompletableFuture<T> future) {
     return future.copy().orTimeout(60, TimeUnit.SECONDS).join();
   }
 
@@ -37,7 +37,7 @@ final class TestDeployment implements AutoCloseable {
   static List<Message> readMessages(Subscription subscription, int messageCount) {
     List<Message> messages = new ArrayList<>();
     while (messages.size() < messageCount) {
-      messages.addAll(await(subscription.readNext()));
+      messages.addAll(awaitResult(subscription.readNext()));
     }
     return messages;
   }
@@ -49,7 +49,7 @@ final class TestDeployment implements AutoCloseable {
   /** Returns a builder for the device {@code name}, which is enrolled at the first call. */
   NodeBuilder createBuilder(String name) throws IOException {
     if (Files.notExists(getDataDirectory(name))) {
-      authority.enrollDevice(DeviceClass.LAPTOP).save(getDataDirectory(name));
+      authority.enrollDevice(DeviceClass.LAPTOP).saveIdentity(getDataDirectory(name));
     }
     return BalticNode.builder(getDataDirectory(name))
         .setReachability(Reachability.FIREWALLED)
@@ -67,7 +67,7 @@ final class TestDeployment implements AutoCloseable {
     BalticNode contact =
         startNode(
             createBuilder("contact").setReachability(Reachability.PUBLIC).addChannel(CHANNEL));
-    InetSocketAddress address = await(contact.getStatus()).addresses().get(0);
+    InetSocketAddress address = awaitResult(contact.getStatus()).addresses().get(0);
     startFollower("holder1", address);
     startFollower("holder2", address);
     return address;

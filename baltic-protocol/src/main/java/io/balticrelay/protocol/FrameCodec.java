@@ -17,7 +17,7 @@ public final class FrameCodec {
   }
 
   /** Appends {@link #getEncodedSize} bytes to {@code target}. */
-  public static void encode(Frame frame, ByteBuffer target) {
+  public static void encodeFrame(Frame frame, ByteBuffer target) {
     WireWriter writer = WireWriter.wrap(target);
     writer.writeByte(frame.getType());
     frame.writeTo(writer);
@@ -28,7 +28,7 @@ public final class FrameCodec {
    *
    * @throws MalformedDataException if the bytes are not a valid frame
    */
-  public static Frame decode(ByteBuffer source) {
+  public static Frame decodeFrame(ByteBuffer source) {
     return WireReader.decode(source, FrameCodec::readFrame);
   }
 

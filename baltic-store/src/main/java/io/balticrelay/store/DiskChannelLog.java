@@ -92,7 +92,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
-  public AppendResult append(VerifiedRange verified) {
+  public AppendResult appendRange(VerifiedRange verified) {
     int heldCount = countHeldMessages(verified);
     if (heldCount == verified.hashes().size()) {
       return AppendResult.DUPLICATE;

@@ -47,7 +47,7 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
   }
 
   @Override
-  public void add(ChannelId channel, Post post) {
+  public void addPost(ChannelId channel, Post post) {
     if (pendingBytes + countBytes(post) > MAX_PENDING_BYTES) {
       throw new StoreException(
           "the outbox is full: posts that are not yet saved may take "

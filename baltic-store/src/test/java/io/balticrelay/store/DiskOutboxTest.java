@@ -41,12 +41,12 @@ class DiskOutboxTest {
 
   @Test
   void keepsPendingPostsAndHoldersThroughCompaction() throws IOException {
-    getOutbox().add(CHANNEL, createPost(-1, 10));
+    getOutbox().addPost(CHANNEL, createPost(-1, 10));
     for (int id = 0; id < 100; id++) {
-      getOutbox().add(CHANNEL, createPost(id, Post.MAX_PAYLOAD_BYTES));
+      getOutbox().addPost(CHANNEL, createPost(id, Post.MAX_PAYLOAD_BYTES));
       getOutbox().markSaved(CHANNEL, id, HOLDERS);
     }
-    getOutbox().add(CHANNEL, createPost(-2, 0));
+    getOutbox().addPost(CHANNEL, createPost(-2, 0));
     store.restartStore();
 
     assertThat(Files.size(file)).isLessThan(CompactingLog.MIN_OBSOLETE_BYTES + 200_000);
@@ -69,7 +69,7 @@ class DiskOutboxTest {
       store.openStore();
       List<Post> expected = new ArrayList<>(posts.subList(0, size * posts.size() / bytes.length));
       expected.add(createPost(9, 0));
-      getOutbox().add(CHANNEL, createPost(9, 0));
+      getOutbox().addPost(CHANNEL, createPost(9, 0));
       store.restartStore();
       assertThat(getOutbox().getPendingPosts(CHANNEL)).isEqualTo(expected);
     }
@@ -92,11 +92,11 @@ class DiskOutboxTest {
   @Test
   void acceptsPostsWhenSpaceReturns() throws IOException {
     store.disk.freeBytes = 50;
-    assertThatThrownBy(() -> getOutbox().add(CHANNEL, createPost(1, 100)))
+    assertThatThrownBy(() -> getOutbox().addPost(CHANNEL, createPost(1, 100)))
         .isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.isDiskFull()).isTrue());
     assertThat(getOutbox().isPending(CHANNEL, 1)).isFalse();
     store.disk.freeBytes = Long.MAX_VALUE;
-    getOutbox().add(CHANNEL, createPost(2, 0));
+    getOutbox().addPost(CHANNEL, createPost(2, 0));
     store.restartStore();
     assertThat(getOutbox().getPendingPosts(CHANNEL)).containsExactly(createPost(2, 0));
   }
@@ -127,12 +127,13 @@ class DiskOutboxTest {
   void refusesPostsBeyondPendingLimit() {
     ByteBuffer payload = ByteBuffer.allocate(Post.MAX_PAYLOAD_BYTES);
     for (int id = 0; id < 511; id++) {
-      getOutbox().add(CHANNEL, new Post(id, payload));
+      getOutbox().addPost(CHANNEL, new Post(id, payload));
     }
     Post last = new Post(511, payload);
-    assertThatThrownBy(() -> getOutbox().add(CHANNEL, last)).hasMessageContaining("outbox is full");
+    assertThatThrownBy(() -> getOutbox().addPost(CHANNEL, last))
+        .hasMessageContaining("outbox is full");
     getOutbox().markSaved(CHANNEL, 0, HOLDERS);
-    getOutbox().add(CHANNEL, last);
+    getOutbox().addPost(CHANNEL, last);
     assertThat(getOutbox().isPending(CHANNEL, 511)).isTrue();
   }
 
@@ -155,7 +156,7 @@ class DiskOutboxTest {
 
   private List<Post> addPosts() {
     List<Post> posts = List.of(createPost(1, 20), createPost(2, 20), createPost(3, 20));
-    posts.forEach(post -> getOutbox().add(CHANNEL, post));
+    posts.forEach(post -> getOutbox().addPost(CHANNEL, post));
     return posts;
   }
 

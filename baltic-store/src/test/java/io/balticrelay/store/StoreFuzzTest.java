@@ -90,7 +90,7 @@ class StoreFuzzTest {
               Identifiers.hashToLong(directory.toString().getBytes(StandardCharsets.UTF_8)));
       TestMessage message = TestMessage.create(author, null, author.value(), 1);
       store.appendChain(List.of(message));
-      store.store.getOutbox().add(TestStore.CHANNEL, message.post());
+      store.store.getOutbox().addPost(TestStore.CHANNEL, message.post());
       assertThat(store.syncStore()).isNull();
       store.restartStore();
       assertThat(
@@ -111,7 +111,7 @@ class StoreFuzzTest {
       store.appendChain(CHAIN.subList(0, 3));
       store.appendChain(CHAIN.subList(3, 4));
       store.appendChain(TestMessage.createChain(TestMessage.ALICE, CHAIN.get(0), 3, 2, 0));
-      CHAIN.forEach(message -> store.store.getOutbox().add(TestStore.CHANNEL, message.post()));
+      CHAIN.forEach(message -> store.store.getOutbox().addPost(TestStore.CHANNEL, message.post()));
       store.store.getOutbox().markSaved(TestStore.CHANNEL, 1, List.of(TestMessage.BOB));
       store.store.writeState("contacts", new byte[] {1, 2});
       store.syncStore();

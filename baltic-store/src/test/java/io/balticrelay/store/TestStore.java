@@ -81,7 +81,7 @@ final class TestStore implements Closeable {
   }
 
   ChannelLog.AppendResult appendChain(List<TestMessage> chain) {
-    return getLog().append(TestMessage.toRange(chain));
+    return getLog().appendRange(TestMessage.toRange(chain));
   }
 
   /** Syncs, and returns the failure or null. */

@@ -81,7 +81,7 @@ final class ConnectionTable {
     if (nanoClock.getAsLong() - oldest.getValue() < MIN_HANDSHAKE_NANOS) {
       return false;
     }
-    oldest.getKey().fail("a newer handshake needs its slot");
+    oldest.getKey().failConnection("a newer handshake needs its slot");
     inboundHandshakeStartNanos.remove(oldest.getKey());
     return true;
   }

@@ -30,7 +30,7 @@ final class CredentialCertificate {
 
   private CredentialCertificate() {}
 
-  static byte[] encode(Credential credential) {
+  static byte[] encodeCredential(Credential credential) {
     return ByteBuffer.allocate(CERTIFICATE_BYTES)
         .put(BEFORE_KEY)
         .put(credential.getPublicKey())
@@ -39,8 +39,8 @@ final class CredentialCertificate {
         .array();
   }
 
-  /** Returns null unless {@code certificate} is exactly what {@link #encode} returns. */
-  static @Nullable Credential decode(byte[] certificate) {
+  /** Returns null unless {@code certificate} is exactly what {@link #encodeCredential} returns. */
+  static @Nullable Credential decodeCredential(byte[] certificate) {
     if (certificate.length != CERTIFICATE_BYTES) {
       return null;
     }
@@ -48,6 +48,6 @@ final class CredentialCertificate {
         new Credential(
             Arrays.copyOfRange(certificate, BEFORE_KEY.length, KEY_END),
             Arrays.copyOfRange(certificate, SIGNATURE_START, CERTIFICATE_BYTES));
-    return Arrays.equals(encode(credential), certificate) ? credential : null;
+    return Arrays.equals(encodeCredential(credential), certificate) ? credential : null;
   }
 }

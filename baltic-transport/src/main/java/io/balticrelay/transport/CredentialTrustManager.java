@@ -31,7 +31,7 @@ final class CredentialTrustManager extends X509ExtendedTrustManager {
 
   private MemberId verifyChain(X509Certificate[] chain) throws CertificateException {
     Credential credential =
-        chain.length == 1 ? CredentialCertificate.decode(chain[0].getEncoded()) : null;
+        chain.length == 1 ? CredentialCertificate.decodeCredential(chain[0].getEncoded()) : null;
     if (credential == null || !isTrusted.test(credential)) {
       throw new CertificateException("the peer has no valid credential of this deployment");
     }

@@ -20,7 +20,8 @@ final class DeviceKeyManager extends X509ExtendedKeyManager {
   private final PrivateKey privateKey;
 
   DeviceKeyManager(DeviceKeys keys) {
-    certificate = new LazyX509Certificate(CredentialCertificate.encode(keys.credential()));
+    certificate =
+        new LazyX509Certificate(CredentialCertificate.encodeCredential(keys.credential()));
     privateKey = new EncodedKey(keys.privateKey());
   }
 

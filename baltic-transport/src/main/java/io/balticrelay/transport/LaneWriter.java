@@ -111,7 +111,7 @@ final class LaneWriter implements ChannelFutureListener {
       while (view.hasRemaining()) {
         QueuedFrame queued = queue.remove();
         writer.writeVarint(queued.frameBytes());
-        FrameCodec.encode(queued.frame(), view);
+        FrameCodec.encodeFrame(queued.frame(), view);
       }
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(LaneWriter.class).error("A frame changed after it was queued", e);

@@ -134,7 +134,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     Runnable probe =
         () -> {
           if (remainingMillis <= delayMillis) {
-            fail("the handshake timed out");
+            failConnection("the handshake timed out");
             return;
           }
           path.probeCandidates();
@@ -169,7 +169,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     if (lanes[frame.getLane().ordinal()].offerFrame(frame)) {
       requestFlush();
     } else {
-      fail("the send queue of lane " + frame.getLane() + " is full");
+      failConnection("the send queue of lane " + frame.getLane() + " is full");
     }
   }
 
@@ -200,7 +200,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   public void close() {
     boolean mustLinger = state == State.ESTABLISHED && !isHandshakeConfirmed;
     isKnownToListener = false;
-    fail("closed locally");
+    failConnection("closed locally");
     if (mustLinger) {
       // Until then the close would be sent under handshake keys, which the peer has dropped.
       timer =
@@ -220,7 +220,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   }
 
   /** Ends the connection at the next flush. */
-  void fail(Object reason) {
+  void failConnection(Object reason) {
     if (isOpen()) {
       LOGGER.debug("Connection to {} at {} ends: {}", peer, path.getAddress(), reason);
       state = State.CLOSING;
@@ -255,7 +255,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
         writeLane(Lane.CONTROL.ordinal());
       }
       if (timer == null) {
-        terminate();
+        terminateConnection();
       }
     }
     if (state != State.ESTABLISHED) {
@@ -277,7 +277,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     for (; streamCount <= index; streamCount++) {
       QuicStreamChannel stream = channel.createStream(QuicStreamType.UNIDIRECTIONAL, null).getNow();
       if (stream == null) {
-        fail("the peer allows no stream " + streamCount);
+        failConnection("the peer allows no stream " + streamCount);
         return true;
       }
       stream.updatePriority(new QuicStreamPriority(streamCount, false));
@@ -287,7 +287,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     return true;
   }
 
-  private void terminate() {
+  private void terminateConnection() {
     if (channel != null) {
       // Never an application close: with a handshake probe due, quiche then emits packets forever.
       channel.close();
@@ -312,7 +312,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
         || (peer != null && !peer.equals(verifiedPeer))) {
       // Frames that were queued for the expected peer must not reach another.
       lanes[Lane.CONTROL.ordinal()].clear();
-      fail("the peer authenticated as " + verifiedPeer);
+      failConnection("the peer authenticated as " + verifiedPeer);
       return;
     }
     peer = verifiedPeer;
@@ -330,7 +330,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     QuicStreamChannel stream = (QuicStreamChannel) message;
     // QUIC's own limit counts only open streams.
     if (readers.size() == lanes.length) {
-      fail("the peer opened more than " + lanes.length + " streams");
+      failConnection("the peer opened more than " + lanes.length + " streams");
       return;
     }
     LaneReader reader = new LaneReader(stream, this::onFrameBytes);
@@ -356,17 +356,17 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof QuicConnectionCloseEvent) {
       // Frames that arrived with the close are still to be read in this turn.
-      context.executor().execute(() -> fail("closed by the peer"));
+      context.executor().execute(() -> failConnection("closed by the peer"));
     }
   }
 
   @Override
   public void channelUnregistered(ChannelHandlerContext context) {
-    fail("the QUIC connection closed");
+    failConnection("the QUIC connection closed");
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(cause);
+    failConnection(cause);
   }
 }

@@ -71,7 +71,7 @@ public final class QuicTransport implements Transport {
       InetSocketAddress address,
       DeviceKeys keys,
       @Nullable ChannelHandler packetHandler) {
-    return bind(eventLoop, address, keys, packetHandler, FrameCodec::decode);
+    return bind(eventLoop, address, keys, packetHandler, FrameCodec::decodeFrame);
   }
 
   /** Binds a socket whose connections carry the frames that {@code frameDecoder} reads. */
@@ -182,7 +182,7 @@ public final class QuicTransport implements Transport {
   private Connection openConnection(long localId, PeerPath path, @Nullable MemberId expectedPeer) {
     QuicConnection connection = new QuicConnection(events, localId, path, expectedPeer);
     if (!socket.isOpen() || !connections.admitRequested(localId)) {
-      connection.fail("the nonce is used, or the transport is full or closed");
+      connection.failConnection("the nonce is used, or the transport is full or closed");
       return connection;
     }
     connections.add(connection);
@@ -207,7 +207,7 @@ public final class QuicTransport implements Transport {
         .addListener(
             result -> {
               if (!result.isSuccess()) {
-                connection.fail(result.cause());
+                connection.failConnection(result.cause());
               }
             });
   }
@@ -283,7 +283,7 @@ public final class QuicTransport implements Transport {
       } catch (RuntimeException e) {
         LOGGER.error(
             "The listener failed on the connection to {}", connection.getRemoteAddress(), e);
-        connection.fail(e);
+        connection.failConnection(e);
       }
     }
   }

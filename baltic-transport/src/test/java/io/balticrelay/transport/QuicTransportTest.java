@@ -68,10 +68,10 @@ class QuicTransportTest {
 
   private void assertExchangesFrames(Connection outbound) throws InterruptedException {
     assertThat(takeNext(dialer.connected)).isSameAs(outbound);
-    dialer.run(() -> outbound.send(REQUEST));
+    dialer.runOnEventLoop(() -> outbound.send(REQUEST));
     Connection inbound = takeNext(acceptor.connected);
     assertThat(takeNext(acceptor.frames)).isEqualTo(REQUEST);
-    acceptor.run(() -> inbound.send(RESPONSE));
+    acceptor.runOnEventLoop(() -> inbound.send(RESPONSE));
     assertThat(takeNext(dialer.frames)).isEqualTo(RESPONSE);
     assertThat(outbound.getPeer()).isEqualTo(acceptor.id);
     assertThat(inbound.getPeer()).isEqualTo(dialer.id);
@@ -82,8 +82,8 @@ class QuicTransportTest {
     Connection connection = dialer.dialContact(acceptor);
 
     assertExchangesFrames(connection);
-    assertThat(dialer.call(connection::getRemoteAddress)).isEqualTo(acceptor.address);
-    assertThat(dialer.call(connection::getRoundTripMillis)).isPositive();
+    assertThat(dialer.callOnEventLoop(connection::getRemoteAddress)).isEqualTo(acceptor.address);
+    assertThat(dialer.callOnEventLoop(connection::getRoundTripMillis)).isPositive();
   }
 
   @Test
@@ -92,12 +92,12 @@ class QuicTransportTest {
     acceptorTap.isHolding = true;
     acceptor.openLink(NONCE, dialer, false);
     Connection connection = dialer.openLink(NONCE, acceptor, true);
-    dialer.run(() -> connection.send(REQUEST));
+    dialer.runOnEventLoop(() -> connection.send(REQUEST));
 
-    dialer.run(() -> dialerTap.deliverFlight(acceptorTap));
-    dialer.run(() -> acceptorTap.deliverFlight(dialerTap));
+    dialer.runOnEventLoop(() -> dialerTap.deliverFlight(acceptorTap));
+    dialer.runOnEventLoop(() -> acceptorTap.deliverFlight(dialerTap));
     assertThat(dialer.connected).containsExactly(connection);
-    dialer.run(() -> dialerTap.deliverFlight(acceptorTap));
+    dialer.runOnEventLoop(() -> dialerTap.deliverFlight(acceptorTap));
 
     assertThat(acceptor.frames).containsExactly(REQUEST);
   }
@@ -113,7 +113,7 @@ class QuicTransportTest {
     }
     Connection connection = dialer.dialContact(acceptor);
 
-    dialer.run(() -> expected.forEach(connection::send));
+    dialer.runOnEventLoop(() -> expected.forEach(connection::send));
     List<Frame> actual = new ArrayList<>();
     while (actual.size() < expected.size()) {
       actual.add(takeNext(acceptor.frames));
@@ -122,7 +122,7 @@ class QuicTransportTest {
     expected.sort(Comparator.comparing(Frame::getLane));
     actual.sort(Comparator.comparing(Frame::getLane));
     assertThat(actual).isEqualTo(expected);
-    assertThat(dialer.call(() -> connection.getQueuedBytes(Lane.BULK))).isZero();
+    assertThat(dialer.callOnEventLoop(() -> connection.getQueuedBytes(Lane.BULK))).isZero();
   }
 
   @Test
@@ -131,9 +131,9 @@ class QuicTransportTest {
     assertExchangesFrames(connection);
     dialerTap.isDropped = packet -> true;
     TestFrame bulk = TestFrame.createRandom(Lane.BULK, 200_000, 3);
-    dialer.run(() -> Collections.nCopies(40, bulk).forEach(connection::send));
-    dialer.run(() -> connection.send(REQUEST));
-    assertThat(dialer.call(() -> connection.getQueuedBytes(Lane.BULK)))
+    dialer.runOnEventLoop(() -> Collections.nCopies(40, bulk).forEach(connection::send));
+    dialer.runOnEventLoop(() -> connection.send(REQUEST));
+    assertThat(dialer.callOnEventLoop(() -> connection.getQueuedBytes(Lane.BULK)))
         .isBetween(7_500_000L, 8_001_000L);
 
     dialerTap.isDropped = packet -> false;
@@ -150,7 +150,7 @@ class QuicTransportTest {
     Connection connection = dialer.dialContact(acceptor);
     TestFrame bulk = TestFrame.createRandom(Lane.BULK, 200_000, 3);
 
-    dialer.run(() -> Collections.nCopies(200, bulk).forEach(connection::send));
+    dialer.runOnEventLoop(() -> Collections.nCopies(200, bulk).forEach(connection::send));
 
     assertThat(takeNext(dialer.closed)).isSameAs(connection);
   }
@@ -160,7 +160,7 @@ class QuicTransportTest {
     Connection connection = dialer.dialContact(acceptor);
     TestFrame frame = TestFrame.createRandom(Lane.BULK, Frame.MAX_BYTES, 3);
 
-    assertThatThrownBy(() -> dialer.run(() -> connection.send(frame)))
+    assertThatThrownBy(() -> dialer.runOnEventLoop(() -> connection.send(frame)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("262144");
   }
@@ -184,7 +184,7 @@ class QuicTransportTest {
           public void writeTo(WireWriter writer) {}
         };
 
-    dialer.run(() -> List.of(unknownType, REQUEST).forEach(connection::send));
+    dialer.runOnEventLoop(() -> List.of(unknownType, REQUEST).forEach(connection::send));
 
     assertThat(takeNext(acceptor.closed)).isSameAs(takeNext(acceptor.connected));
     assertThat(takeNext(dialer.closed)).isSameAs(connection);
@@ -247,7 +247,7 @@ class QuicTransportTest {
     Connection connection = dialer.dialContact(acceptor);
     takeNext(dialer.connected);
 
-    dialer.run(
+    dialer.runOnEventLoop(
         () -> {
           connection.send(REQUEST);
           connection.close();
@@ -263,11 +263,11 @@ class QuicTransportTest {
     dialerTap.isHolding = true;
     acceptorTap.isHolding = true;
     dialer.dialContact(acceptor);
-    dialer.run(() -> dialerTap.deliverFlight(acceptorTap));
+    dialer.runOnEventLoop(() -> dialerTap.deliverFlight(acceptorTap));
     AtomicInteger packetCount = new AtomicInteger();
     dialerTap.isDropped = packet -> packetCount.incrementAndGet() > 0;
 
-    dialer.call(
+    dialer.callOnEventLoop(
         () -> {
           acceptorTap.deliverFlight(dialerTap);
           Thread.sleep(1500); // A starved process: the probe timer expires but cannot run.
@@ -291,7 +291,7 @@ class QuicTransportTest {
     for (int nonce = 0; nonce < 300; nonce++) {
       open.add(acceptor.openLink(nonce, dialer, false));
       open.add(dialer.openLink(nonce, acceptor, true));
-      dialer.run(
+      dialer.runOnEventLoop(
           () -> {
             open.get(random.nextInt(open.size()))
                 .send(
@@ -305,7 +305,7 @@ class QuicTransportTest {
       acceptor.frames.clear();
       dialer.frames.clear();
     }
-    dialer.run(() -> open.forEach(Connection::close));
+    dialer.runOnEventLoop(() -> open.forEach(Connection::close));
     dialerTap.isDropped = packet -> false;
     acceptorTap.isDropped = packet -> false;
     List.of(dialer.connected, dialer.frames, acceptor.connected, acceptor.frames)
@@ -355,7 +355,7 @@ class QuicTransportTest {
   private void assertAcceptorRefuses(DeviceKeys keys) throws InterruptedException {
     TestEndpoint outsider = createEndpoint(keys, null);
     Connection connection = outsider.dialContact(acceptor);
-    outsider.run(() -> connection.send(REQUEST));
+    outsider.runOnEventLoop(() -> connection.send(REQUEST));
 
     takeNext(outsider.closed);
     assertThat(acceptor.connected).isEmpty();
@@ -366,7 +366,7 @@ class QuicTransportTest {
   void refusesTicketPresentedByAnotherMember() throws InterruptedException {
     TestEndpoint other = createEndpoint(createKeys(DEPLOYMENT), null);
     Connection expected = acceptor.openLink(NONCE, dialer, false);
-    acceptor.run(() -> expected.send(REQUEST));
+    acceptor.runOnEventLoop(() -> expected.send(REQUEST));
 
     other.openLink(NONCE, acceptor, true);
 
@@ -394,7 +394,7 @@ class QuicTransportTest {
 
     Connection duringFirst = dialer.openLink(NONCE, acceptor, true);
     assertThat(takeNext(dialer.closed)).isSameAs(duringFirst);
-    dialer.run(first::close);
+    dialer.runOnEventLoop(first::close);
     takeNext(acceptor.closed);
     Connection afterFirst = acceptor.openLink(NONCE, dialer, false);
 
@@ -452,7 +452,7 @@ class QuicTransportTest {
     takeNext(relayTap.sources);
     takeNext(relayTap.sources);
 
-    assertThat(relay.call(() -> relay.transport.openRelay(NONCE))).isTrue();
+    assertThat(relay.callOnEventLoop(() -> relay.transport.openRelay(NONCE))).isTrue();
 
     assertExchangesFrames(connection);
     assertThat(dialerTap.sources).containsOnly(relay.address);
@@ -480,8 +480,8 @@ class QuicTransportTest {
       }
     }
 
-    assertThat(acceptor.call(inbound::getRemoteAddress)).isEqualTo(dialer.address);
-    acceptor.run(() -> inbound.send(RESPONSE));
+    assertThat(acceptor.callOnEventLoop(inbound::getRemoteAddress)).isEqualTo(dialer.address);
+    acceptor.runOnEventLoop(() -> inbound.send(RESPONSE));
     assertThat(takeNext(dialer.frames)).isEqualTo(RESPONSE);
   }
 }

@@ -43,8 +43,8 @@ final class TestEndpoint implements Transport.Listener {
         QuicTransport.bind(eventLoop, anyPort, keys, packetHandler, TestFrame::decode)
             .syncUninterruptibly()
             .getNow();
-    run(() -> transport.setListener(this));
-    address = call(transport::getLocalAddresses).get(0);
+    runOnEventLoop(() -> transport.setListener(this));
+    address = callOnEventLoop(transport::getLocalAddresses).get(0);
   }
 
   /** Returns new keys whose authority signature is {@code deployment}, repeated. */
@@ -70,16 +70,16 @@ final class TestEndpoint implements Transport.Listener {
     return event;
   }
 
-  <T> T call(Callable<T> task) {
+  <T> T callOnEventLoop(Callable<T> task) {
     return eventLoop.submit(task).syncUninterruptibly().getNow();
   }
 
-  void run(Runnable task) {
+  void runOnEventLoop(Runnable task) {
     eventLoop.submit(task).syncUninterruptibly();
   }
 
   Connection dialContact(TestEndpoint contact) {
-    return call(() -> transport.dialContact(contact.address));
+    return callOnEventLoop(() -> transport.dialContact(contact.address));
   }
 
   Connection openLink(long nonce, TestEndpoint peer, boolean isDialer) {
@@ -87,7 +87,7 @@ final class TestEndpoint implements Transport.Listener {
   }
 
   Connection openLink(Ticket ticket) {
-    return call(() -> transport.openLink(ticket));
+    return callOnEventLoop(() -> transport.openLink(ticket));
   }
 
   @Override

@@ -29,7 +29,7 @@ final class ApiClient {
     this.token = token;
   }
 
-  static ApiClient connect(Path dataDirectory) throws IOException {
+  static ApiClient forDataDirectory(Path dataDirectory) throws IOException {
     String token = DeviceIdentity.readApiToken(dataDirectory);
     String address = ApiAddressFile.findAddress(dataDirectory);
     if (address == null) {

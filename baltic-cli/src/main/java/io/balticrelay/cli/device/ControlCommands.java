@@ -27,7 +27,7 @@ public final class ControlCommands {
 
     @Override
     public final Integer call() throws IOException {
-      String text = callNode(ApiClient.connect(data.directory));
+      String text = callNode(ApiClient.forDataDirectory(data.directory));
       json.printResult(text, Json.createObject(getFieldName(), text));
       return ExitCodes.SUCCESS;
     }

@@ -20,7 +20,7 @@ public final class DeploymentCommand {
           Path directory,
       @Mixin JsonOption json)
       throws IOException {
-    String id = Authority.create(directory).getDeploymentId();
+    String id = Authority.createKey(directory).getDeploymentId();
     json.printResult("created deployment " + id + " in " + directory, Json.createObject("id", id));
   }
 }

@@ -51,8 +51,8 @@ public final class DeviceCommand {
       throw new IllegalArgumentException(
           data.directory + " holds a deployment's authority key; use another directory for --data");
     }
-    DeviceIdentity identity = Authority.load(deployment.directory).enrollDevice(deviceClass);
-    identity.save(data.directory);
+    DeviceIdentity identity = Authority.loadKey(deployment.directory).enrollDevice(deviceClass);
+    identity.saveIdentity(data.directory);
     if (contacts != null) {
       new NodeConfiguration(data.directory).writeContacts(contacts);
     }
@@ -85,9 +85,9 @@ public final class DeviceCommand {
       throws IOException {
     MemberId member = MemberId.parse(memberId);
     String revocation =
-        Revocations.format(Authority.load(deployment.directory).revokeDevice(member));
+        Revocations.format(Authority.loadKey(deployment.directory).revokeDevice(member));
     if (dataDirectory != null) {
-      ApiClient.connect(dataDirectory).postText("/v1/revocations", revocation);
+      ApiClient.forDataDirectory(dataDirectory).postText("/v1/revocations", revocation);
     } else {
       System.err.println(
           "not in effect until a node receives it: use --data or POST /v1/revocations");

@@ -25,7 +25,8 @@ public final class DoctorCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<Finding> findings = new ArrayList<>(DirectoryChecks.checkDirectory(data.directory));
     try {
-      findings.addAll(StatusChecks.checkStatus(ApiClient.connect(data.directory).getStatus()));
+      findings.addAll(
+          StatusChecks.checkStatus(ApiClient.forDataDirectory(data.directory).getStatus()));
     } catch (IOException e) {
       findings.add(
           Finding.createError(

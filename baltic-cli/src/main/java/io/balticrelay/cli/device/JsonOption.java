@@ -11,6 +11,6 @@ final class JsonOption {
 
   /** Prints {@code fields} as JSON if the option is set, and otherwise {@code text}. */
   void printResult(String text, Map<String, Object> fields) {
-    System.out.println(isEnabled ? Json.encode(fields) : text);
+    System.out.println(isEnabled ? Json.encodeValue(fields) : text);
   }
 }

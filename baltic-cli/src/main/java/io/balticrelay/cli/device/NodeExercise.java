@@ -28,7 +28,7 @@ public final class NodeExercise {
 
   private NodeExercise(Path directory) throws IOException {
     this.directory = directory;
-    this.authority = Authority.create(directory.resolve("authority"));
+    this.authority = Authority.createKey(directory.resolve("authority"));
   }
 
   /** Saves messages on four nodes, and lets a fifth catch up, restart and serve its API. */
@@ -67,7 +67,7 @@ public final class NodeExercise {
     if (Files.notExists(dataDirectory)) {
       authority
           .enrollDevice(name.equals("phone") ? DeviceClass.PHONE : DeviceClass.LAPTOP)
-          .save(dataDirectory);
+          .saveIdentity(dataDirectory);
     }
     return dataDirectory;
   }

@@ -79,7 +79,7 @@ public final class PostCommand implements Callable<Integer> {
     if (key != null && !key.matches("[ -~]+")) {
       throw new IllegalArgumentException("--key must be printable ASCII, and not empty");
     }
-    ApiClient client = ApiClient.connect(data.directory);
+    ApiClient client = ApiClient.forDataDirectory(data.directory);
     String baseKey = key == null ? UUID.randomUUID().toString() : key;
     if (postsLines) {
       return postLines(client, baseKey);

@@ -41,7 +41,7 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     JsonNode status =
-        awaitsCatchUp ? awaitCatchUp() : ApiClient.connect(data.directory).getStatus();
+        awaitsCatchUp ? awaitCatchUp() : ApiClient.forDataDirectory(data.directory).getStatus();
     if (json.isEnabled) {
       System.out.println(status);
     } else {
@@ -62,7 +62,7 @@ public final class StatusCommand implements Callable<Integer> {
         pollCount++) {
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
-    ApiClient client = ApiClient.connect(data.directory);
+    ApiClient client = ApiClient.forDataDirectory(data.directory);
     JsonNode status = client.getStatus();
     long initialCount = sumChannelField(status, "messageCount");
     try (ProgressBar progressBar = new ProgressBar()) {

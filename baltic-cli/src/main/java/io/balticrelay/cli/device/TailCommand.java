@@ -72,7 +72,7 @@ public final class TailCommand implements Callable<Integer> {
     // Unlike System.out, this stream reports a closed pipe.
     try (OutputStream output =
             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
-        InputStream stream = ApiClient.connect(data.directory).openStream(target)) {
+        InputStream stream = ApiClient.forDataDirectory(data.directory).openStream(target)) {
       LineReader input = new LineReader(stream);
       for (byte[] line = readLine(input); line != null; line = readLine(input)) {
         if (line.length > 0) {

@@ -27,7 +27,7 @@ public final class Json {
   }
 
   /** Encodes maps, lists, numbers and booleans as such, and any other value as its string. */
-  public static String encode(Object value) {
+  public static String encodeValue(Object value) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = FACTORY.createGenerator(output)) {
       writeValue(generator, value);

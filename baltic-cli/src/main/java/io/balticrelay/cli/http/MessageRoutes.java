@@ -157,7 +157,7 @@ final class MessageRoutes {
             ? format == StreamFormat.EVENTS
             : exchange.getChoiceParameter("follow", "false", "true").equals("true");
     new MessageStream(exchange, openSubscription(exchange, pathParameters.get(0)), format, follows)
-        .start();
+        .startResponse();
   }
 
   private Subscription openSubscription(Exchange exchange, String channel) {

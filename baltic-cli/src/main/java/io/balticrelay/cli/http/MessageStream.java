@@ -40,7 +40,7 @@ final class MessageStream {
   }
 
   /** The first read never waits: it decides the status, which is sent at once. */
-  void start() {
+  void startResponse() {
     connection.closeFuture().addListener(closeListener);
     awaitBatch(subscription.readAvailable());
   }

@@ -17,7 +17,7 @@ final class Metrics {
 
   private Metrics() {}
 
-  static String format(NodeStatus status) {
+  static String formatStatus(NodeStatus status) {
     Metrics metrics = new Metrics();
     Runtime runtime = Runtime.getRuntime();
     metrics.addMetric("connected", "gauge", status.state() == Membership.State.CONNECTED ? 1 : 0);

@@ -58,7 +58,7 @@ final class NodeRoutes {
         "POST",
         "/v1/revocations",
         (exchange, path) ->
-            sendResult(exchange, node.revoke(Revocations.parse(getText(exchange)))));
+            sendResult(exchange, node.applyRevocation(Revocations.parse(getText(exchange)))));
   }
 
   private static String getText(Exchange exchange) {
@@ -83,7 +83,9 @@ final class NodeRoutes {
             .thenApply(
                 status ->
                     Responses.createText(
-                        HttpResponseStatus.OK, Metrics.CONTENT_TYPE, Metrics.format(status))));
+                        HttpResponseStatus.OK,
+                        Metrics.CONTENT_TYPE,
+                        Metrics.formatStatus(status))));
   }
 
   private static Map<String, Object> describeStatus(NodeStatus status) {

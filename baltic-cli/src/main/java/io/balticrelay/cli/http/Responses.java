@@ -19,7 +19,7 @@ final class Responses {
   private Responses() {}
 
   static FullHttpResponse createJson(HttpResponseStatus status, Object value) {
-    return createText(status, "application/json", Json.encode(value) + "\n");
+    return createText(status, "application/json", Json.encodeValue(value) + "\n");
   }
 
   static FullHttpResponse createText(HttpResponseStatus status, String contentType, String text) {

@@ -133,7 +133,7 @@ public final class BenchCommand {
   }
 
   private static int printResult(Map<String, ?> result) {
-    System.out.println(Json.encode(result));
+    System.out.println(Json.encodeValue(result));
     return ExitCodes.SUCCESS;
   }
 }

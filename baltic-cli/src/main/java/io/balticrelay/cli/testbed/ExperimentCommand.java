@@ -48,7 +48,7 @@ public final class ExperimentCommand {
     printRow("mode | senders | reliability | redundancy | control frames | last delivery hop");
     for (TreeMode treeMode : TreeMode.values()) {
       for (BroadcastExperiment.Row row :
-          BroadcastExperiment.run(options.toPaperFleet(), treeMode)) {
+          BroadcastExperiment.runExperiment(options.toPaperFleet(), treeMode)) {
         printRow(
             "%s | %s | %.2f%% | %.3f | %,d | %.1f",
             row.treeMode(),
@@ -82,7 +82,7 @@ public final class ExperimentCommand {
     List<String> violations = new ArrayList<>();
     for (int failedPercent : failedPercents) {
       FailureExperiment.Row row =
-          FailureExperiment.run(options.toPaperFleet(), failedPercent, areContactsKilled);
+          FailureExperiment.runExperiment(options.toPaperFleet(), failedPercent, areContactsKilled);
       printRow(
           "%d%% | %.1f%% | %s | %.1f s | %.1f%% | %.1f | %.5f | %.2f | %.1f",
           failedPercent,
@@ -104,7 +104,7 @@ public final class ExperimentCommand {
   @Command(name = "turnover", description = "Measure the overlay through ten turnovers of phones.")
   int runTurnover(@Mixin FleetOptions options) {
     TurnoverExperiment.Result result =
-        TurnoverExperiment.run(options.deviceCount, options.seed, options.threadCount);
+        TurnoverExperiment.runExperiment(options.deviceCount, options.seed, options.threadCount);
     printRow(
         "t | online | degree | clustering | of a random graph | mean path | of a random graph");
     for (RunResult.OverlaySample sample : result.run().overlay()) {

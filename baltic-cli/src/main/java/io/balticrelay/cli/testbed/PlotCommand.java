@@ -29,7 +29,7 @@ public final class PlotCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ScalePlot.write(reportFiles, outputFile);
+    ScalePlot.writePlots(reportFiles, outputFile);
     return ExitCodes.SUCCESS;
   }
 }

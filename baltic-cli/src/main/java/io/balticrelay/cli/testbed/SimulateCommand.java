@@ -93,8 +93,8 @@ public final class SimulateCommand implements Callable<Integer> {
       } else {
         runWithTrace(simulation, tracedDevices);
       }
-      Report report = Report.create(simulation.finish(), "simulator");
-      report.write(outputDirectory);
+      Report report = Report.fromResult(simulation.finishRun(), "simulator");
+      report.writeFiles(outputDirectory);
       PrintWriter output = spec.commandLine().getOut();
       output.println(simulation.getFrameStatistics().formatTable());
       printCounters(report.getJson().path("counters"), output);

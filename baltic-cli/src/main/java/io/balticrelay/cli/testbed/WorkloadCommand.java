@@ -89,10 +89,10 @@ public final class WorkloadCommand {
       OptionalDouble duration =
           durationSeconds == null ? OptionalDouble.empty() : OptionalDouble.of(durationSeconds);
       Workload workload =
-          WorkloadGenerator.generate(
+          WorkloadGenerator.generateWorkload(
               name,
               new GeneratorOptions(deviceCount, seed, duration, publicPercent, symmetricPercent));
-      WorkloadWriter.write(workload, outputFile);
+      WorkloadWriter.writeWorkload(workload, outputFile);
       return printDescription(spec, workload);
     }
   }

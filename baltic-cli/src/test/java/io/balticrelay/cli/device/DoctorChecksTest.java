@@ -57,7 +57,7 @@ class DoctorChecksTest {
   @Test
   void reportsAReadableIdentityAndAnInvalidConfiguration(@TempDir Path dataDirectory)
       throws IOException {
-    Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE).save(dataDirectory);
+    Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE).saveIdentity(dataDirectory);
     Files.setPosixFilePermissions(
         dataDirectory.resolve("identity"), PosixFilePermissions.fromString("rwxr-xr-x"));
     Files.writeString(dataDirectory.resolve("identity/contacts"), "no-port\n");

@@ -48,7 +48,7 @@ class ApiServerTest {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     for (int index = 0; index < 4; index++) {
       Path dataDirectory = directory.resolve("device" + index);
-      Authority.fromSeed(1).enrollDevice(DeviceClass.LAPTOP).save(dataDirectory);
+      Authority.fromSeed(1).enrollDevice(DeviceClass.LAPTOP).saveIdentity(dataDirectory);
       NodeBuilder builder = BalticNode.builder(dataDirectory).setListenAddress(anyPort);
       CHANNELS.forEach(builder::addChannel);
       if (index == 0) {

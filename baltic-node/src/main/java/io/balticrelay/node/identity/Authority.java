@@ -33,14 +33,14 @@ public final class Authority {
    *
    * @throws IllegalArgumentException if {@code directory} exists and is not empty
    */
-  public static Authority create(Path directory) throws IOException {
+  public static Authority createKey(Path directory) throws IOException {
     byte[] privateKey = generateSecret();
     new SecretDirectory(directory)
         .createFiles(Map.of(KEY_FILE, HexFormat.of().formatHex(privateKey)));
     return new Authority(privateKey);
   }
 
-  public static Authority load(Path directory) throws IOException {
+  public static Authority loadKey(Path directory) throws IOException {
     SecretDirectory files = new SecretDirectory(directory);
     files.requireFile(KEY_FILE, "create a deployment with `baltic deployment create`");
     return new Authority(files.readHex(KEY_FILE, CryptoProvider.KEY_BYTES));
@@ -61,7 +61,7 @@ public final class Authority {
     return MemberId.fromPublicKey(publicKey).toString();
   }
 
-  /** Returns a new device with a random key. {@link DeviceIdentity#save} stores it. */
+  /** Returns a new device with a random key. {@link DeviceIdentity#saveIdentity} stores it. */
   public DeviceIdentity enrollDevice(DeviceClass deviceClass) {
     return certifyKey(generateSecret(), deviceClass);
   }

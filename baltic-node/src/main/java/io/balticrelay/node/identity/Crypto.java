@@ -10,7 +10,7 @@ public final class Crypto {
    * Loads the provider and its classes, which takes about 150 ms. Call it on a background thread at
    * start-up, so that the first handshake does not wait for it.
    */
-  public static void preload() {
+  public static void preloadProvider() {
     byte[] zeros = new byte[CryptoProvider.KEY_BYTES];
     CryptoProvider provider = getProvider();
     provider.verifySignature(

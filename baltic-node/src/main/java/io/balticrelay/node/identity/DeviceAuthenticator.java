@@ -48,12 +48,12 @@ public final class DeviceAuthenticator implements Authenticator {
   }
 
   @Override
-  public VerifiedRange sign(ChannelId channel, long sequence, Hash previousHash, Post post) {
+  public VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post) {
     return identity.signRange(channel, sequence, previousHash, List.of(post));
   }
 
   @Override
-  public void verify(
+  public void verifyRange(
       ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
     Verification verification = new Verification(callback);
     // Waking a worker, and then this thread again, costs as much as checking one signature.

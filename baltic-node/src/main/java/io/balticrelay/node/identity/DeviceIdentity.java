@@ -92,7 +92,7 @@ public final class DeviceIdentity {
    *
    * @throws IllegalArgumentException if {@code dataDirectory} has an identity already
    */
-  public void save(Path dataDirectory) throws IOException {
+  public void saveIdentity(Path dataDirectory) throws IOException {
     HexFormat hex = HexFormat.of();
     new SecretDirectory(getDirectory(dataDirectory))
         .createFiles(

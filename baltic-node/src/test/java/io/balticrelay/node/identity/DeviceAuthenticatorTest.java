@@ -37,8 +37,8 @@ class DeviceAuthenticatorTest {
   @Test
   void hashesRangeLikeSingleMessages() {
     Authenticator signer = new DeviceAuthenticator(author, protocolTasks::add, workerTasks::add);
-    VerifiedRange first = signer.sign(CHANNEL, 1, Hash.ZERO, posts.get(0));
-    VerifiedRange second = signer.sign(CHANNEL, 2, first.getLastHash(), posts.get(1));
+    VerifiedRange first = signer.signPost(CHANNEL, 1, Hash.ZERO, posts.get(0));
+    VerifiedRange second = signer.signPost(CHANNEL, 2, first.getLastHash(), posts.get(1));
     MessageRange joined =
         new MessageRange(
             author.getMemberId(),
@@ -79,7 +79,7 @@ class DeviceAuthenticatorTest {
   void reportsResultsInOrderOfCalls() {
     List<Long> sequences = new ArrayList<>();
     for (long sequence = 1; sequence <= 3; sequence++) {
-      authenticator.verify(
+      authenticator.verifyRange(
           CHANNEL,
           author.signRange(CHANNEL, sequence, Hash.ZERO, posts).range(),
           author.getCredential(),
@@ -99,7 +99,7 @@ class DeviceAuthenticatorTest {
     List<Boolean> results = new ArrayList<>();
     for (ChannelId channel : List.of(CHANNEL, new ChannelId(2))) {
       int previousCount = results.size();
-      authenticator.verify(
+      authenticator.verifyRange(
           channel, range, author.getCredential(), result -> results.add(result != null));
       assertThat(results).hasSize(previousCount);
       protocolTasks.remove().run();
@@ -126,7 +126,7 @@ class DeviceAuthenticatorTest {
       assertThat(provider.createSha256().digest())
           .startsWith(HexFormat.of().parseHex("e3b0c44298fc1c14"));
     }
-    Crypto.preload();
+    Crypto.preloadProvider();
   }
 
   private boolean isAccepted(byte[] encodedRange) {

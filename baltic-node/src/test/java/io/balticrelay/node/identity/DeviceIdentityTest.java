@@ -22,11 +22,11 @@ class DeviceIdentityTest {
 
   @Test
   void trustsOnlyDevicesOfSameAuthority() throws IOException {
-    Authority.create(directory.resolve("authority"))
+    Authority.createKey(directory.resolve("authority"))
         .enrollDevice(DeviceClass.PHONE)
-        .save(directory);
+        .saveIdentity(directory);
     DeviceIdentity device = DeviceIdentity.load(directory);
-    Authority authority = Authority.load(directory.resolve("authority"));
+    Authority authority = Authority.loadKey(directory.resolve("authority"));
     Authority foreign = Authority.fromSeed(1);
 
     assertThat(device.getDeviceClass()).isEqualTo(DeviceClass.PHONE);
@@ -44,9 +44,9 @@ class DeviceIdentityTest {
   @Test
   @DisabledOnOs(OS.WINDOWS)
   void restrictsFilesToOwner() throws IOException {
-    Authority.create(directory.resolve("authority"))
+    Authority.createKey(directory.resolve("authority"))
         .enrollDevice(DeviceClass.PHONE)
-        .save(directory);
+        .saveIdentity(directory);
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.skip(1).toList()) {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
@@ -57,12 +57,12 @@ class DeviceIdentityTest {
 
   @Test
   void neverOverwritesKeys() throws IOException {
-    Authority authority = Authority.create(directory.resolve("authority"));
+    Authority authority = Authority.createKey(directory.resolve("authority"));
     DeviceIdentity first = authority.enrollDevice(DeviceClass.PHONE);
-    first.save(directory);
-    assertThatThrownBy(() -> authority.enrollDevice(DeviceClass.PHONE).save(directory))
+    first.saveIdentity(directory);
+    assertThatThrownBy(() -> authority.enrollDevice(DeviceClass.PHONE).saveIdentity(directory))
         .isInstanceOf(IllegalArgumentException.class);
-    assertThatThrownBy(() -> Authority.create(directory.resolve("authority")))
+    assertThatThrownBy(() -> Authority.createKey(directory.resolve("authority")))
         .isInstanceOf(IllegalArgumentException.class);
     assertThat(DeviceIdentity.load(directory).getMemberId()).isEqualTo(first.getMemberId());
   }
@@ -70,7 +70,9 @@ class DeviceIdentityTest {
   @Test
   void derivesSameDevicesButDifferentTokensFromSeed() throws IOException {
     for (String name : List.of("a", "b")) {
-      Authority.fromSeed(3).deriveDevice(9, DeviceClass.PHONE).save(directory.resolve(name));
+      Authority.fromSeed(3)
+          .deriveDevice(9, DeviceClass.PHONE)
+          .saveIdentity(directory.resolve(name));
       assertThat(DeviceIdentity.load(directory.resolve(name)).getMemberId())
           .isEqualTo(Authority.fromSeed(3).deriveMemberId(9))
           .isNotIn(
@@ -83,7 +85,7 @@ class DeviceIdentityTest {
   @Test
   void ignoresByteOrderMarkAndLineEndings() throws IOException {
     DeviceIdentity device = Authority.fromSeed(1).enrollDevice(DeviceClass.LAPTOP);
-    device.save(directory);
+    device.saveIdentity(directory);
     String token = DeviceIdentity.readApiToken(directory);
     try (Stream<Path> files = Files.list(DeviceIdentity.getDirectory(directory))) {
       for (Path file : files.toList()) {
@@ -97,7 +99,7 @@ class DeviceIdentityTest {
   @Test
   void namesMissingOrInvalidFile() throws IOException {
     assertThatThrownBy(() -> DeviceIdentity.load(directory)).hasMessageContaining("device enroll");
-    Authority.fromSeed(1).enrollDevice(DeviceClass.LAPTOP).save(directory);
+    Authority.fromSeed(1).enrollDevice(DeviceClass.LAPTOP).saveIdentity(directory);
     Files.writeString(directory.resolve("identity/device.key"), "xyz");
     Files.writeString(directory.resolve("identity/api-token"), "\n");
     assertThatThrownBy(() -> DeviceIdentity.load(directory))

@@ -136,7 +136,7 @@ public final class Channel {
   public ChannelLog.@Nullable AppendResult appendRange(VerifiedRange range) {
     try {
       long previousCount = log.getMessageCount();
-      ChannelLog.AppendResult result = log.append(range);
+      ChannelLog.AppendResult result = log.appendRange(range);
       context.addToCounter(Counter.STORED_MESSAGES, log.getMessageCount() - previousCount);
       hasWriteFailed &= result != ChannelLog.AppendResult.APPENDED;
       return result;

@@ -48,19 +48,19 @@ public final class Invites {
             0,
             self.createEndpoint(null, false));
     addHandshake(offer, true);
-    return encode(OFFER_PREFIX, offer);
+    return encodeFrame(OFFER_PREFIX, offer);
   }
 
   /** Starts to punch towards the offerer, and returns the answer. */
   public String acceptOffer(String text) {
-    Offer offer = decode(OFFER_PREFIX, text, Offer::readFrom);
+    Offer offer = decodeFrame(OFFER_PREFIX, text, Offer::readFrom);
     requireOtherMember(offer.offerer().id());
     if (usedNonces.contains(offer.nonce()) || pending.get(offer.nonce()) != null) {
       throw new IllegalArgumentException("the offer has been used already");
     }
     usedNonces.add(offer.nonce(), LIFETIME_MILLIS);
     pending.openConnection(addHandshake(offer, false), offer.endpoint(), null);
-    return encode(
+    return encodeFrame(
         ANSWER_PREFIX,
         new Answer(
             offer.nonce(),
@@ -71,7 +71,7 @@ public final class Invites {
 
   /** Dials the answerer. */
   public void acceptAnswer(String text) {
-    Answer answer = decode(ANSWER_PREFIX, text, Answer::readFrom);
+    Answer answer = decodeFrame(ANSWER_PREFIX, text, Answer::readFrom);
     requireOtherMember(answer.answerer().id());
     Handshake handshake = pending.get(answer.nonce());
     if (handshake == null || handshake.broker != null || handshake.peer != null) {
@@ -106,12 +106,12 @@ public final class Invites {
     }
   }
 
-  private static String encode(String prefix, Frame frame) {
+  private static String encodeFrame(String prefix, Frame frame) {
     return prefix
         + Base64.getUrlEncoder().withoutPadding().encodeToString(WireWriter.encode(frame::writeTo));
   }
 
-  private static <T> T decode(String prefix, String text, Function<WireReader, T> decoder) {
+  private static <T> T decodeFrame(String prefix, String text, Function<WireReader, T> decoder) {
     if (text.length() > MAX_TEXT_LENGTH) {
       throw new IllegalArgumentException(
           "an invite has at most " + MAX_TEXT_LENGTH + " characters, got " + text.length());

@@ -65,7 +65,7 @@ public final class SessionTable {
     session.setReceiveMillis(self.getTimeMillis());
     keepOpen(session);
     sessionsByConnection.put(connection, session);
-    register(session);
+    registerSession(session);
     session.sendHello(self.getDescriptor());
     return session;
   }
@@ -80,19 +80,19 @@ public final class SessionTable {
   void promote(Session session) {
     auxiliaries.remove(session.getPeer(), session);
     session.setRole(Session.Role.LINK);
-    register(session);
+    registerSession(session);
   }
 
-  private void register(Session session) {
+  private void registerSession(Session session) {
     Map<MemberId, Session> table = session.getRole() == Session.Role.LINK ? links : auxiliaries;
     Session previous = table.get(session.getPeer());
     if (previous != null) {
-      close(previous);
+      closeSession(previous);
     }
     table.put(session.getPeer(), session);
   }
 
-  public void close(Session session) {
+  public void closeSession(Session session) {
     if (session.isClosed()) {
       return;
     }
@@ -103,7 +103,7 @@ public final class SessionTable {
     closeListener.accept(session);
   }
 
-  public @Nullable Session get(Connection connection) {
+  public @Nullable Session findByConnection(Connection connection) {
     return sessionsByConnection.get(connection);
   }
 
@@ -186,11 +186,11 @@ public final class SessionTable {
                   > Math.min(MAX_LEASE_EXTENSION_MILLIS, connection.getRoundTripMillis()))
           || connection.getQueuedBytes(Lane.CONTROL) > MAX_CONTROL_QUEUE_BYTES) {
         self.incrementCounter(MembershipCounter.LEASES_EXPIRED);
-        close(session);
+        closeSession(session);
       } else if (session.getRole() != Session.Role.LINK
           && nowMillis > session.getExpiryMillis()
           && !isInUse.test(session)) {
-        close(session);
+        closeSession(session);
       } else if (session.hasPeerMoved()) {
         session.sendHello(self.getDescriptor());
       }

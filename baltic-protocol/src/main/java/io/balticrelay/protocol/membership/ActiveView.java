@@ -80,18 +80,18 @@ final class ActiveView {
     return false;
   }
 
-  void add(ActiveLink link) {
+  void addLink(ActiveLink link) {
     List<PeerDescriptor> view = new ArrayList<>();
     for (ActiveLink other : links.values()) {
       view.add(other.getDescriptor());
     }
-    ViewUpdate.split(view, List.of()).forEach(link::send);
+    ViewUpdate.splitUpdate(view, List.of()).forEach(link::send);
     links.put(link.getPeer(), link);
     markChanged(link);
   }
 
   /** Removes and returns the link of {@code session}, if it is one. */
-  @Nullable ActiveLink remove(Session session) {
+  @Nullable ActiveLink removeLink(Session session) {
     ActiveLink link = links.get(session.getPeer());
     if (link == null || !link.session.equals(session)) {
       return null;
@@ -124,7 +124,7 @@ final class ActiveView {
       }
     }
     changedMembers.clear();
-    for (ViewUpdate update : ViewUpdate.split(added, removed)) {
+    for (ViewUpdate update : ViewUpdate.splitUpdate(added, removed)) {
       sendToAll(update);
     }
   }
@@ -275,7 +275,7 @@ final class ActiveView {
 
   void disconnect(ActiveLink link, int retryAfterMillis) {
     link.send(new Disconnect(retryAfterMillis));
-    sessions.close(link.session);
+    sessions.closeSession(link.session);
   }
 
   private int countOtherCarriers(ActiveLink link, ChannelId scope) {

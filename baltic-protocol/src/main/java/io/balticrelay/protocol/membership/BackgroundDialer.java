@@ -106,7 +106,7 @@ final class BackgroundDialer {
       standby = null;
     }
     if (standby != null && !hasRoom) {
-      sessions.close(standby);
+      sessions.closeSession(standby);
     } else if (standby == null && hasRoom && self.getTimeMillis() >= nextStandbyMillis) {
       nextStandbyMillis = self.getTimeMillis() + self.addJitter(STANDBY_RETRY_MILLIS);
       dialer.dialFirst(dialer.getDialableEntries(), 1, Join.Purpose.STANDBY);

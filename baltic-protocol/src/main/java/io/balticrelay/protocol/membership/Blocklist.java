@@ -40,7 +40,7 @@ final class Blocklist {
     List<Revocation> stored =
         file.read(reader -> reader.readList(Integer.MAX_VALUE, Revocation::readFrom));
     if (stored != null) {
-      stored.forEach(this::insert);
+      stored.forEach(this::insertRevocation);
     }
   }
 
@@ -72,12 +72,12 @@ final class Blocklist {
     if (added.isEmpty()) {
       return;
     }
-    added.forEach(this::insert);
+    added.forEach(this::insertRevocation);
     isDirty = true;
     saveIfDirty();
     for (Session session : new ArrayList<>(sessions.getAll())) {
       if (isBlocked(session.getPeer())) {
-        sessions.close(session);
+        sessions.closeSession(session);
       }
     }
     activeView.sendToAll(createFrame(added));
@@ -87,7 +87,7 @@ final class Blocklist {
     if (isDirty) {
       List<Revocation> all = new ArrayList<>(revocations.values());
       List<Revocation> newest = all.subList(Math.max(0, all.size() - MAX_STORED_COUNT), all.size());
-      isDirty = !file.write(writer -> writer.writeList(newest, Revocation::writeTo));
+      isDirty = !file.writeState(writer -> writer.writeList(newest, Revocation::writeTo));
     }
   }
 
@@ -118,7 +118,7 @@ final class Blocklist {
     return new RevocationList(setHash, entries);
   }
 
-  private void insert(Revocation revocation) {
+  private void insertRevocation(Revocation revocation) {
     if (revocations.putIfAbsent(revocation.member(), revocation) == null) {
       setHash += revocation.member().value();
     }

@@ -208,7 +208,7 @@ final class ContactDialer {
       dial.entry().retryMillis = self.getTimeMillis() + reply.retryAfterMillis();
     }
     if (session.getRole() == Session.Role.SIGNALING) {
-      sessions.close(session);
+      sessions.closeSession(session);
     }
     return dial.purpose();
   }

@@ -156,7 +156,7 @@ final class ContactDirectory {
               Objects.requireNonNull(entry.descriptor),
               (self.getTimeMillis() - entry.seenMillis) / 1000));
     }
-    return JoinReply.truncate(records, ContactRecord::writeTo);
+    return JoinReply.truncateList(records, ContactRecord::writeTo);
   }
 
   /** Drops the least useful contacts above the capacity: suspected, of other channels, or old. */
@@ -208,9 +208,10 @@ final class ContactDirectory {
       }
     }
     isDirty =
-        !file.write(
+        !file.writeState(
             writer ->
                 writer.writeList(
-                    JoinReply.truncate(records, ContactRecord::writeTo), ContactRecord::writeTo));
+                    JoinReply.truncateList(records, ContactRecord::writeTo),
+                    ContactRecord::writeTo));
   }
 }

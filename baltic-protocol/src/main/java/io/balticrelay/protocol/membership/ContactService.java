@@ -97,7 +97,7 @@ final class ContactService {
     session.send(
         new JoinReply(retryAfterMillis, List.of(), directory.selectFor(joiner, join.purpose())));
     if (session.getRole() == Session.Role.SIGNALING) {
-      sessions.close(session);
+      sessions.closeSession(session);
     }
   }
 
@@ -127,6 +127,6 @@ final class ContactService {
         }
       }
     }
-    return JoinReply.truncate(selected.values(), PeerDescriptor::writeTo);
+    return JoinReply.truncateList(selected.values(), PeerDescriptor::writeTo);
   }
 }

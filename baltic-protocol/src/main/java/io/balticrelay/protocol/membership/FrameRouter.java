@@ -50,9 +50,9 @@ final class FrameRouter implements Transport.Listener {
 
   @Override
   public void onClosed(Connection connection) {
-    Session session = parts.sessions.get(connection);
+    Session session = parts.sessions.findByConnection(connection);
     if (session != null) {
-      parts.sessions.close(session);
+      parts.sessions.closeSession(session);
     } else {
       parts.pending.onClosed(connection);
       parts.dialer.onClosed(connection);
@@ -61,7 +61,7 @@ final class FrameRouter implements Transport.Listener {
 
   @Override
   public void onFrame(Connection connection, Frame frame) {
-    Session session = parts.sessions.get(connection);
+    Session session = parts.sessions.findByConnection(connection);
     if (session == null) {
       return;
     }
@@ -70,11 +70,11 @@ final class FrameRouter implements Transport.Listener {
     if (frame.getLane() != Lane.CONTROL) {
       deliverData(session, frame);
     } else if (!session.tryAcquireFrame(parts.self.getTimeMillis())) {
-      parts.sessions.close(session);
+      parts.sessions.closeSession(session);
     } else if (frame instanceof Hello hello) {
       onHello(session, hello);
     } else if (peer == null) {
-      parts.sessions.close(session);
+      parts.sessions.closeSession(session);
     } else if (frame instanceof Heartbeat heartbeat) {
       parts.heartbeats.onHeartbeat(session, peer, heartbeat);
     } else if (!routeSignalingFrame(session, peer, frame)
@@ -85,7 +85,7 @@ final class FrameRouter implements Transport.Listener {
 
   private void deliverData(Session session, Frame frame) {
     if (session.getRole() != Session.Role.LINK && !parts.pending.acceptPromotion(session, null)) {
-      parts.sessions.close(session);
+      parts.sessions.closeSession(session);
       return;
     }
     ActiveLink link = parts.activeView.get(session.getPeer());
@@ -97,7 +97,7 @@ final class FrameRouter implements Transport.Listener {
   private void onHello(Session session, Hello hello) {
     PeerDescriptor peer = hello.descriptor();
     if (!peer.id().equals(session.getPeer())) {
-      parts.sessions.close(session);
+      parts.sessions.closeSession(session);
       return;
     }
     PeerDescriptor previous = session.getDescriptor();
@@ -140,7 +140,7 @@ final class FrameRouter implements Transport.Listener {
     } else if (frame instanceof LinkOpen open) {
       if (session.getRole() != Session.Role.LINK
           && !parts.pending.acceptPromotion(session, open.nonce())) {
-        parts.sessions.close(session);
+        parts.sessions.closeSession(session);
       }
     } else if (frame instanceof RelayRequest request) {
       parts.broker.openRelay(session, request);
@@ -176,7 +176,7 @@ final class FrameRouter implements Transport.Listener {
       parts.maintenance.onCandidatesChanged();
     } else if (frame instanceof Disconnect disconnect) {
       parts.walker.avoidMember(session.getPeer(), disconnect.retryAfterMillis());
-      parts.sessions.close(session);
+      parts.sessions.closeSession(session);
     } else if (frame instanceof Search search && isSentBy(session, search.path())) {
       parts.search.onSearch(search);
     } else if (frame instanceof ForwardJoin request && isSentBy(session, request.path())) {
@@ -227,7 +227,7 @@ final class FrameRouter implements Transport.Listener {
       parts.blocklist.applyRevocations(list.revocations());
     } catch (IllegalArgumentException e) {
       parts.blocklist.rejectMember(session.getPeer());
-      parts.sessions.close(session);
+      parts.sessions.closeSession(session);
     }
   }
 }

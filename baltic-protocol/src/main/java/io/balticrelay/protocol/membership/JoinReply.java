@@ -42,7 +42,7 @@ record JoinReply(
   }
 
   /** Returns the longest prefix of {@code items} that one list of a reply may hold. */
-  static <T> List<T> truncate(Collection<T> items, BiConsumer<T, WireWriter> encoder) {
+  static <T> List<T> truncateList(Collection<T> items, BiConsumer<T, WireWriter> encoder) {
     List<T> prefix = new ArrayList<>();
     int byteCount = 0;
     for (T item : items) {

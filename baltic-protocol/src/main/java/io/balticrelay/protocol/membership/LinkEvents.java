@@ -54,7 +54,7 @@ final class LinkEvents {
       parts.search.restartSearches();
     }
 
-    parts.activeView.add(link);
+    parts.activeView.addLink(link);
     parts.heartbeats.send(session);
     parts.blocklist.sendSetHash(session, false);
     setState(Membership.State.CONNECTED);
@@ -82,7 +82,7 @@ final class LinkEvents {
     parts.pending.onSessionClosed(session);
     parts.dialer.onSessionClosed(session);
     parts.contactService.onSessionClosed(session);
-    ActiveLink link = parts.activeView.remove(session);
+    ActiveLink link = parts.activeView.removeLink(session);
     if (link == null) {
       return;
     }

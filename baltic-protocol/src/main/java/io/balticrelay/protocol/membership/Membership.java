@@ -59,7 +59,7 @@ public interface Membership {
    *
    * @throws IllegalArgumentException if the authority did not sign it
    */
-  void revoke(Revocation revocation);
+  void applyRevocation(Revocation revocation);
 
   /** Whether the member is online, and whether it has a link. */
   enum State {

@@ -57,7 +57,7 @@ public final class MembershipService implements Membership, Overlay {
     for (ActiveLink link : new ArrayList<>(parts.activeView.getLinks())) {
       parts.activeView.disconnect(link, Maintenance.TICK_MILLIS);
     }
-    new ArrayList<>(parts.sessions.getAll()).forEach(parts.sessions::close);
+    new ArrayList<>(parts.sessions.getAll()).forEach(parts.sessions::closeSession);
     parts.pending.failAll(handshake -> true);
     parts.self.getPorts().transport().closeRelays();
     parts.entryDialer.restartEntry();
@@ -104,12 +104,12 @@ public final class MembershipService implements Membership, Overlay {
         0,
         () -> {
           listener.onPeerRejected(link.getPeer(), reason);
-          parts.sessions.close(link.session);
+          parts.sessions.closeSession(link.session);
         });
   }
 
   @Override
-  public void revoke(Revocation revocation) {
+  public void applyRevocation(Revocation revocation) {
     parts.blocklist.applyRevocations(List.of(revocation));
   }
 

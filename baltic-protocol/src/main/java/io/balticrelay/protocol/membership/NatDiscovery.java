@@ -111,7 +111,7 @@ final class NatDiscovery {
             : NatType.SYMMETRIC;
     if (observed != natType) {
       natType = observed;
-      file.write(writer -> writer.writeBoolean(observed == NatType.SYMMETRIC));
+      file.writeState(writer -> writer.writeBoolean(observed == NatType.SYMMETRIC));
     }
   }
 
@@ -127,7 +127,7 @@ final class NatDiscovery {
     boolean isSuspected = self.getTimeMillis() < suspectedUntilMillis;
     if (isSuspected != isSuspicionStored) {
       isSuspicionStored = isSuspected;
-      suspicionFile.write(writer -> writer.writeBoolean(isSuspected));
+      suspicionFile.writeState(writer -> writer.writeBoolean(isSuspected));
     }
   }
 

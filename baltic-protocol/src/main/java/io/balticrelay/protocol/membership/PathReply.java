@@ -45,7 +45,7 @@ record PathReply(
   List<Route> getRoutesFromOrigin() {
     List<Route> routes = new ArrayList<>();
     for (Route entry : entries) {
-      routes.add(entry.prepend(path).removeHolder(path.get(0)));
+      routes.add(entry.prependHop(path).removeHolder(path.get(0)));
     }
     return routes;
   }

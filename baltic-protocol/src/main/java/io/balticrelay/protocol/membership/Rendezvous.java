@@ -61,7 +61,7 @@ final class Rendezvous {
       return new PathReply(PathReply.Request.SEARCH, search.channel(), false, path, routes);
     }
     if (election.isLeader(Scopes.MEMBERSHIP)) {
-      routes = register(search);
+      routes = registerMember(search);
       boolean isConclusive = election.getStableBeacon(Scopes.MEMBERSHIP, CONCLUSIVE_MILLIS) != null;
       return search.purpose() == Search.Purpose.WITHDRAW
           ? null
@@ -96,7 +96,7 @@ final class Rendezvous {
   }
 
   /** Updates the origin's entry, and returns routes to the channel's other entries. */
-  private List<Route> register(Search search) {
+  private List<Route> registerMember(Search search) {
     long nowMillis = self.getTimeMillis();
     List<Entry> entries =
         Objects.requireNonNullElseGet(entriesByChannel.remove(search.channel()), ArrayList::new);

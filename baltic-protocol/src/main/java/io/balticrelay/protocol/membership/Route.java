@@ -42,7 +42,7 @@ record Route(PeerDescriptor member, List<MemberId> brokers) {
    * Returns this entry for a holder that reaches the present holder through {@code prefix}. Loops
    * are cut out.
    */
-  Route prepend(List<MemberId> prefix) {
+  Route prependHop(List<MemberId> prefix) {
     List<MemberId> joined = new ArrayList<>(prefix);
     joined.addAll(brokers);
     List<MemberId> direct = new ArrayList<>();
@@ -58,7 +58,7 @@ record Route(PeerDescriptor member, List<MemberId> brokers) {
   Route prependReversed(List<MemberId> path) {
     List<MemberId> reversed = new ArrayList<>(path);
     Collections.reverse(reversed);
-    return prepend(reversed);
+    return prependHop(reversed);
   }
 
   /** Returns the part of this route that lies beyond {@code holder}, if it passes through it. */

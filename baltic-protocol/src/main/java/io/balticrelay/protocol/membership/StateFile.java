@@ -36,7 +36,7 @@ final class StateFile {
   }
 
   /** Writes and syncs a value. Returns false if the disk refuses it. */
-  boolean write(Consumer<WireWriter> encoder) {
+  boolean writeState(Consumer<WireWriter> encoder) {
     try {
       store.writeState(
           key,

@@ -25,7 +25,7 @@ record ViewUpdate(List<PeerDescriptor> added, List<MemberId> removed) implements
   }
 
   /** Returns the frames that carry the given changes: none if there are no changes. */
-  static List<ViewUpdate> split(List<PeerDescriptor> added, List<MemberId> removed) {
+  static List<ViewUpdate> splitUpdate(List<PeerDescriptor> added, List<MemberId> removed) {
     List<ViewUpdate> frames = new ArrayList<>();
     for (int start = 0;
         start < added.size() || (start == 0 && !removed.isEmpty());

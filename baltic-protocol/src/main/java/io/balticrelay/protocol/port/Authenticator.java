@@ -14,7 +14,7 @@ public interface Authenticator {
   Credential getCredential();
 
   /** Returns this device's message as a range of one. The result is deterministic. */
-  VerifiedRange sign(ChannelId channel, long sequence, Hash previousHash, Post post);
+  VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post);
 
   /**
    * Hashes {@code range} and checks its signature with {@code author}, and the range's own
@@ -22,7 +22,7 @@ public interface Authenticator {
    *
    * @param callback runs later on the protocol thread, in the order of the calls
    */
-  void verify(
+  void verifyRange(
       ChannelId channel, MessageRange range, Credential author, VerificationCallback callback);
 
   boolean isAuthentic(Revocation revocation);

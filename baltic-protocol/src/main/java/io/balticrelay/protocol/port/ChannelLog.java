@@ -35,7 +35,7 @@ public interface ChannelLog {
   @Nullable Credential getCredential(MemberId author);
 
   /** Appends, atomically, those messages of {@code range} that the log lacks. */
-  AppendResult append(VerifiedRange range);
+  AppendResult appendRange(VerifiedRange range);
 
   /**
    * Reads from the chain that leads to {@code head}, starting at {@code firstSequence}. The range

@@ -8,7 +8,7 @@ import java.util.List;
 /** This device's posts that are not yet saved, and the holders of those that are. */
 public interface Outbox {
   /** Adds a post whose id is neither pending nor saved in {@code channel}. */
-  void add(ChannelId channel, Post post);
+  void addPost(ChannelId channel, Post post);
 
   /** Returns the channels that have pending posts, in a deterministic order. */
   List<ChannelId> getPendingChannels();

@@ -112,12 +112,12 @@ final class OwnFeed {
     }
     Authenticator authenticator = context.getAuthenticator();
     VerifiedRange first =
-        authenticator.sign(channel.getId(), firstSequence, previousHash, posts.get(0));
+        authenticator.signPost(channel.getId(), firstSequence, previousHash, posts.get(0));
     VerifiedRange last = first;
     List<Hash> hashes = new ArrayList<>(first.hashes());
     for (Post post : posts.subList(1, posts.size())) {
       last =
-          authenticator.sign(
+          authenticator.signPost(
               channel.getId(), firstSequence + hashes.size(), last.getLastHash(), post);
       hashes.add(last.getLastHash());
     }

@@ -121,7 +121,7 @@ public final class Publisher {
     try {
       if (!getOutbox().isPending(id, post.id())
           && getOutbox().getHolders(id, post.id()).isEmpty()) {
-        getOutbox().add(id, post);
+        getOutbox().addPost(id, post);
         context.getStore().sync(failure -> onPostStored(post));
       }
       context.getStore().sync(onStored);

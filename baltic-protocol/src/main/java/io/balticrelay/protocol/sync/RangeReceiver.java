@@ -77,7 +77,7 @@ public final class RangeReceiver {
     incoming.isVerifying = true;
     context
         .getAuthenticator()
-        .verify(
+        .verifyRange(
             channel.getId(),
             incoming.range,
             credential,

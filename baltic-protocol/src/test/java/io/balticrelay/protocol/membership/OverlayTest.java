@@ -191,9 +191,13 @@ class OverlayTest {
     TestMember revoked = members.get(0);
     byte[] forged = new byte[Credential.SIGNATURE_BYTES];
     forged[0] = 1;
-    assertThatThrownBy(() -> members.get(1).membership.revoke(new Revocation(revoked.id, forged)))
+    assertThatThrownBy(
+            () -> members.get(1).membership.applyRevocation(new Revocation(revoked.id, forged)))
         .hasMessageContaining("not signed");
-    members.get(1).membership.revoke(new Revocation(revoked.id, TestMember.AUTHORITY_SIGNATURE));
+    members
+        .get(1)
+        .membership
+        .applyRevocation(new Revocation(revoked.id, TestMember.AUTHORITY_SIGNATURE));
     network.runFor(1000);
     TestMember laterContact = network.addMember(PUBLIC, LAPTOP, "alpha");
     network.runFor(5000);

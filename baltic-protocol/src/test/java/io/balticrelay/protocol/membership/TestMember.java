@@ -176,12 +176,12 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   public void onFrame(Neighbor neighbor, Frame frame) {}
 
   @Override
-  public VerifiedRange sign(ChannelId channel, long sequence, Hash previousHash, Post post) {
+  public VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post) {
     throw new AssertionError("the membership signs no message");
   }
 
   @Override
-  public void verify(
+  public void verifyRange(
       ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
     throw new AssertionError("the membership verifies no message");
   }

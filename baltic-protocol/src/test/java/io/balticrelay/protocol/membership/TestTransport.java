@@ -166,8 +166,8 @@ final class TestTransport implements Transport {
     public void send(Frame frame) {
       if (network.frameFilter.test(owner, frame)) {
         ByteBuffer bytes = ByteBuffer.allocate(FrameCodec.getEncodedSize(frame));
-        FrameCodec.encode(frame, bytes);
-        deliver(receiver -> receiver.onFrame(remote, FrameCodec.decode(bytes.flip())));
+        FrameCodec.encodeFrame(frame, bytes);
+        deliver(receiver -> receiver.onFrame(remote, FrameCodec.decodeFrame(bytes.flip())));
       }
     }
 

@@ -29,7 +29,7 @@ record FakeAuthenticator(Credential credential, Scheduler scheduler) implements 
   }
 
   @Override
-  public VerifiedRange sign(ChannelId channel, long sequence, Hash previousHash, Post post) {
+  public VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post) {
     return signPosts(sequence, previousHash, List.of(post));
   }
 
@@ -43,7 +43,7 @@ record FakeAuthenticator(Credential credential, Scheduler scheduler) implements 
   }
 
   @Override
-  public void verify(
+  public void verifyRange(
       ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
     VerifiedRange verified =
         new VerifiedRange(range, hashPosts(range.author(), range.previousHash(), range.posts()));

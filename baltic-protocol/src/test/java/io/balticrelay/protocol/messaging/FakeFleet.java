@@ -108,7 +108,7 @@ final class FakeFleet {
 
   /** Writes {@code ranges} to the logs of {@code holders} without telling their services. */
   static void storeRanges(List<FakeDevice> holders, List<VerifiedRange> ranges) {
-    holders.forEach(holder -> ranges.forEach(holder.getLog()::append));
+    holders.forEach(holder -> ranges.forEach(holder.getLog()::appendRange));
   }
 
   long sumCounter(String name) {

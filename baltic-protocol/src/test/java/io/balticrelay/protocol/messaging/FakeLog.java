@@ -57,7 +57,7 @@ final class FakeLog implements ChannelLog {
     heads.clear();
     credentials.clear();
     payloadBytes = 0;
-    kept.forEach(this::append);
+    kept.forEach(this::appendRange);
   }
 
   @Override
@@ -91,7 +91,7 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
-  public AppendResult append(VerifiedRange verified) {
+  public AppendResult appendRange(VerifiedRange verified) {
     MessageRange range = verified.range();
     MemberId author = range.author();
     long sequence = range.firstSequence();

@@ -69,7 +69,7 @@ final class FakeStore implements MessageStore, Outbox {
   }
 
   @Override
-  public void add(ChannelId channel, Post post) {
+  public void addPost(ChannelId channel, Post post) {
     if (isDiskFull) {
       throw new StoreException("the disk is full", true, null);
     }

@@ -48,7 +48,7 @@ final class LinkedPair {
 
   static byte[] encodeFrame(Frame frame) {
     ByteBuffer bytes = ByteBuffer.allocate(FrameCodec.getEncodedSize(frame));
-    FrameCodec.encode(frame, bytes);
+    FrameCodec.encodeFrame(frame, bytes);
     return bytes.array();
   }
 
@@ -132,7 +132,7 @@ final class LinkedPair {
     public void send(Frame frame) {
       // Whatever a node has received, it must send only valid frames.
       byte[] bytes = encodeFrame(frame);
-      Frame decoded = FrameCodec.decode(ByteBuffer.wrap(bytes));
+      Frame decoded = FrameCodec.decodeFrame(ByteBuffer.wrap(bytes));
       if (this == owner.link && !isClosed) {
         owner.peer.receivedFrames.add(bytes);
         scheduler.schedule(10, () -> owner.peer.receiveFrame(decoded));

@@ -48,7 +48,7 @@ class PeerInputFuzzTest {
     Frame frame = decodeFrame(input);
     if (frame != null) {
       byte[] canonical = LinkedPair.encodeFrame(frame);
-      assertThat(LinkedPair.encodeFrame(FrameCodec.decode(ByteBuffer.wrap(canonical))))
+      assertThat(LinkedPair.encodeFrame(FrameCodec.decodeFrame(ByteBuffer.wrap(canonical))))
           .isEqualTo(canonical);
     }
   }
@@ -100,7 +100,7 @@ class PeerInputFuzzTest {
 
   private static Frame decodeFrame(byte[] input) {
     try {
-      return FrameCodec.decode(ByteBuffer.wrap(input));
+      return FrameCodec.decodeFrame(ByteBuffer.wrap(input));
     } catch (MalformedDataException e) {
       return null;
     }

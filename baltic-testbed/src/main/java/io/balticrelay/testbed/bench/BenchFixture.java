@@ -138,7 +138,7 @@ final class BenchFixture implements AutoCloseable {
               || message.sequence() != expected.getSequence(index)
               || message.sequence() != ++lastSequences[expected.getAuthor(index)]
               || message.payload().remaining() != expected.getSize(index)
-              || !Payloads.matches(message.postId(), message.payload())) {
+              || !Payloads.matchesPayload(message.postId(), message.payload())) {
             throw new IOException(
                 "the message at offset "
                     + message.offset()
@@ -171,13 +171,14 @@ final class BenchFixture implements AutoCloseable {
 
   private Path saveIdentity(DeviceIdentity identity) throws IOException {
     Path dataDirectory = directory.resolve(identity.getMemberId().toString());
-    identity.save(dataDirectory);
+    identity.saveIdentity(dataDirectory);
     return dataDirectory;
   }
 
   private Path populateStore(Path dataDirectory) throws IOException {
     if (history == null) {
-      history = HistoryCache.build(workload, authority, directory.resolve("history"), List.of(0));
+      history =
+          HistoryCache.buildHistory(workload, authority, directory.resolve("history"), List.of(0));
     }
     history.populateStore(dataDirectory.resolve("store"), 0);
     return dataDirectory;

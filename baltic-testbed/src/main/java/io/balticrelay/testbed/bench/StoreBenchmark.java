@@ -71,7 +71,7 @@ public final class StoreBenchmark {
             next = range.getLastSequence() + 1;
             unsyncedBytes += range.getPayloadBytes();
             startNanos = System.nanoTime();
-            target.openLog(channel).append(verified);
+            target.openLog(channel).appendRange(verified);
             if (unsyncedBytes >= BYTES_PER_SYNC
                 || target.openLog(channel).getMessageCount() == log.getMessageCount()) {
               syncStore(target, tasks);

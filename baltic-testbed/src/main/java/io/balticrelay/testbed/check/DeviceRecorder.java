@@ -172,11 +172,11 @@ final class DeviceRecorder implements DeviceObserver {
     processCounters.put(name, value);
   }
 
-  DeviceRecord finish() {
+  DeviceRecord finishRecord() {
     endProcess(Micros.NEVER);
     List<DeviceRecord.Session> sessions = new ArrayList<>();
     List<DeviceRecord.MessageEvent> skips = new ArrayList<>();
-    Stream.of(streams).forEach(stream -> stream.finish(sessions, skips));
+    Stream.of(streams).forEach(stream -> stream.finishStream(sessions, skips));
     links.sort(Comparator.comparingLong(Link::upMicros));
     List<OwnPost> ownPosts =
         posts.values().stream()

@@ -79,7 +79,7 @@ final class SessionRecorder {
     }
   }
 
-  DeviceRecord.Session finish() {
+  DeviceRecord.Session finishSession() {
     return new DeviceRecord.Session(
         channel,
         interval,

@@ -41,8 +41,8 @@ public final class ShardRecorder {
   }
 
   /** Ends the record at the workload's duration. The observers must not be used afterwards. */
-  public ShardSummary finish() {
-    recorders.values().forEach(recorder -> summary.devices.add(recorder.finish()));
+  public ShardSummary finishSummary() {
+    recorders.values().forEach(recorder -> summary.devices.add(recorder.finishRecord()));
     recorders.clear();
     return summary;
   }

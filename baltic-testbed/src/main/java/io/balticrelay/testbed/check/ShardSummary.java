@@ -54,11 +54,11 @@ public final class ShardSummary {
   }
 
   /**
-   * Reads what {@link #write} wrote.
+   * Reads what {@link #writeSummary} wrote.
    *
    * @throws IllegalArgumentException if the file is damaged
    */
-  public static ShardSummary read(Path file) throws IOException {
+  public static ShardSummary readSummary(Path file) throws IOException {
     try (InputStream raw = Files.newInputStream(file);
         InputStream input = new GZIPInputStream(raw)) {
       return WireReader.decode(
@@ -71,7 +71,7 @@ public final class ShardSummary {
   }
 
   /** Writes the summary, with observed times rounded up to milliseconds. */
-  public void write(Path file) throws IOException {
+  public void writeSummary(Path file) throws IOException {
     try (OutputStream raw = Files.newOutputStream(file);
         OutputStream output = new GZIPOutputStream(raw)) {
       output.write(WireWriter.encode(writer -> new SummaryEncoder(writer).writeSummary(this)));

@@ -142,7 +142,8 @@ final class StreamRecorder {
     return refetches;
   }
 
-  void finish(List<DeviceRecord.Session> allSessions, List<DeviceRecord.MessageEvent> allSkips) {
+  void finishStream(
+      List<DeviceRecord.Session> allSessions, List<DeviceRecord.MessageEvent> allSkips) {
     advanceTime(context.workload().getDurationMicros());
     allSessions.addAll(sessions);
     allSkips.addAll(earlierSkips);
@@ -201,7 +202,7 @@ final class StreamRecorder {
       if (nextTransitionMicros < interval.endMicros()) {
         nextTransitionMicros = interval.endMicros();
       } else {
-        sessions.add(session.finish());
+        sessions.add(session.finishSession());
         session = null;
         pendingIntervals.removeFirst();
         scheduleNextSession();

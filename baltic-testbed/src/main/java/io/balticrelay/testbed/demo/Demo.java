@@ -64,7 +64,7 @@ public final class Demo {
       output.println("Live view: " + server.getUrl());
       Path outputDirectory = Objects.requireNonNullElse(keptDirectory, temporaryDirectory);
       Path workloadFile = temporaryDirectory.resolve("demo.jsonl");
-      WorkloadWriter.write(workload, workloadFile);
+      WorkloadWriter.writeWorkload(workload, workloadFile);
       runFleet(workloadFile, outputDirectory);
       output.println();
       boolean hasPassed =

@@ -60,7 +60,7 @@ public final class BroadcastExperiment implements FrameInterceptor {
     this.simulation = simulation;
   }
 
-  public static List<Row> run(PaperFleet fleet, TreeMode treeMode) {
+  public static List<Row> runExperiment(PaperFleet fleet, TreeMode treeMode) {
     Scenario scenario = fleet.createScenario(DURATION_SECONDS);
     List<Integer> nodes = fleet.shuffleNodes();
     String channel = PaperFleet.CHANNEL_NAME;
@@ -76,9 +76,11 @@ public final class BroadcastExperiment implements FrameInterceptor {
     try (Simulation simulation = fleet.createSimulation(scenario, treeMode)) {
       simulation.runUntil(Micros.fromSeconds(ONE_SENDER_START));
       return List.of(
-          new BroadcastExperiment(simulation).measure(treeMode, "one", ROTATION_START),
-          new BroadcastExperiment(simulation).measure(treeMode, "rotating", OVERLAP_START),
-          new BroadcastExperiment(simulation).measure(treeMode, "overlapping", DURATION_SECONDS));
+          new BroadcastExperiment(simulation).measureBroadcasts(treeMode, "one", ROTATION_START),
+          new BroadcastExperiment(simulation)
+              .measureBroadcasts(treeMode, "rotating", OVERLAP_START),
+          new BroadcastExperiment(simulation)
+              .measureBroadcasts(treeMode, "overlapping", DURATION_SECONDS));
     }
   }
 
@@ -95,7 +97,7 @@ public final class BroadcastExperiment implements FrameInterceptor {
     return 0;
   }
 
-  private Row measure(TreeMode treeMode, String senders, double endSeconds) {
+  private Row measureBroadcasts(TreeMode treeMode, String senders, double endSeconds) {
     ChannelMessages messages = simulation.getWorkload().getMessages(0);
     int endCount = messages.countBefore(Micros.fromSeconds(endSeconds));
     int broadcastCount = endCount - messages.countBefore(simulation.getTimeMicros());

@@ -47,7 +47,7 @@ public final class FailureExperiment {
   private FailureExperiment() {}
 
   /** Kills a random {@code failedPercent} of the nodes at once, and perhaps all contacts too. */
-  public static Row run(PaperFleet fleet, int failedPercent, boolean areContactsKilled) {
+  public static Row runExperiment(PaperFleet fleet, int failedPercent, boolean areContactsKilled) {
     Scenario scenario = fleet.createScenario(DURATION_SECONDS);
     List<Integer> nodes = fleet.shuffleNodes();
     Set<Integer> survivors =
@@ -73,7 +73,7 @@ public final class FailureExperiment {
         simulation.runUntil(Micros.fromSeconds(FAILURE_SECONDS + seconds));
         reliabilities.add(computeMeanMessageCount(simulation, survivors) / senders.size());
       }
-      RunResult result = simulation.finish();
+      RunResult result = simulation.finishRun();
       RunResult.OverlaySample overlay = result.overlay().get(0);
       long durationMicros = simulation.getWorkload().getDurationMicros();
       return new Row(

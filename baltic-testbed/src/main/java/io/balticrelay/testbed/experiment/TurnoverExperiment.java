@@ -45,7 +45,7 @@ public final class TurnoverExperiment {
     return (Math.log(sample.onlineCount()) - eulerGamma) / Math.log(sample.meanDegree()) + 0.5;
   }
 
-  public static Result run(int deviceCount, long seed, int threadCount) {
+  public static Result runExperiment(int deviceCount, long seed, int threadCount) {
     Scenario scenario = new Scenario("turnover", seed, DURATION_SECONDS);
     Random random = new Random(seed);
     int channelCount = Math.max(CHANNELS_PER_DEVICE + 1, deviceCount / DEVICES_PER_CHANNEL);
@@ -70,7 +70,7 @@ public final class TurnoverExperiment {
     }
     SimulationOptions options = SimulationOptions.DEFAULT.withThreadCount(threadCount);
     try (Simulation simulation = new Simulation(scenario.build(), options)) {
-      RunResult run = simulation.finish();
+      RunResult run = simulation.finishRun();
       ShuffledOverlay overlay = new ShuffledOverlay(simulation);
       RunResult.OverlaySample finalOverlay = overlay.measureOverlay();
       overlay.shuffleLinks(random);

@@ -53,7 +53,8 @@ final class DataDirectory implements Closeable {
     FileTrees.deleteTree(historyDirectory);
     FileTrees.deleteTree(root.resolve("devices"));
     Authority authority = Authority.fromSeed(workload.getSeed());
-    HistoryCache history = HistoryCache.build(workload, authority, historyDirectory, devices);
+    HistoryCache history =
+        HistoryCache.buildHistory(workload, authority, historyDirectory, devices);
     devices.parallelStream()
         .forEach(device -> prepareDevice(workload.getDevices().get(device), authority, history));
     // Also keeps the write-back of the history out of the first posts' sync times.
@@ -65,7 +66,7 @@ final class DataDirectory implements Closeable {
     try {
       authority
           .deriveDevice(device.index(), device.deviceClass())
-          .save(getDeviceDirectory(device.index()));
+          .saveIdentity(getDeviceDirectory(device.index()));
       history.populateStore(getStoreDirectory(device.index()), device.index());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -31,7 +31,7 @@ public final class FleetReport {
       try (Stream<Path> files = Files.list(directory)) {
         for (Path file : files.sorted().toList()) {
           if (file.toString().endsWith("." + ShardOutput.SUMMARY_SUFFIX)) {
-            summaries.add(ShardSummary.read(file));
+            summaries.add(ShardSummary.readSummary(file));
           }
         }
       }
@@ -48,8 +48,8 @@ public final class FleetReport {
         RunChecker.checkRun(
             WorkloadReader.read(firstShard.resolve(ShardOutput.WORKLOAD_FILE)), summaries);
     Report report =
-        Report.create(result, Files.readString(firstShard.resolve(ShardOutput.RUNNER_FILE)));
-    report.write(outputDirectory);
+        Report.fromResult(result, Files.readString(firstShard.resolve(ShardOutput.RUNNER_FILE)));
+    report.writeFiles(outputDirectory);
     log.println(report.formatSummary().stripTrailing());
     long crashCount =
         result.loads().stream()

@@ -88,7 +88,7 @@ final class RecordEvaluator {
       observer.onCounter("max_machine_mean_cpu_percent", Math.round(cpuPercents.getAverage()));
       observer.onCounter("max_runner_lateness_ms", maxLatenessMicros / MICROS_PER_MILLI);
     }
-    recorder.finish().write(output.getFile(ShardOutput.SUMMARY_SUFFIX));
+    recorder.finishSummary().writeSummary(output.getFile(ShardOutput.SUMMARY_SUFFIX));
   }
 
   private void writeNodeTable(Path file) throws IOException {

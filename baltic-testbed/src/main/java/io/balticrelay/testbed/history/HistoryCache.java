@@ -50,7 +50,7 @@ public final class HistoryCache {
    * @param directory missing or empty, on the file system of the stores; it may be deleted once the
    *     stores are populated
    */
-  public static HistoryCache build(
+  public static HistoryCache buildHistory(
       Workload workload, Authority authority, Path directory, Collection<Integer> devices)
       throws IOException {
     Map<Integer, Integer> messageCounts = new TreeMap<>();
@@ -69,7 +69,10 @@ public final class HistoryCache {
     return cache;
   }
 
-  /** Gives a new store the initial messages of {@code device}, one of those of {@link #build}. */
+  /**
+   * Gives a new store the initial messages of {@code device}, one of those of {@link
+   * #buildHistory}.
+   */
   public void populateStore(Path storeDirectory, int device) throws IOException {
     for (int channel : workload.getDevices().get(device).channels()) {
       int messageCount = workload.getInitialMessageCount(device, channel);

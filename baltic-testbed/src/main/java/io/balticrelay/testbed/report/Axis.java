@@ -11,7 +11,7 @@ record Axis(List<Double> ticks, boolean isLogarithmic) {
   private static final int MAX_STEP_COUNT = 6;
 
   /** Creates a linear axis from 0, or a logarithmic one over the positive values. */
-  static Axis create(double[] values, boolean isLogarithmic) {
+  static Axis fromValues(double[] values, boolean isLogarithmic) {
     double max = DoubleStream.of(values).filter(value -> value > 0).max().orElse(1);
     if (isLogarithmic) {
       double min = DoubleStream.of(values).filter(value -> value > 0).min().orElse(1);

@@ -66,8 +66,8 @@ final class Chart {
       return;
     }
     List<Point> points = series.values().stream().flatMap(List::stream).toList();
-    Axis xAxis = Axis.create(points.stream().mapToDouble(Point::x).toArray(), hasLogarithmicX);
-    Axis yAxis = Axis.create(points.stream().mapToDouble(Point::y).toArray(), hasLogarithmicY);
+    Axis xAxis = Axis.fromValues(points.stream().mapToDouble(Point::x).toArray(), hasLogarithmicX);
+    Axis yAxis = Axis.fromValues(points.stream().mapToDouble(Point::y).toArray(), hasLogarithmicY);
     Element svg = figure.appendElement("svg").attr("role", "img").attr("aria-label", title);
     svg.attributes().put("viewBox", "0 0 " + WIDTH + " " + HEIGHT);
     drawGrid(svg, xAxis, yAxis);

@@ -63,7 +63,7 @@ final class Page {
     }
   }
 
-  void write(Path file) throws IOException {
+  void writeHtml(Path file) throws IOException {
     Files.writeString(file, document.outerHtml());
   }
 

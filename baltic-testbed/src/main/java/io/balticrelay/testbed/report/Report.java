@@ -36,7 +36,7 @@ public final class Report {
   }
 
   /** Creates the report of a run. {@code runner} says whether it was simulated or real. */
-  public static Report create(RunResult result, String runner) {
+  public static Report fromResult(RunResult result, String runner) {
     return new Report(new ReportJson(result).formatReport(runner));
   }
 
@@ -54,12 +54,12 @@ public final class Report {
   }
 
   /** Writes report.json and report.html into {@code outputDirectory}, which is created. */
-  public void write(Path outputDirectory) throws IOException {
+  public void writeFiles(Path outputDirectory) throws IOException {
     Files.createDirectories(outputDirectory);
     Files.writeString(
         outputDirectory.resolve("report.json"),
         MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(json) + "\n");
-    ReportPage.write(json, outputDirectory.resolve("report.html"));
+    ReportPage.writePage(json, outputDirectory.resolve("report.html"));
   }
 
   /** Returns the main figures, and the first example of each kind of violation. */

@@ -20,14 +20,14 @@ final class ReportPage {
     page = new Page(Report.formatTitle(report));
   }
 
-  static void write(JsonNode report, Path file) throws IOException {
+  static void writePage(JsonNode report, Path file) throws IOException {
     ReportPage writer = new ReportPage(report);
     writer.addSummary();
     writer.addCatchUp();
     writer.addLiveTraffic();
     writer.addTimeline();
     writer.addLoad();
-    writer.page.write(file);
+    writer.page.writeHtml(file);
   }
 
   private void addSummary() {

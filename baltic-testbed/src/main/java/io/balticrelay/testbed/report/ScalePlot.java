@@ -38,7 +38,7 @@ public final class ScalePlot {
    *
    * @throws IllegalArgumentException if one of {@code reportFiles} is not a report.json
    */
-  public static void write(List<Path> reportFiles, Path outputFile) throws IOException {
+  public static void writePlots(List<Path> reportFiles, Path outputFile) throws IOException {
     List<JsonNode> reports = new ArrayList<>();
     for (Path file : reportFiles) {
       reports.add(readReport(file));
@@ -82,7 +82,7 @@ public final class ScalePlot {
                       .toList()));
       page.addChart(chart);
     }
-    page.write(outputFile);
+    page.writeHtml(outputFile);
   }
 
   private static JsonNode readReport(Path file) throws IOException {

@@ -32,7 +32,7 @@ final class DeliveryStream {
   }
 
   /** Returns a closed copy, which the application reads from the start. */
-  DeliveryStream copy() {
+  DeliveryStream copyStream() {
     DeliveryStream copy = new DeliveryStream(channel, initialMessages, keepsReadMessages);
     copy.tail.addAll(tail);
     copy.messageCount = messageCount;

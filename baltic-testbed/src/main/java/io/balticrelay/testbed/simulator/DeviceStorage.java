@@ -16,8 +16,8 @@ final class DeviceStorage implements DeliveryListener {
   private record Contents(SimulatedDisk disk, Map<Integer, DeliveryStream> streams) {
     Contents copy() {
       Map<Integer, DeliveryStream> copies = new HashMap<>();
-      streams.forEach((channel, stream) -> copies.put(channel, stream.copy()));
-      return new Contents(disk.copy(), copies);
+      streams.forEach((channel, stream) -> copies.put(channel, stream.copyStream()));
+      return new Contents(disk.copyDisk(), copies);
     }
   }
 
@@ -45,7 +45,7 @@ final class DeviceStorage implements DeliveryListener {
     for (int channel : context.device().channels()) {
       List<StoredMessage> messages = directory.getInitialMessages(device, channel);
       readChannels.put(directory.getChannelId(channel), channel);
-      contents.disk().preload(directory.getChannelId(channel), messages.size());
+      contents.disk().preloadHistory(directory.getChannelId(channel), messages.size());
       contents.streams().put(channel, new DeliveryStream(channel, messages, takesSnapshots));
     }
   }

@@ -82,8 +82,8 @@ final class DeviceTap implements TrafficTap {
       return frame;
     }
     ByteBuffer bytes = ByteBuffer.allocate(encodedBytes);
-    FrameCodec.encode(frame, bytes);
-    return FrameCodec.decode(bytes.flip());
+    FrameCodec.encodeFrame(frame, bytes);
+    return FrameCodec.decodeFrame(bytes.flip());
   }
 
   @Override

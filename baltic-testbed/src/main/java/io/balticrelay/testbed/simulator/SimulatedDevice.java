@@ -162,7 +162,7 @@ public final class SimulatedDevice {
   private void applyEvent(Event.DeviceEvent event) {
     tap.traceLine(() -> "event " + event);
     if (event instanceof Event.Post post) {
-      callNode(node -> post(node, post));
+      callNode(node -> postMessage(node, post));
     } else if (event instanceof Event.Offline offline) {
       goOffline(offline.mode());
     } else if (event instanceof Event.Online online) {
@@ -170,16 +170,16 @@ public final class SimulatedDevice {
     } else if (event instanceof Event.Snapshot) {
       storage.takeSnapshot();
     } else if (event instanceof Event.Pause) {
-      getProcess().pause();
+      getProcess().pauseProcess();
     } else if (event instanceof Event.Resume) {
-      getProcess().resume();
+      getProcess().resumeProcess();
     } else if (event instanceof Event.Rebind) {
-      context.host().rebind();
+      context.host().changeExternalAddress();
     } else if (event instanceof Event.Follow follow && followedChannels.add(follow.channel())) {
-      callNode(node -> follow(node, follow.channel()));
+      callNode(node -> followChannel(node, follow.channel()));
     } else if (event instanceof Event.Unfollow unfollow
         && followedChannels.remove(unfollow.channel())) {
-      callNode(node -> unfollow(node, unfollow.channel()));
+      callNode(node -> unfollowChannel(node, unfollow.channel()));
     }
   }
 
@@ -204,7 +204,7 @@ public final class SimulatedDevice {
   private void startProcess(long delayMicros) {
     process = new VirtualProcess(context.loop(), random.nextInt(MAX_CLOCK_ORIGIN_MILLIS));
     for (int channel : followedChannels) {
-      earlyCalls.add(node -> follow(node, channel));
+      earlyCalls.add(node -> followChannel(node, channel));
     }
     earlyCalls.add(node -> adapter.querySavedPosts(node.getMessaging()));
     earlyCalls.add(node -> node.getMembership().connect());
@@ -218,7 +218,7 @@ public final class SimulatedDevice {
         new SimulatedStore(storage.getDisk(), getProcess(), context.options().syncMicros());
     SimulatedTransport transport =
         new SimulatedTransport(context.host(), getProcess(), context.getMemberId(), tap);
-    context.host().bind(transport);
+    context.host().bindTransport(transport);
     MembershipConfig config =
         new MembershipConfig(
             device.deviceClass(),
@@ -244,10 +244,10 @@ public final class SimulatedDevice {
 
   private void killProcess() {
     reportTotals();
-    getProcess().kill();
-    context.host().bind(null);
+    getProcess().killProcess();
+    context.host().bindTransport(null);
     storage.closeStreams();
-    storage.getDisk().crash(random);
+    storage.getDisk().discardUnsyncedWrites(random);
     earlyCalls.clear();
     process = null;
     instance = null;
@@ -264,17 +264,17 @@ public final class SimulatedDevice {
     }
   }
 
-  private void follow(ProtocolNode node, int channel) {
+  private void followChannel(ProtocolNode node, int channel) {
     storage.openStream(channel);
     node.getMessaging().follow(context.directory().getChannelId(channel));
   }
 
-  private void unfollow(ProtocolNode node, int channel) {
+  private void unfollowChannel(ProtocolNode node, int channel) {
     storage.closeStream(channel);
     node.getMessaging().unfollow(context.directory().getChannelId(channel));
   }
 
-  private void post(ProtocolNode node, Event.Post post) {
+  private void postMessage(ProtocolNode node, Event.Post post) {
     Directory directory = context.directory();
     node.getMessaging()
         .post(

@@ -114,10 +114,11 @@ public final class Simulation implements AutoCloseable {
   }
 
   /** Runs the rest of the workload, and checks the promises. Call it once. */
-  public RunResult finish() {
+  public RunResult finishRun() {
     runUntil(workload.getDurationMicros());
     devices.forEach(SimulatedDevice::reportTotals);
-    return RunChecker.checkRun(workload, recorders.stream().map(ShardRecorder::finish).toList());
+    return RunChecker.checkRun(
+        workload, recorders.stream().map(ShardRecorder::finishSummary).toList());
   }
 
   public FrameStatistics getFrameStatistics() {

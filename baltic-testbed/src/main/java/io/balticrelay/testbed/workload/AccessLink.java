@@ -9,14 +9,14 @@ public record AccessLink(
   private static final double BYTES_PER_MBIT = 125_000;
 
   public AccessLink {
-    Checks.require(
+    Checks.requireValid(
         downMbitPerSecond > 0, "down_mbit_s must be positive, got %s", downMbitPerSecond);
-    Checks.require(upMbitPerSecond > 0, "up_mbit_s must be positive, got %s", upMbitPerSecond);
-    Checks.require(
+    Checks.requireValid(upMbitPerSecond > 0, "up_mbit_s must be positive, got %s", upMbitPerSecond);
+    Checks.requireValid(
         delayMillis >= 0 && delayMillis <= 60_000,
         "delay_ms must be from 0 to 60000, got %s",
         delayMillis);
-    Checks.require(
+    Checks.requireValid(
         lossPercent >= 0 && lossPercent <= 100,
         "loss_percent must be from 0 to 100, got %s",
         lossPercent);

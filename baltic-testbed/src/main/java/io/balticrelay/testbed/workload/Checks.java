@@ -8,7 +8,7 @@ final class Checks {
 
   /** Throws {@link IllegalArgumentException} with the formatted message unless {@code isValid}. */
   @SuppressWarnings("AnnotateFormatMethod") // Error Prone's annotations are not a dependency.
-  static void require(boolean isValid, String format, Object... arguments) {
+  static void requireValid(boolean isValid, String format, Object... arguments) {
     if (!isValid) {
       throw new IllegalArgumentException(String.format(Locale.ROOT, format, arguments));
     }

@@ -1,6 +1,6 @@
 package io.balticrelay.testbed.workload;
 
-import static io.balticrelay.testbed.workload.Checks.require;
+import static io.balticrelay.testbed.workload.Checks.requireValid;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -14,7 +14,7 @@ record JsonFields(JsonNode node) {
   private static final double MAX_SECONDS = 1e9;
 
   JsonFields {
-    require(node.isObject(), "expected a JSON object, got %s", node.getNodeType());
+    requireValid(node.isObject(), "expected a JSON object, got %s", node.getNodeType());
   }
 
   /** Returns the name of an enum constant in workload files. */
@@ -24,7 +24,7 @@ record JsonFields(JsonNode node) {
 
   static String toText(JsonNode value, String name) {
     String text = requireType(value, JsonNode::isTextual, name, "a string").textValue();
-    require(
+    requireValid(
         text.chars().noneMatch(Character::isISOControl),
         "%s must not contain a control character, got %s",
         name,
@@ -40,43 +40,43 @@ record JsonFields(JsonNode node) {
     return requireType(value, JsonNode::isArray, name, "a list").valueStream().toList();
   }
 
-  boolean has(String name) {
+  boolean hasField(String name) {
     return node.has(name);
   }
 
-  JsonNode get(String name) {
-    require(node.has(name), "missing field %s", name);
+  JsonNode getField(String name) {
+    requireValid(node.has(name), "missing field %s", name);
     return node.get(name);
   }
 
   String getText(String name) {
-    return toText(get(name), name);
+    return toText(getField(name), name);
   }
 
   int getInt(String name) {
-    return toInt(get(name), name);
+    return toInt(getField(name), name);
   }
 
   long getLong(String name) {
-    return requireType(get(name), JsonFields::isLong, name, "a 64-bit integer").longValue();
+    return requireType(getField(name), JsonFields::isLong, name, "a 64-bit integer").longValue();
   }
 
   boolean getBoolean(String name) {
-    return requireType(get(name), JsonNode::isBoolean, name, "true or false").booleanValue();
+    return requireType(getField(name), JsonNode::isBoolean, name, "true or false").booleanValue();
   }
 
   List<JsonNode> getList(String name) {
-    return toList(get(name), name);
+    return toList(getField(name), name);
   }
 
   double getNumber(String name) {
-    return requireType(get(name), JsonNode::isNumber, name, "a number").doubleValue();
+    return requireType(getField(name), JsonNode::isNumber, name, "a number").doubleValue();
   }
 
   /** Reads a field in seconds. */
   long getMicros(String name) {
     double seconds = getNumber(name);
-    require(
+    requireValid(
         Math.abs(seconds) <= MAX_SECONDS,
         "%s must be within %.0f s of 0, got %s",
         name,
@@ -93,7 +93,8 @@ record JsonFields(JsonNode node) {
       }
     }
     List<String> names = Stream.of(values).map(JsonFields::formatEnum).toList();
-    throw new IllegalArgumentException(name + " must be one of " + names + ", got " + get(name));
+    throw new IllegalArgumentException(
+        name + " must be one of " + names + ", got " + getField(name));
   }
 
   /** Reads the four link fields. An absent one keeps its value in {@code base}; null resets it. */
@@ -108,7 +109,7 @@ record JsonFields(JsonNode node) {
   private double getLinkField(String name, AccessLink base, Function<AccessLink, Double> getter) {
     return node.hasNonNull(name)
         ? getNumber(name)
-        : getter.apply(has(name) ? AccessLink.IDEAL : base);
+        : getter.apply(hasField(name) ? AccessLink.IDEAL : base);
   }
 
   private static boolean isLong(JsonNode value) {
@@ -121,7 +122,7 @@ record JsonFields(JsonNode node) {
 
   private static JsonNode requireType(
       JsonNode value, Predicate<JsonNode> hasType, String name, String type) {
-    require(hasType.test(value), "%s must be %s, got %.80s", name, type, value);
+    requireValid(hasType.test(value), "%s must be %s, got %.80s", name, type, value);
     return value;
   }
 }

@@ -23,7 +23,7 @@ public final class Payloads {
   }
 
   /** Compares the remaining bytes of {@code payload}, whose position is unchanged. */
-  public static boolean matches(long postId, ByteBuffer payload) {
+  public static boolean matchesPayload(long postId, ByteBuffer payload) {
     ByteBuffer source = payload.duplicate().order(ByteOrder.LITTLE_ENDIAN);
     long state = mixBits(postId);
     long difference = 0;

@@ -20,15 +20,15 @@ public final class PostIds {
 
   /** Returns the channel of a valid id, and an arbitrary number for any other. */
   public int getChannel(long postId) {
-    return (int) (decode(postId) >>> Integer.SIZE);
+    return (int) (decodePostId(postId) >>> Integer.SIZE);
   }
 
   /** Returns the index in {@link ChannelMessages} of a valid id. */
   public int getMessageIndex(long postId) {
-    return (int) decode(postId);
+    return (int) decodePostId(postId);
   }
 
-  private long decode(long postId) {
+  private long decodePostId(long postId) {
     return (postId ^ mask) * INVERSE_MULTIPLIER;
   }
 }

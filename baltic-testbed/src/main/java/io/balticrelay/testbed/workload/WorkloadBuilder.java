@@ -1,6 +1,6 @@
 package io.balticrelay.testbed.workload;
 
-import static io.balticrelay.testbed.workload.Checks.require;
+import static io.balticrelay.testbed.workload.Checks.requireValid;
 
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -42,29 +42,29 @@ public final class WorkloadBuilder {
   }
 
   public WorkloadBuilder(Workload.Header header) {
-    require(
+    requireValid(
         header.durationMicros() > 0 && header.durationMicros() <= MAX_DURATION_MICROS,
         "duration_s must be positive and at most 7 days, got %s",
         Micros.toSeconds(header.durationMicros()));
     long previousStart = -1;
     for (Phase phase : header.phases()) {
-      require(
+      requireValid(
           previousStart < 0 ? phase.startMicros() == 0 : phase.startMicros() > previousStart,
           "phases must ascend from from_s 0, got %s",
           Micros.toSeconds(phase.startMicros()));
       previousStart = phase.startMicros();
     }
-    require(previousStart >= 0, "phases must not be empty");
+    requireValid(previousStart >= 0, "phases must not be empty");
     this.header = header;
     postIds = new PostIds(header.seed());
   }
 
   /** Returns the index of the channel {@code name}, which is added on first use. */
   public int resolveChannel(String name) {
-    require(!name.isEmpty(), "a channel name must not be empty");
+    requireValid(!name.isEmpty(), "a channel name must not be empty");
     if (channelIndexes.putIfAbsent(name, channelIndexes.size()) == null) {
       messageCounts.add(0);
-      require(
+      requireValid(
           messageCounts.size() <= MAX_CHANNEL_COUNT, "more than %d channels", MAX_CHANNEL_COUNT);
     }
     return Objects.requireNonNull(channelIndexes.get(name));
@@ -73,7 +73,7 @@ public final class WorkloadBuilder {
   /** Returns the index of the device {@code id}. */
   public int resolveDevice(String id) {
     Integer index = deviceIndexes.get(id);
-    require(index != null, "unknown device \"%s\"", id);
+    requireValid(index != null, "unknown device \"%s\"", id);
     return Objects.requireNonNull(index);
   }
 
@@ -88,26 +88,27 @@ public final class WorkloadBuilder {
 
   /** Adds a device, whose index must be {@link #getDeviceCount}. */
   public WorkloadBuilder addDevice(Device device) {
-    require(
+    requireValid(
         histories.isEmpty() && events.isEmpty(), "device records must precede history and events");
-    require(devices.size() < MAX_DEVICE_COUNT, "more than %d devices", MAX_DEVICE_COUNT);
-    require(
+    requireValid(devices.size() < MAX_DEVICE_COUNT, "more than %d devices", MAX_DEVICE_COUNT);
+    requireValid(
         device.index() == devices.size(),
         "index must be %d, got %d",
         devices.size(),
         device.index());
-    require(
+    requireValid(
         device.syncedUntilMicros() <= 0,
         "synced_until_s must be 0, negative or null, got %s",
         Micros.toSeconds(device.syncedUntilMicros()));
     int channelCount = device.channels().size();
-    require(
+    requireValid(
         channelCount <= PeerDescriptor.MAX_CHANNEL_COUNT,
         "channels must have at most %d entries, got %d",
         PeerDescriptor.MAX_CHANNEL_COUNT,
         channelCount);
-    require(new HashSet<>(device.channels()).size() == channelCount, "channels has a duplicate");
-    require(
+    requireValid(
+        new HashSet<>(device.channels()).size() == channelCount, "channels has a duplicate");
+    requireValid(
         deviceIndexes.putIfAbsent(device.id(), device.index()) == null,
         "duplicate device id \"%s\"",
         device.id());
@@ -117,23 +118,24 @@ public final class WorkloadBuilder {
   }
 
   public WorkloadBuilder addHistory(History history) {
-    require(events.isEmpty(), "history records must precede events");
-    require(
+    requireValid(events.isEmpty(), "history records must precede events");
+    requireValid(
         history.fromMicros() < history.toMicros() && history.toMicros() <= 0,
         "history needs from_s < to_s <= 0, got %s and %s",
         Micros.toSeconds(history.fromMicros()),
         Micros.toSeconds(history.toMicros()));
     for (History.AuthorCount count : history.counts()) {
       Device author = devices.get(count.author());
-      require(
+      requireValid(
           author.channels().contains(history.channel()),
           "author \"%s\" does not follow the channel",
           author.id());
-      require(
+      requireValid(
           author.syncedUntilMicros() >= history.toMicros(),
           "author \"%s\" has synced_until_s before to_s",
           author.id());
-      require(count.messageCount() >= 0, "the count of \"%s\" must not be negative", author.id());
+      requireValid(
+          count.messageCount() >= 0, "the count of \"%s\" must not be negative", author.id());
       addMessages(history.channel(), count.messageCount(), history.size());
     }
     histories.add(history);
@@ -154,7 +156,7 @@ public final class WorkloadBuilder {
   /** Adds an event. {@link #addPost} and {@link #addOnline} compute the fields of those types. */
   public WorkloadBuilder addEvent(Event event) {
     long earliest = events.isEmpty() ? 0 : events.get(events.size() - 1).timeMicros();
-    require(
+    requireValid(
         event.timeMicros() >= earliest && event.timeMicros() <= header.durationMicros(),
         "t must ascend from %s to duration_s %s, got %s",
         Micros.toSeconds(earliest),
@@ -170,7 +172,7 @@ public final class WorkloadBuilder {
           .flatMap(List::stream)
           .forEach(
               device ->
-                  require(
+                  requireValid(
                       listed.add(device), "groups lists \"%s\" twice", devices.get(device).id()));
     }
     if (event instanceof Event.Post post) {
@@ -183,7 +185,7 @@ public final class WorkloadBuilder {
   }
 
   public Workload build() {
-    require(!devices.isEmpty(), "the workload has no device");
+    requireValid(!devices.isEmpty(), "the workload has no device");
     return new Workload(
         header, devices, new ArrayList<>(channelIndexes.keySet()), histories, events);
   }
@@ -193,29 +195,29 @@ public final class WorkloadBuilder {
         || event instanceof Event.Follow
         || event instanceof Event.Unfollow
         || event instanceof Event.Pause) {
-      require(state.isRunning(), "device \"%s\" has no running process", id);
-      require(!state.isPaused(), "device \"%s\" is paused", id);
+      requireValid(state.isRunning(), "device \"%s\" has no running process", id);
+      requireValid(!state.isPaused(), "device \"%s\" is paused", id);
     }
     if (event instanceof Event.Post post) {
-      require(
+      requireValid(
           state.channels().contains(post.channel()),
           "device \"%s\" does not follow the channel",
           id);
     } else if (event instanceof Event.Resume) {
-      require(state.isPaused(), "device \"%s\" is not paused", id);
+      requireValid(state.isPaused(), "device \"%s\" is not paused", id);
     } else if (event instanceof Event.Offline offline) {
-      require(state.isRunning(), "device \"%s\" has no running process", id);
-      require(
+      requireValid(state.isRunning(), "device \"%s\" has no running process", id);
+      requireValid(
           state.isOnline() || offline.mode() == Event.OfflineMode.KILL,
           "device \"%s\" is already offline",
           id);
     } else if (event instanceof Event.Online online) {
-      require(!state.isOnline(), "device \"%s\" is already online", id);
-      require(
+      requireValid(!state.isOnline(), "device \"%s\" is already online", id);
+      requireValid(
           online.disk() == Event.Disk.INTACT || !state.isRunning(),
           "disk needs a kill of device \"%s\" first",
           id);
-      require(
+      requireValid(
           online.disk() != Event.Disk.SNAPSHOT || devicesWithSnapshot.get(online.device()),
           "device \"%s\" has no snapshot",
           id);
@@ -223,13 +225,14 @@ public final class WorkloadBuilder {
   }
 
   private void addMessages(int channel, int count, int size) {
-    require(
+    requireValid(
         size >= 0 && size <= Post.MAX_PAYLOAD_BYTES,
         "size must be from 0 to %d, got %d",
         Post.MAX_PAYLOAD_BYTES,
         size);
     totalMessageCount += count;
-    require(totalMessageCount <= MAX_MESSAGE_COUNT, "more than %d messages", MAX_MESSAGE_COUNT);
+    requireValid(
+        totalMessageCount <= MAX_MESSAGE_COUNT, "more than %d messages", MAX_MESSAGE_COUNT);
     messageCounts.set(channel, messageCounts.get(channel) + count);
   }
 }

@@ -1,6 +1,6 @@
 package io.balticrelay.testbed.workload;
 
-import static io.balticrelay.testbed.workload.Checks.require;
+import static io.balticrelay.testbed.workload.Checks.requireValid;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -53,7 +53,7 @@ public final class WorkloadReader {
    * @throws IllegalArgumentException if it is invalid, with the line number and the cause
    */
   public static Workload read(Path file) throws IOException {
-    require(!Files.isDirectory(file), "%s is a directory, expected a workload file", file);
+    requireValid(!Files.isDirectory(file), "%s is a directory, expected a workload file", file);
     WorkloadReader reader = new WorkloadReader();
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
       return reader.readRecords(
@@ -92,22 +92,22 @@ public final class WorkloadReader {
         }
       }
     }
-    require(builder != null, "the file has no workload record");
+    requireValid(builder != null, "the file has no workload record");
     return Objects.requireNonNull(builder).build();
   }
 
   private static Workload.Header readHeader(JsonFields fields) {
-    require(
+    requireValid(
         fields.getText("type").equals("workload"),
         "the first record's type must be \"workload\", got %s",
-        fields.get("type"));
-    require(
+        fields.getField("type"));
+    requireValid(
         fields.getInt("version") == FORMAT_VERSION,
         "version must be %d, got %s",
         FORMAT_VERSION,
-        fields.get("version"));
+        fields.getField("version"));
     List<Phase> phases =
-        fields.has("phases")
+        fields.hasField("phases")
             ? fields.getList("phases").stream()
                 .map(JsonFields::new)
                 .map(phase -> new Phase(phase.getText("name"), phase.getMicros("from_s")))
@@ -135,7 +135,8 @@ public final class WorkloadReader {
           "rebind",
           "link" ->
           readDeviceEvent(type, fields, builder);
-      default -> throw new IllegalArgumentException("unexpected record type " + fields.get("type"));
+      default ->
+          throw new IllegalArgumentException("unexpected record type " + fields.getField("type"));
     }
   }
 
@@ -150,7 +151,7 @@ public final class WorkloadReader {
             .toList(),
         fields.getLink(AccessLink.IDEAL),
         fields.getBoolean("online"),
-        fields.get("synced_until_s").isNull()
+        fields.getField("synced_until_s").isNull()
             ? Device.EMPTY_STORE
             : fields.getMicros("synced_until_s"));
   }
@@ -161,7 +162,7 @@ public final class WorkloadReader {
         fields.getMicros("from_s"),
         fields.getMicros("to_s"),
         fields.getInt("size"),
-        new JsonFields(fields.get("counts"))
+        new JsonFields(fields.getField("counts"))
             .node()
             .propertyStream()
             .map(

@@ -25,7 +25,7 @@ public final class WorkloadWriter {
   }
 
   /** Writes {@code file}, gzip-compressed if its name ends in {@code .gz}. */
-  public static void write(Workload workload, Path file) throws IOException {
+  public static void writeWorkload(Workload workload, Path file) throws IOException {
     WorkloadWriter writer = new WorkloadWriter(workload);
     try (OutputStream raw = Files.newOutputStream(file);
         OutputStream output =

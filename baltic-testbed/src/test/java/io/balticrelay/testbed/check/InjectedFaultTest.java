@@ -41,7 +41,7 @@ class InjectedFaultTest {
       simulation.setInterceptor(
           (sender, receiver, frame) ->
               receiver == PHONE && isDropped.test(frame) ? FrameInterceptor.DROP : 0);
-      return Report.create(simulation.finish(), "test").getJson();
+      return Report.fromResult(simulation.finishRun(), "test").getJson();
     }
   }
 

@@ -125,13 +125,13 @@ public final class ScriptedRun {
           device ->
               planSteps(device)
                   .forEach(step -> step.action().accept(recorder.getObserver(device))));
-      summaries.add(recorder.finish());
+      summaries.add(recorder.finishSummary());
     }
     return summaries;
   }
 
   public JsonNode createReport() {
-    return Report.create(RunChecker.checkRun(workload, recordShards(2)), "test").getJson();
+    return Report.fromResult(RunChecker.checkRun(workload, recordShards(2)), "test").getJson();
   }
 
   private List<Step> planSteps(int device) {

@@ -42,13 +42,15 @@ class ShardSummaryTest {
     run.addStep(1, 1, observer -> observer.onSample(toMicros(1), 0, 900, 800, 3));
     List<ShardSummary> reread = new ArrayList<>();
     for (ShardSummary summary : run.recordShards(6)) {
-      summary.write(directory.resolve("summary"));
-      reread.add(0, ShardSummary.read(directory.resolve("summary")));
+      summary.writeSummary(directory.resolve("summary"));
+      reread.add(0, ShardSummary.readSummary(directory.resolve("summary")));
     }
-    Report expected = Report.create(RunChecker.checkRun(workload, run.recordShards(1)), "test");
+    Report expected = Report.fromResult(RunChecker.checkRun(workload, run.recordShards(1)), "test");
     assertThat(expected.getViolationCount()).isPositive();
     assertThat(
-            Report.create(RunChecker.checkRun(workload, reread), "test").getJson().toPrettyString())
+            Report.fromResult(RunChecker.checkRun(workload, reread), "test")
+                .getJson()
+                .toPrettyString())
         .isEqualTo(expected.getJson().toPrettyString());
   }
 
@@ -74,10 +76,10 @@ class ShardSummaryTest {
   @Test
   void refusesATruncatedFile() throws IOException {
     Path file = directory.resolve("summary");
-    run.recordShards(1).get(0).write(file);
+    run.recordShards(1).get(0).writeSummary(file);
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 100));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> ShardSummary.read(file))
+        .isThrownBy(() -> ShardSummary.readSummary(file))
         .withMessageContaining("not a valid shard summary");
   }
 }

@@ -13,7 +13,7 @@ class ExperimentTest {
 
   @Test
   void paperTreeIsPerfectForOneSenderAndRedundantUnderOverlap() {
-    List<BroadcastExperiment.Row> rows = BroadcastExperiment.run(FLEET, TreeMode.PAPER);
+    List<BroadcastExperiment.Row> rows = BroadcastExperiment.runExperiment(FLEET, TreeMode.PAPER);
 
     assertThat(rows).extracting(BroadcastExperiment.Row::reliability).containsOnly(1.0);
     assertThat(rows.get(0).redundancy()).isBetween(0.0, 0.02);
@@ -22,7 +22,7 @@ class ExperimentTest {
 
   @Test
   void overlayHealsAfterHalfOfItFailsWithEveryContact() {
-    FailureExperiment.Row row = FailureExperiment.run(FLEET, 50, true);
+    FailureExperiment.Row row = FailureExperiment.runExperiment(FLEET, 50, true);
 
     assertThat(row.violations()).isEmpty();
     assertThat(row.reliabilities()).isSorted().last().matches(share -> share > 0.9);
@@ -30,7 +30,7 @@ class ExperimentTest {
 
   @Test
   void pathsAndClusteringStayNearARandomGraphsAfterTenTurnovers() {
-    TurnoverExperiment.Result turnover = TurnoverExperiment.run(150, 1, 1);
+    TurnoverExperiment.Result turnover = TurnoverExperiment.runExperiment(150, 1, 1);
     RunResult result = turnover.run();
     RunResult.OverlaySample first = result.overlay().get(0);
     RunResult.OverlaySample last = result.overlay().get(result.overlay().size() - 1);

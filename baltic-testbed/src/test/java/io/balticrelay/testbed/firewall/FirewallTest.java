@@ -51,7 +51,8 @@ class FirewallTest {
       throws InterruptedException {
     BlockingQueue<Connection> arrivals = new LinkedBlockingQueue<>();
     receiver.frameListener = (inbound, frame) -> arrivals.add(inbound);
-    sender.run(() -> connection.send(new OpaqueFrame(Lane.BULK, ByteBuffer.allocate(50_000))));
+    sender.runOnEventLoop(
+        () -> connection.send(new OpaqueFrame(Lane.BULK, ByteBuffer.allocate(50_000))));
     return arrivals.take();
   }
 
@@ -86,12 +87,12 @@ class FirewallTest {
     dialer.openLink(NONCE, acceptor, null, true);
     assertNoConnection(dialer);
 
-    relay.call(() -> relay.transport.openRelay(NONCE + 1));
+    relay.callOnEventLoop(() -> relay.transport.openRelay(NONCE + 1));
     acceptor.openLink(NONCE + 1, dialer, relay.address, false);
     Connection inbound =
         transferFrame(dialer, dialer.openLink(NONCE + 1, acceptor, relay.address, true), acceptor);
 
-    assertThat(acceptor.call(inbound::getRemoteAddress)).isEqualTo(relay.address);
+    assertThat(acceptor.callOnEventLoop(inbound::getRemoteAddress)).isEqualTo(relay.address);
   }
 
   @Test
@@ -101,9 +102,10 @@ class FirewallTest {
     phone.firewall.setLink(new AccessLink(50, 10, 25, 0));
     contact.firewall.setLink(new AccessLink(100, 20, 10, 0));
 
-    phone.call(() -> phone.transport.dialContact(contact.address));
+    phone.callOnEventLoop(() -> phone.transport.dialContact(contact.address));
 
-    assertThat(phone.call(phone.connected.take()::getRoundTripMillis)).isGreaterThanOrEqualTo(69);
+    assertThat(phone.callOnEventLoop(phone.connected.take()::getRoundTripMillis))
+        .isGreaterThanOrEqualTo(69);
   }
 
   @Test
@@ -111,7 +113,7 @@ class FirewallTest {
     FirewalledEndpoint dialer = createEndpoint(NatBehavior.PUBLIC);
     FirewalledEndpoint target = createEndpoint(NatBehavior.CONE);
 
-    dialer.call(() -> dialer.transport.dialContact(target.address));
+    dialer.callOnEventLoop(() -> dialer.transport.dialContact(target.address));
 
     assertNoConnection(dialer);
     assertThat(target.firewall.getReceivedBytes()).isZero();
@@ -125,13 +127,13 @@ class FirewallTest {
     Connection atLaptop = laptop.openLink(NONCE, phone, null, !isDialer);
     Connection atPhone = phone.openLink(NONCE, laptop, null, isDialer);
     transferFrame(phone, atPhone, laptop);
-    InetSocketAddress oldAddress = laptop.call(atLaptop::getRemoteAddress);
+    InetSocketAddress oldAddress = laptop.callOnEventLoop(atLaptop::getRemoteAddress);
 
     phone.firewall.rebind();
     transferFrame(phone, atPhone, laptop);
     transferFrame(laptop, atLaptop, phone);
 
-    assertThat(laptop.call(atLaptop::getRemoteAddress)).isNotEqualTo(oldAddress);
+    assertThat(laptop.callOnEventLoop(atLaptop::getRemoteAddress)).isNotEqualTo(oldAddress);
   }
 
   @Test
@@ -139,7 +141,8 @@ class FirewallTest {
     FirewalledEndpoint phone = createEndpoint(NatBehavior.CONE);
     FirewalledEndpoint contact = createEndpoint(NatBehavior.PUBLIC);
     phone.firewall.setSilent(true);
-    Connection connection = phone.call(() -> phone.transport.dialContact(contact.address));
+    Connection connection =
+        phone.callOnEventLoop(() -> phone.transport.dialContact(contact.address));
     assertNoConnection(phone);
 
     contact.firewall.setPartition(phone.address::equals);
@@ -159,7 +162,7 @@ class FirewallTest {
     Connection connection = dialer.openLink(NONCE, acceptor, null, true);
     assertNoConnection(dialer);
 
-    dialer.run(() -> gate.accept(NONCE));
+    dialer.runOnEventLoop(() -> gate.accept(NONCE));
 
     assertThat(dialer.connected.take()).isSameAs(connection);
   }

@@ -73,22 +73,22 @@ final class FirewalledEndpoint implements Transport.Listener {
                 OpaqueFrame::readFrom)
             .syncUninterruptibly()
             .getNow();
-    run(() -> transport.setListener(this));
-    address = call(transport::getLocalAddresses).get(0);
+    runOnEventLoop(() -> transport.setListener(this));
+    address = callOnEventLoop(transport::getLocalAddresses).get(0);
   }
 
-  <T> T call(Callable<T> task) {
+  <T> T callOnEventLoop(Callable<T> task) {
     return eventLoop.submit(task).syncUninterruptibly().getNow();
   }
 
-  void run(Runnable task) {
+  void runOnEventLoop(Runnable task) {
     eventLoop.submit(task).syncUninterruptibly();
   }
 
   /** Opens one end of a direct link, or of a relayed one if {@code relay} is not null. */
   Connection openLink(
       long nonce, FirewalledEndpoint peer, InetSocketAddress relay, boolean isDialer) {
-    return call(
+    return callOnEventLoop(
         () ->
             transport.openLink(new Ticket(nonce, peer.id, List.of(peer.address), relay, isDialer)));
   }

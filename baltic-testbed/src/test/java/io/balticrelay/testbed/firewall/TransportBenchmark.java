@@ -111,7 +111,7 @@ final class TransportBenchmark {
     senderLoop.scheduleWithFixedDelay(refill, 0, 2, TimeUnit.MILLISECONDS);
     senderLoop.scheduleAtFixedRate(sendLive, 0, 20, TimeUnit.MILLISECONDS);
     double seconds = (end.join() - start) / 1e9;
-    List<Long> delays = receiver.call(() -> liveMillis.stream().sorted().toList());
+    List<Long> delays = receiver.callOnEventLoop(() -> liveMillis.stream().sorted().toList());
     System.out.printf(
         Locale.ROOT,
         "%.3f s, %.1f Mbit/s, IP bytes per payload byte: received %.3f, sent %.3f, returned %.4f; live p50 %d ms, p99 %d ms; CPU ms: send %d, receive %d%n",
@@ -141,7 +141,7 @@ final class TransportBenchmark {
       laptop.openLink(nonce, receiver, null, false);
       Frame first = createTimestampFrame();
       Connection connection = receiver.openLink(nonce, laptop, null, true);
-      receiver.run(() -> connection.send(first));
+      receiver.runOnEventLoop(() -> connection.send(first));
       TimeUnit.MILLISECONDS.sleep(20);
     }
     List<Long> delays = new ArrayList<>();
@@ -206,7 +206,8 @@ final class TransportBenchmark {
   }
 
   private static long getCpuNanos(FirewalledEndpoint endpoint) {
-    return endpoint.call(() -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+    return endpoint.callOnEventLoop(
+        () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
   }
 
   private void close() {

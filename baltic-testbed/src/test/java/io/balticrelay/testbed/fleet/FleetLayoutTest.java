@@ -22,7 +22,7 @@ class FleetLayoutTest {
       IntStream.range(0, DEVICE_COUNT).boxed().toList();
 
   private final Workload workload =
-      WorkloadGenerator.generate("steady", GeneratorOptions.of(DEVICE_COUNT, 1));
+      WorkloadGenerator.generateWorkload("steady", GeneratorOptions.of(DEVICE_COUNT, 1));
 
   private FleetLayout createLayout(int firstPort) throws IOException {
     List<InetAddress> hosts = new ArrayList<>();

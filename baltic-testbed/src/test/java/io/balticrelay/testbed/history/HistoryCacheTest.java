@@ -34,7 +34,8 @@ class HistoryCacheTest {
   @Test
   void givesEachDeviceVerifiablePrefix() throws IOException {
     HistoryCache cache =
-        HistoryCache.build(workload, authority, directory.resolve("cache"), List.of(0, 1, 2, 3));
+        HistoryCache.buildHistory(
+            workload, authority, directory.resolve("cache"), List.of(0, 1, 2, 3));
     DeviceIdentity verifier = authority.deriveDevice(9, DeviceClass.PHONE);
     for (int device = 0; device < 4; device++) {
       try (DiskStore store = openStore(cache, "store" + device, device)) {
@@ -55,9 +56,9 @@ class HistoryCacheTest {
   @Test
   void writesSameMessagesOnEveryMachine() throws IOException {
     HistoryCache first =
-        HistoryCache.build(workload, authority, directory.resolve("a"), List.of(0, 2));
+        HistoryCache.buildHistory(workload, authority, directory.resolve("a"), List.of(0, 2));
     HistoryCache second =
-        HistoryCache.build(
+        HistoryCache.buildHistory(
             createWorkload(), Authority.fromSeed(5), directory.resolve("b"), List.of(2));
     try (DiskStore firstStore = openStore(first, "store-a", 2);
         DiskStore secondStore = openStore(second, "store-b", 2)) {

@@ -31,8 +31,9 @@ class ReportTest {
             .addPost(0, 1, 0, 10)
             .addOnline(Micros.SECOND, 5, Event.Disk.INTACT)
             .build();
-    Report.create(RunChecker.checkRun(workload, new ScriptedRun(workload).recordShards(1)), MARKUP)
-        .write(directory);
+    Report.fromResult(
+            RunChecker.checkRun(workload, new ScriptedRun(workload).recordShards(1)), MARKUP)
+        .writeFiles(directory);
   }
 
   @Test
@@ -68,7 +69,8 @@ class ReportTest {
 
   @Test
   void drawsChartsAndKeepsNamesAsText() throws IOException {
-    ScalePlot.write(List.of(directory.resolve("report.json")), directory.resolve("scale.html"));
+    ScalePlot.writePlots(
+        List.of(directory.resolve("report.json")), directory.resolve("scale.html"));
     for (String name : List.of("report.html", "scale.html")) {
       Document page = Jsoup.parse(directory.resolve(name));
       assertThat(page.select("svg polyline")).as(name).isNotEmpty();
@@ -82,7 +84,7 @@ class ReportTest {
     assertThatIllegalArgumentException()
         .isThrownBy(
             () ->
-                ScalePlot.write(
+                ScalePlot.writePlots(
                     List.of(directory.resolve("report.html")), directory.resolve("scale.html")))
         .withMessageContaining("not valid JSON");
   }

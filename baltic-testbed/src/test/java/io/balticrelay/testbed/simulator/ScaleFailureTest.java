@@ -40,9 +40,10 @@ class ScaleFailureTest {
   @Test
   void churnIsolatesNobodyForLongDespiteStalePassiveViews() {
     Workload workload =
-        WorkloadGenerator.generate("churn30", GeneratorOptions.of(400, 1).withDurationSeconds(80));
+        WorkloadGenerator.generateWorkload(
+            "churn30", GeneratorOptions.of(400, 1).withDurationSeconds(80));
     try (Simulation simulation = createSimulation(workload)) {
-      RunResult result = simulation.finish();
+      RunResult result = simulation.finishRun();
 
       assertThat(Problems.describeViolations(result)).isEmpty();
       assertThat(result.joinIsolations()).hasSizeGreaterThan(30);
@@ -111,7 +112,7 @@ class ScaleFailureTest {
       assertThat(sumCounter(simulation, "grafts_refused")).isPositive();
       assertThat(sumCounter(simulation, "max_children_over_budget")).isZero();
       assertThat(countEagerLinks(simulation, hub, channels)).isLessThan(2 * channels.length);
-      RunResult result = simulation.finish();
+      RunResult result = simulation.finishRun();
       assertThat(Problems.describeViolations(result)).isEmpty();
       assertThat(getLiveMillis(result, 99)).isLessThan(1500);
     }

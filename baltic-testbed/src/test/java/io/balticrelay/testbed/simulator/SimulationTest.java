@@ -38,7 +38,7 @@ class SimulationTest {
       simulation.setInterceptor(
           (sender, receiver, frame) -> frame.getPayloadCount() > 0 ? FrameInterceptor.DROP : 0);
 
-      assertThat(Problems.describeViolations(simulation.finish()))
+      assertThat(Problems.describeViolations(simulation.finishRun()))
           .anyMatch(line -> line.startsWith("incomplete_after_60_s"));
       assertThat(Convergence.findProblems(simulation)).isNotEmpty();
     }
@@ -47,12 +47,12 @@ class SimulationTest {
   /** Returns the report, followed by the trace of one device. */
   private static List<String> recordOutput(long seed, SimulationOptions options) {
     Workload workload =
-        WorkloadGenerator.generate(
+        WorkloadGenerator.generateWorkload(
             "faults", GeneratorOptions.of(100, seed).withDurationSeconds(30));
     List<String> output = new ArrayList<>();
     try (Simulation simulation = new Simulation(workload, options)) {
       simulation.startTrace(List.of(workload.getPublicDevices().get(0).index()), output::add);
-      String report = Report.create(simulation.finish(), "simulator").getJson().toString();
+      String report = Report.fromResult(simulation.finishRun(), "simulator").getJson().toString();
       output.add(0, report);
     }
     return output;

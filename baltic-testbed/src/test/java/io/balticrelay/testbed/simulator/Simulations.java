@@ -35,7 +35,7 @@ final class Simulations {
 
   /** Runs to the end, and asserts that no promise was broken and that the fleet has converged. */
   static RunResult finishCleanly(Simulation simulation) {
-    RunResult result = simulation.finish();
+    RunResult result = simulation.finishRun();
     assertThat(Problems.describeViolations(result)).isEmpty();
     assertThat(Convergence.findProblems(simulation)).isEmpty();
     return result;

@@ -43,7 +43,7 @@ class SlowHubTest {
       runUntil(simulation, 2);
       long requestCount = countRequests(simulation, hubs);
 
-      RunResult result = simulation.finish();
+      RunResult result = simulation.finishRun();
 
       assertThat(Problems.describeViolations(result)).isEmpty();
       assertThat(hubs).allMatch(hub -> getCounter(simulation, hub, "congestion_periods") > 0);

@@ -14,9 +14,9 @@ class PayloadsTest {
       @ForAll @IntRange(min = 1, max = 100) int size,
       @ForAll @IntRange int position) {
     byte[] payload = Payloads.create(postId, size);
-    assertThat(Payloads.matches(postId, ByteBuffer.wrap(payload))).isTrue();
+    assertThat(Payloads.matchesPayload(postId, ByteBuffer.wrap(payload))).isTrue();
     payload[position % size] ^= 1;
-    assertThat(Payloads.matches(postId, ByteBuffer.wrap(payload))).isFalse();
+    assertThat(Payloads.matchesPayload(postId, ByteBuffer.wrap(payload))).isFalse();
   }
 
   @Property(tries = 200, seed = "1")

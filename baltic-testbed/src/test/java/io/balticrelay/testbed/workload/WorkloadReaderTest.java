@@ -60,7 +60,7 @@ class WorkloadReaderTest {
   @Test
   void readsBackWhatItWroteWithCompression() throws IOException {
     Workload expected = readText(SETUP + BODY);
-    WorkloadWriter.write(expected, directory.resolve("copy.gz"));
+    WorkloadWriter.writeWorkload(expected, directory.resolve("copy.gz"));
     Workload copy = WorkloadReader.read(directory.resolve("copy.gz"));
     assertThat(copy.getDevices()).isEqualTo(expected.getDevices());
     assertThat(copy.getHistories()).isEqualTo(expected.getHistories());
@@ -119,7 +119,7 @@ class WorkloadReaderTest {
         .isThrownBy(() -> readText("[".repeat(100_000)))
         .withMessageContaining("nesting depth");
     Path file = directory.resolve("truncated.gz");
-    WorkloadWriter.write(readText(SETUP + BODY), file);
+    WorkloadWriter.writeWorkload(readText(SETUP + BODY), file);
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 200));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> WorkloadReader.read(file))

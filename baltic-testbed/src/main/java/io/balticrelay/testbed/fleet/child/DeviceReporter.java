@@ -23,11 +23,11 @@ final class DeviceReporter {
   }
 
   void reportProcessStarted() {
-    report(ObservationType.PROCESS_STARTED, writer -> {});
+    reportEvent(ObservationType.PROCESS_STARTED, writer -> {});
   }
 
   void reportStreamOpened(int channel, long afterOffset, long afterPostId, long storedCount) {
-    report(
+    reportEvent(
         ObservationType.STREAM_OPENED,
         writer -> {
           writer.writeVarint(channel);
@@ -45,9 +45,9 @@ final class DeviceReporter {
       boolean[] isIntact = new boolean[batch.size()];
       for (int index = 0; index < isIntact.length; index++) {
         Message message = batch.get(index);
-        isIntact[index] = Payloads.matches(message.id().postId(), message.payload());
+        isIntact[index] = Payloads.matchesPayload(message.id().postId(), message.payload());
       }
-      report(
+      reportEvent(
           ObservationType.DELIVERED,
           writer -> {
             writer.writeVarint(channel);
@@ -68,11 +68,11 @@ final class DeviceReporter {
   }
 
   void reportPostStored(long postId) {
-    report(ObservationType.POST_STORED, writer -> writer.writeLong(postId));
+    reportEvent(ObservationType.POST_STORED, writer -> writer.writeLong(postId));
   }
 
   void reportPostSaved(long postId, List<MemberId> holders) {
-    report(
+    reportEvent(
         ObservationType.POST_SAVED,
         writer -> {
           writer.writeLong(postId);
@@ -81,7 +81,7 @@ final class DeviceReporter {
   }
 
   void reportCaughtUp(ChannelId channel, boolean isCaughtUp) {
-    report(
+    reportEvent(
         ObservationType.CAUGHT_UP_CHANGED,
         writer -> {
           channel.writeTo(writer);
@@ -90,7 +90,7 @@ final class DeviceReporter {
   }
 
   void reportLinkUp(MemberId peer, List<ChannelId> channels) {
-    report(
+    reportEvent(
         ObservationType.LINK_UP,
         writer -> {
           peer.writeTo(writer);
@@ -99,12 +99,12 @@ final class DeviceReporter {
   }
 
   void reportLinkDown(MemberId peer) {
-    report(ObservationType.LINK_DOWN, peer::writeTo);
+    reportEvent(ObservationType.LINK_DOWN, peer::writeTo);
   }
 
   void reportSample(
       int pendingHandshakeCount, long receivedBytes, long sentBytes, long livePayloadCount) {
-    report(
+    reportEvent(
         ObservationType.SAMPLE,
         writer -> {
           writer.writeVarint(pendingHandshakeCount);
@@ -115,11 +115,11 @@ final class DeviceReporter {
   }
 
   void reportUnticketedLink(MemberId peer) {
-    report(ObservationType.UNTICKETED_LINK, peer::writeTo);
+    reportEvent(ObservationType.UNTICKETED_LINK, peer::writeTo);
   }
 
   void reportCounter(String name, long value) {
-    report(
+    reportEvent(
         ObservationType.COUNTER,
         writer -> {
           writer.writeBuffer(StandardCharsets.UTF_8.encode(name));
@@ -136,7 +136,7 @@ final class DeviceReporter {
     output.writeObservation(ObservationType.ABORTED, device, writer -> {});
   }
 
-  private synchronized void report(ObservationType type, Consumer<WireWriter> body) {
+  private synchronized void reportEvent(ObservationType type, Consumer<WireWriter> body) {
     if (!isAborted) {
       output.writeObservation(type, device, body);
     }

@@ -49,7 +49,7 @@ public final class ChannelArchive {
   /** Appends {@code post} to a registered author's history. */
   public void addHistory(MemberId author, Post post) {
     if (history.size() % CHECKPOINT_INTERVAL == 0) {
-      checkpoints.add(historyHeads.copy());
+      checkpoints.add(historyHeads.copyTable());
     }
     Feed feed = Objects.requireNonNull(feeds.get(author));
     StoredMessage parent = historyHeads.getHeads(feed.slot).stream().findAny().orElse(null);
@@ -64,9 +64,9 @@ public final class ChannelArchive {
   /** Returns the heads of a log that holds the first {@code count} history messages. */
   HeadTable computeHistoryHeads(int count) {
     if (count == history.size()) {
-      return historyHeads.copy();
+      return historyHeads.copyTable();
     }
-    HeadTable heads = checkpoints.get(count / CHECKPOINT_INTERVAL).copy();
+    HeadTable heads = checkpoints.get(count / CHECKPOINT_INTERVAL).copyTable();
     for (StoredMessage message : history.subList(count - count % CHECKPOINT_INTERVAL, count)) {
       heads.setHeads(message.branch.feed.slot, feeds.size(), List.of(message));
     }

@@ -16,7 +16,7 @@ final class HeadTable {
   private long messageCount;
   private long payloadBytes;
 
-  HeadTable copy() {
+  HeadTable copyTable() {
     HeadTable copy = new HeadTable();
     copy.firstHeads = firstHeads.clone();
     copy.forkedHeads.putAll(forkedHeads);
@@ -80,7 +80,7 @@ final class HeadTable {
     for (int index = 0; index < heads.size(); index++) {
       StoredMessage head = heads.get(index);
       StoredMessage common = head.getAncestor(Math.min(head.sequence, message.sequence));
-      while (common != null && !message.includes(common)) {
+      while (common != null && !message.includesMessage(common)) {
         common = common.getParent();
       }
       if (common != null && (lastHeld == null || common.sequence > lastHeld.sequence)) {

@@ -48,7 +48,7 @@ public final class SimulatedAuthenticator implements Authenticator {
   }
 
   @Override
-  public VerifiedRange sign(ChannelId channel, long sequence, Hash previousHash, Post post) {
+  public VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post) {
     MemberId author = credential.getMemberId();
     Hash hash = hashMessage(channel, author, sequence, previousHash, post);
     MessageRange range =
@@ -63,7 +63,7 @@ public final class SimulatedAuthenticator implements Authenticator {
   }
 
   @Override
-  public void verify(
+  public void verifyRange(
       ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
     List<Hash> hashes = new ArrayList<>(range.posts().size());
     Hash hash = range.previousHash();

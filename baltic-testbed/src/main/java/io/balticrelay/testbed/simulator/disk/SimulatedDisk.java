@@ -28,7 +28,7 @@ public final class SimulatedDisk {
   }
 
   /** Returns a backup: the durable messages, and the outbox and state as last written. */
-  public SimulatedDisk copy() {
+  public SimulatedDisk copyDisk() {
     SimulatedDisk copy = new SimulatedDisk(archive, owner, listener);
     logs.forEach((channel, log) -> copy.openLog(channel).copyFrom(log));
     copy.outbox.copyFrom(outbox);
@@ -39,12 +39,12 @@ public final class SimulatedDisk {
   /**
    * Stores the first {@code messageCount} messages of a channel's history, as already delivered.
    */
-  public void preload(ChannelId channel, int messageCount) {
-    openLog(channel).preload(messageCount);
+  public void preloadHistory(ChannelId channel, int messageCount) {
+    openLog(channel).preloadHistory(messageCount);
   }
 
   /** Loses a random suffix of each file's unsynced writes, as a power failure would. */
-  public void crash(Random random) {
+  public void discardUnsyncedWrites(Random random) {
     double lossProbability = random.nextDouble();
     writeCache.discardSuffixes(write -> random.nextDouble() < lossProbability);
   }

@@ -43,7 +43,7 @@ final class SimulatedLog implements ChannelLog {
 
   /** Copies the durable contents of {@code source}. */
   void copyFrom(SimulatedLog source) {
-    heads = source.heads.copy();
+    heads = source.heads.copyTable();
     unsignedMessages = (BitSet) source.unsignedMessages.clone();
     damagedMessages = (BitSet) source.damagedMessages.clone();
     for (Iterator<WriteCache.Write> writes = source.writeCache.iterateBackwards();
@@ -55,7 +55,7 @@ final class SimulatedLog implements ChannelLog {
   }
 
   /** Stores the first {@code messageCount} history messages as durable and already delivered. */
-  void preload(int messageCount) {
+  void preloadHistory(int messageCount) {
     heads = archive.computeHistoryHeads(messageCount);
   }
 
@@ -121,7 +121,7 @@ final class SimulatedLog implements ChannelLog {
   }
 
   @Override
-  public AppendResult append(VerifiedRange verified) {
+  public AppendResult appendRange(VerifiedRange verified) {
     MessageRange range = verified.range();
     Feed feed = Objects.requireNonNull(archive.findFeed(range.author()), "unregistered author");
     List<StoredMessage> previousHeads = heads.getHeads(feed.slot);
@@ -216,7 +216,7 @@ final class SimulatedLog implements ChannelLog {
     if (end == null) {
       // The head is inside an appended range, whose end has the next signature.
       for (StoredMessage descendant : heads.getHeads(head.branch.feed.slot)) {
-        if (end == null && descendant != head && descendant.includes(head)) {
+        if (end == null && descendant != head && descendant.includesMessage(head)) {
           end = findSignedEnd(descendant, parent, lastSequence, maxPayloadBytes);
         }
       }
@@ -279,7 +279,7 @@ final class SimulatedLog implements ChannelLog {
         unsignedMessages.set(last.getAncestor(sequence).bitIndex, sequence < last.sequence);
       }
       List<StoredMessage> newHeads = new ArrayList<>(previousHeads);
-      newHeads.replaceAll(head -> last.includes(head) ? last : head);
+      newHeads.replaceAll(head -> last.includesMessage(head) ? last : head);
       if (!newHeads.contains(last)) {
         newHeads.add(last);
       }
@@ -308,7 +308,7 @@ final class SimulatedLog implements ChannelLog {
 
     private boolean isOnOtherBranch(StoredMessage message) {
       for (StoredMessage head : previousHeads) {
-        if (!last.includes(head)) {
+        if (!last.includesMessage(head)) {
           int forkSequence = getNextSequence(HeadTable.findLastHeld(List.of(head), last));
           if (findPost(head, forkSequence, message.post::equals) != null) {
             return true;

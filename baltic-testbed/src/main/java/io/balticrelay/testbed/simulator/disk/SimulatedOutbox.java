@@ -32,11 +32,11 @@ final class SimulatedOutbox implements Outbox {
   }
 
   @Override
-  public void add(ChannelId channel, Post post) {
+  public void addPost(ChannelId channel, Post post) {
     if (isPending(channel, post.id()) || !getHolders(channel, post.id()).isEmpty()) {
       throw new IllegalArgumentException("post id " + post.id() + " is already in the outbox");
     }
-    write(
+    recordWrite(
         outbox ->
             outbox
                 .pendingPosts
@@ -62,7 +62,7 @@ final class SimulatedOutbox implements Outbox {
   @Override
   public void markSaved(ChannelId channel, long postId, List<MemberId> holders) {
     List<MemberId> recordedHolders = List.copyOf(holders);
-    write(
+    recordWrite(
         outbox -> {
           outbox.holdersByPost.put(new PostKey(channel, postId), recordedHolders);
           Map<Long, Post> posts = outbox.pendingPosts.get(channel);
@@ -77,7 +77,7 @@ final class SimulatedOutbox implements Outbox {
     return holdersByPost.getOrDefault(new PostKey(channel, postId), List.of());
   }
 
-  private void write(Consumer<SimulatedOutbox> record) {
+  private void recordWrite(Consumer<SimulatedOutbox> record) {
     writeCache.requireSpace();
     records.add(record);
     record.accept(this);

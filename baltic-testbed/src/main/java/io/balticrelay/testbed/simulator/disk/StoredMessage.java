@@ -50,7 +50,7 @@ public final class StoredMessage {
   }
 
   /** Returns whether {@code other} is this message or one of its predecessors. */
-  boolean includes(StoredMessage other) {
+  boolean includesMessage(StoredMessage other) {
     return other.sequence <= sequence && getAncestor(other.sequence) == other;
   }
 }

@@ -42,7 +42,7 @@ public final class VirtualProcess implements Scheduler {
 
   /**
    * Returns whether {@code event} may run now. While the process is paused, the event is kept and
-   * scheduled again by {@link #resume}.
+   * scheduled again by {@link #resumeProcess}.
    */
   public boolean admitEvent(Event event) {
     if (isAlive && isPaused) {
@@ -55,11 +55,11 @@ public final class VirtualProcess implements Scheduler {
     return isPaused;
   }
 
-  public void pause() {
+  public void pauseProcess() {
     isPaused = true;
   }
 
-  public void resume() {
+  public void resumeProcess() {
     isPaused = false;
     for (Event event : deferredEvents) {
       loop.schedule(loop.getTimeMicros(), event);
@@ -68,9 +68,9 @@ public final class VirtualProcess implements Scheduler {
   }
 
   /** Ends the process. Deferred packets run again, so that their senders see them as lost. */
-  public void kill() {
+  public void killProcess() {
     isAlive = false;
-    resume();
+    resumeProcess();
   }
 
   private final class TimerEvent extends Event implements Timer {

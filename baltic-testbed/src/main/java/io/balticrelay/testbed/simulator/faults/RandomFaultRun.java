@@ -37,7 +37,7 @@ public final class RandomFaultRun {
 
   public RandomFaultRun(long seed) {
     this.seed = seed;
-    this.workload = RandomWorkload.generate(seed);
+    this.workload = RandomWorkload.generateWorkload(seed);
   }
 
   public Workload getWorkload() {
@@ -56,7 +56,7 @@ public final class RandomFaultRun {
       injectDiskFaults(simulation, output);
       simulation.runUntil(workload.getDurationMicros() - IDLE_SECONDS * Micros.SECOND);
       long earlierFrameCount = simulation.getFrameStatistics().countFrames(Frame.class);
-      List<String> problems = new ArrayList<>(Problems.describeViolations(simulation.finish()));
+      List<String> problems = new ArrayList<>(Problems.describeViolations(simulation.finishRun()));
       problems.addAll(Convergence.findProblems(simulation));
       long idleRate =
           (simulation.getFrameStatistics().countFrames(Frame.class) - earlierFrameCount)

@@ -48,17 +48,17 @@ final class RandomWorkload {
     channels = IntStream.rangeClosed(0, random.nextInt(6)).mapToObj(index -> "c" + index).toList();
   }
 
-  static Workload generate(long seed) {
-    return new RandomWorkload(seed).build();
+  static Workload generateWorkload(long seed) {
+    return new RandomWorkload(seed).buildWorkload();
   }
 
-  private Workload build() {
+  private Workload buildWorkload() {
     addDevices();
     for (int count = 20 + random.nextInt(300); count > 0; count--) {
       // A few authors post most, so that their feeds meet the faults.
       int author = random.nextInt(1 + random.nextInt(deviceCount));
       int size = POST_SIZES[random.nextInt(1 + random.nextInt(POST_SIZES.length))];
-      scenario.addPost(random.nextDouble(FAULT_SECONDS + 10), author, pick(channels), size);
+      scenario.addPost(random.nextDouble(FAULT_SECONDS + 10), author, pickRandom(channels), size);
     }
     for (int count = 1 + random.nextInt(2 * deviceCount); count > 0; count--) {
       // The first event makes devices open links, and the others strike during those handshakes.
@@ -74,8 +74,8 @@ final class RandomWorkload {
 
   private void addDevices() {
     int publicCount = 1 + random.nextInt(3);
-    double symmetricShare = pick(List.of(0.0, 0.2, 0.5));
-    double laptopShare = pick(List.of(0.2, 0.5, 0.8));
+    double symmetricShare = pickRandom(List.of(0.0, 0.2, 0.5));
+    double laptopShare = pickRandom(List.of(0.2, 0.5, 0.8));
     Map<String, List<Integer>> authorsByChannel = new TreeMap<>();
     for (int index = 0; index < deviceCount; index++) {
       boolean isPublic = index < publicCount;
@@ -89,7 +89,7 @@ final class RandomWorkload {
       scenario.addDevice(
           isPublic || random.nextDouble() < laptopShare ? DeviceClass.LAPTOP : DeviceClass.PHONE,
           isPublic ? NatType.PUBLIC : firewalled,
-          isPublic ? Scenario.LAPTOP_LINK : pick(LINKS),
+          isPublic ? Scenario.LAPTOP_LINK : pickRandom(LINKS),
           isOnline,
           followed);
       for (String channel : isOnline ? followed : new String[0]) {
@@ -102,7 +102,7 @@ final class RandomWorkload {
 
   private void addFault(double seconds, int device) {
     double endSeconds =
-        Math.min(FAULT_SECONDS, seconds + random.nextDouble(pick(List.of(1.0, 6.0, 45.0))));
+        Math.min(FAULT_SECONDS, seconds + random.nextDouble(pickRandom(List.of(1.0, 6.0, 45.0))));
     long timeMicros = Micros.fromSeconds(seconds);
     switch (random.nextInt(12)) {
       case 0, 1, 2, 3, 4 -> {
@@ -121,8 +121,8 @@ final class RandomWorkload {
                   .filter(index -> index == device || random.nextInt(3) == 0)
                   .boxed()
                   .toList());
-      case 7 -> scenario.addStep(seconds, (workload, time) -> rebind(workload, time, device));
-      case 8 -> scenario.addEvent(new Event.LinkChange(timeMicros, device, pick(LINKS)));
+      case 7 -> scenario.addStep(seconds, (workload, time) -> rebindDevice(workload, time, device));
+      case 8 -> scenario.addEvent(new Event.LinkChange(timeMicros, device, pickRandom(LINKS)));
       case 9 ->
           scenario.addStep(
               seconds / 2,
@@ -138,7 +138,9 @@ final class RandomWorkload {
   private void toggleOnline(WorkloadBuilder workload, long timeMicros, int device) {
     if (workload.getState(device).isOnline()) {
       Event.OfflineMode mode =
-          random.nextBoolean() ? Event.OfflineMode.KILL : pick(List.of(Event.OfflineMode.values()));
+          random.nextBoolean()
+              ? Event.OfflineMode.KILL
+              : pickRandom(List.of(Event.OfflineMode.values()));
       workload.addEvent(new Event.Offline(timeMicros, device, mode));
     } else {
       bringOnline(workload, timeMicros, device);
@@ -169,7 +171,7 @@ final class RandomWorkload {
   }
 
   /** Spares the first contact: with every configured address stale, nobody could join. */
-  private static void rebind(WorkloadBuilder workload, long timeMicros, int device) {
+  private static void rebindDevice(WorkloadBuilder workload, long timeMicros, int device) {
     if (device > 0) {
       workload.addEvent(new Event.Rebind(timeMicros, device));
     }
@@ -177,7 +179,7 @@ final class RandomWorkload {
 
   private void toggleFollow(WorkloadBuilder workload, long timeMicros, int device) {
     DeviceState state = workload.getState(device);
-    int channel = scenario.getChannel(pick(channels));
+    int channel = scenario.getChannel(pickRandom(channels));
     if (state.isRunning() && !state.isPaused()) {
       workload.addEvent(
           state.channels().contains(channel)
@@ -193,7 +195,7 @@ final class RandomWorkload {
     }
   }
 
-  private <T> T pick(List<T> choices) {
+  private <T> T pickRandom(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }
 }

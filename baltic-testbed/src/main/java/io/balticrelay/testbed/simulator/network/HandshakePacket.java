@@ -31,7 +31,7 @@ final class HandshakePacket extends Packet {
   }
 
   @Override
-  void deliver(SimulatedTransport transport) {
+  void deliverPacket(SimulatedTransport transport) {
     transport.onHandshakePacket(this);
   }
 }

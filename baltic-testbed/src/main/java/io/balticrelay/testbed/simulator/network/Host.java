@@ -1,9 +1,9 @@
 package io.balticrelay.testbed.simulator.network;
 
-import io.balticrelay.testbed.workload.LinkQueue;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.simulator.engine.EventLoop;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.LinkQueue;
 import java.net.InetSocketAddress;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public final class Host {
   }
 
   /** Changes every external port, so that packets to the old ones are lost. */
-  public void rebind() {
+  public void changeExternalAddress() {
     rebindCount++;
   }
 
@@ -72,7 +72,7 @@ public final class Host {
   }
 
   /** Binds the socket of a new process, or with null closes the socket. */
-  public void bind(@Nullable SimulatedTransport transport) {
+  public void bindTransport(@Nullable SimulatedTransport transport) {
     this.transport = transport;
   }
 
@@ -103,14 +103,14 @@ public final class Host {
     }
   }
 
-  void receive(Packet packet) {
+  void receivePacket(Packet packet) {
     if (!packet.hasCrossedDownlink && !crossDownlink(packet)) {
       return;
     }
     if (transport == null) {
       packet.onLost(this, packet.ipBytes);
     } else if (transport.process.admitEvent(packet)) {
-      transport.receive(packet);
+      transport.receivePacket(packet);
     }
   }
 

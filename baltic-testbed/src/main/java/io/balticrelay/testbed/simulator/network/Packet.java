@@ -33,7 +33,7 @@ abstract class Packet extends Event {
 
   @Override
   protected void run() {
-    destination.receive(this);
+    destination.receivePacket(this);
   }
 
   /** Returns the number of datagrams that random loss can affect. */
@@ -42,7 +42,7 @@ abstract class Packet extends Event {
   }
 
   /** Runs on the destination, when the packet has reached its process. */
-  abstract void deliver(SimulatedTransport transport);
+  abstract void deliverPacket(SimulatedTransport transport);
 
   /** Runs on {@code host}, where {@code lostBytes} of the packet were lost. */
   void onLost(Host host, int lostBytes) {}

@@ -26,7 +26,7 @@ final class RelayTable {
     budget.setBytesPerSecond(BUDGET_BYTES_PER_SECOND);
   }
 
-  boolean open(long nonce) {
+  boolean openRelay(long nonce) {
     relays.values().removeIf(this::isExpired);
     if (relays.size() >= MAX_RELAY_COUNT && !relays.containsKey(nonce)) {
       return false;
@@ -39,7 +39,7 @@ final class RelayTable {
     relays.clear();
   }
 
-  void forward(Packet packet) {
+  void forwardPacket(Packet packet) {
     Relay relay = relays.get(packet.connectionId);
     Endpoint target = null;
     long nowMicros = host.loop.getTimeMicros();

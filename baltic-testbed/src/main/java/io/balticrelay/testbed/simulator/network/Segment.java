@@ -51,7 +51,7 @@ final class Segment extends Packet {
     return missingBytes;
   }
 
-  void transmit(long nowMicros) {
+  void transmitSegment(long nowMicros) {
     phase = Phase.DATA;
     ipBytes = missingBytes;
     sentTimeMicros = nowMicros;
@@ -74,7 +74,7 @@ final class Segment extends Packet {
   }
 
   @Override
-  void deliver(SimulatedTransport transport) {
+  void deliverPacket(SimulatedTransport transport) {
     SimulatedConnection target = phase == Phase.DATA ? receiver : sender;
     if (target.transport != transport || !target.acceptPacket(this)) {
       onLost(transport.host, ipBytes);

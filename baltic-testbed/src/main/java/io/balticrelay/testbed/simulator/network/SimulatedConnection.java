@@ -68,7 +68,7 @@ final class SimulatedConnection implements Connection {
     this.isKnownToListener = isDialer || expectedPeer != null;
   }
 
-  void start() {
+  void startHandshake() {
     if (isKnownToListener) {
       transport.process.schedule(0, this::sendFlight);
     }
@@ -101,7 +101,7 @@ final class SimulatedConnection implements Connection {
     SendLane lane = streamSender.getLane(laneIndex);
     lane.add(transport.tap.onSend(findPeer(), frame, frameBytes), frameBytes + FRAME_LENGTH_BYTES);
     if (lane.getQueuedBytes() > MAX_QUEUED_BYTES[laneIndex]) {
-      fail();
+      failConnection();
     } else {
       requestFlush();
     }
@@ -120,7 +120,7 @@ final class SimulatedConnection implements Connection {
   @Override
   public void close() {
     isKnownToListener = false;
-    fail();
+    failConnection();
   }
 
   /** Returns the peer, or null while it is unknown. */
@@ -141,14 +141,14 @@ final class SimulatedConnection implements Connection {
   }
 
   /** Ends the connection and tells the peer. */
-  void fail() {
+  void failConnection() {
     if (state == State.ESTABLISHED) {
       streamSender.sendQueuedBytes(Lane.CONTROL.ordinal() + 1);
     }
     if (state != State.CLOSED && remoteEnd != null) {
       path.send(new HandshakePacket(HandshakePacket.Type.CLOSE, this));
     }
-    terminate();
+    terminateConnection();
   }
 
   /** Returns whether the connection takes a segment or an acknowledgement. */
@@ -158,7 +158,7 @@ final class SimulatedConnection implements Connection {
       return false;
     }
     if (state == State.CONNECTING && !isDialer) {
-      establish();
+      establishConnection();
     }
     return state == State.ESTABLISHED;
   }
@@ -182,8 +182,8 @@ final class SimulatedConnection implements Connection {
         remoteEnd = sender;
         transport.process.scheduleMicros(FLIGHT_MICROS, this::finishHandshake);
       }
-      case FINISH -> establish();
-      case CLOSE -> terminate();
+      case FINISH -> establishConnection();
+      case CLOSE -> terminateConnection();
     }
   }
 
@@ -209,7 +209,7 @@ final class SimulatedConnection implements Connection {
         delayMillis,
         () -> {
           if (state == State.CONNECTING && remainingMillis <= delayMillis) {
-            fail();
+            failConnection();
           } else if (state == State.CONNECTING) {
             sendFlight();
             scheduleProbe(
@@ -222,11 +222,11 @@ final class SimulatedConnection implements Connection {
   private void finishHandshake() {
     if (state != State.CLOSED) {
       path.send(new HandshakePacket(HandshakePacket.Type.FINISH, this));
-      establish();
+      establishConnection();
     }
   }
 
-  private void establish() {
+  private void establishConnection() {
     if (state == State.CONNECTING) {
       state = State.ESTABLISHED;
       isKnownToListener = true;
@@ -241,7 +241,7 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void terminate() {
+  private void terminateConnection() {
     if (state != State.CLOSED) {
       state = State.CLOSED;
       transport.onTerminated(this, () -> isKnownToListener);

@@ -68,7 +68,7 @@ public final class SimulatedTransport implements Transport {
   public Connection dialContact(InetSocketAddress address) {
     tap.onConnectionEvent(null, () -> "dials contact " + address);
     NetworkPath path = new NetworkPath(host, List.of(address), true, false);
-    return add(new SimulatedConnection(this, host.random.nextLong(), true, null, path));
+    return addConnection(new SimulatedConnection(this, host.random.nextLong(), true, null, path));
   }
 
   @Override
@@ -77,14 +77,14 @@ public final class SimulatedTransport implements Transport {
     InetSocketAddress relay = ticket.relay();
     List<InetSocketAddress> addresses = relay == null ? ticket.addresses() : List.of(relay);
     NetworkPath path = new NetworkPath(host, addresses, ticket.isDialer(), relay != null);
-    return add(
+    return addConnection(
         new SimulatedConnection(this, ticket.nonce(), ticket.isDialer(), ticket.peer(), path));
   }
 
   @Override
   public boolean openRelay(long nonce) {
     tap.onConnectionEvent(null, () -> "relays nonce " + nonce);
-    return relayTable.open(nonce);
+    return relayTable.openRelay(nonce);
   }
 
   @Override
@@ -92,11 +92,11 @@ public final class SimulatedTransport implements Transport {
     relayTable.closeAll();
   }
 
-  void receive(Packet packet) {
+  void receivePacket(Packet packet) {
     if (packet.isForRelay) {
-      relayTable.forward(packet);
+      relayTable.forwardPacket(packet);
     } else {
-      packet.deliver(this);
+      packet.deliverPacket(this);
     }
   }
 
@@ -108,7 +108,8 @@ public final class SimulatedTransport implements Transport {
         && packet.type == HandshakePacket.Type.INITIAL
         && host.isPublic()) {
       NetworkPath path = new NetworkPath(host, List.of(), false, false);
-      connection = add(new SimulatedConnection(this, packet.connectionId, false, null, path));
+      connection =
+          addConnection(new SimulatedConnection(this, packet.connectionId, false, null, path));
     }
     if (connection != null && connection.isDialer != packet.sender.isDialer) {
       connection.onHandshakePacket(packet);
@@ -123,7 +124,7 @@ public final class SimulatedTransport implements Transport {
   }
 
   void onEstablished(SimulatedConnection connection) {
-    tap.onConnectionEvent(connection.getPeer(), () -> "connected " + describe(connection));
+    tap.onConnectionEvent(connection.getPeer(), () -> "connected " + describeEndpoint(connection));
     getListener().onConnected(connection);
   }
 
@@ -145,7 +146,7 @@ public final class SimulatedTransport implements Transport {
     boolean isClosedLocally = !isReported.getAsBoolean();
     tap.onConnectionEvent(
         connection.findPeer(),
-        () -> (isClosedLocally ? "closes " : "lost ") + describe(connection));
+        () -> (isClosedLocally ? "closes " : "lost ") + describeEndpoint(connection));
     process.schedule(
         0,
         () -> {
@@ -155,15 +156,15 @@ public final class SimulatedTransport implements Transport {
         });
   }
 
-  private static String describe(SimulatedConnection connection) {
+  private static String describeEndpoint(SimulatedConnection connection) {
     return (connection.expectedPeer == null ? "signaling " : "link ") + connection.id;
   }
 
-  private SimulatedConnection add(SimulatedConnection connection) {
+  private SimulatedConnection addConnection(SimulatedConnection connection) {
     if (connections.putIfAbsent(connection.id, connection) != null) {
       throw new IllegalArgumentException("nonce " + connection.id + " is already in use");
     }
-    connection.start();
+    connection.startHandshake();
     return connection;
   }
 

@@ -53,7 +53,7 @@ final class StreamSender {
         }
         inFlightBytes += ipBytes;
         new Segment(connection, laneIndex, lane.takeSequence(), lane.takeBytes(byteCount), ipBytes)
-            .transmit(getTimeMicros());
+            .transmitSegment(getTimeMicros());
       }
     }
   }
@@ -71,7 +71,7 @@ final class StreamSender {
         Segment lost = iterator.next();
         if (lost.sentTimeMicros <= segment.sentTimeMicros) {
           iterator.remove();
-          lost.transmit(nowMicros);
+          lost.transmitSegment(nowMicros);
         }
       }
       restartProbeTimer();
@@ -104,10 +104,10 @@ final class StreamSender {
   private void sendProbe() {
     probeTimer = null;
     if (2 * getBackoffMicros() > IDLE_TIMEOUT_MICROS) {
-      connection.fail();
+      connection.failConnection();
     } else if (connection.isEstablished()) {
       probeCount++;
-      lostSegments.remove(0).transmit(getTimeMicros());
+      lostSegments.remove(0).transmitSegment(getTimeMicros());
     }
   }
 

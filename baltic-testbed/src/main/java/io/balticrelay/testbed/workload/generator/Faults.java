@@ -31,7 +31,8 @@ final class Faults {
               0.3, member -> script.isActive(member) && isContact(member) == isContact));
     }
     leaving.forEach(
-        member -> script.schedule(random.nextDouble(seconds), () -> script.dropDevice(member)));
+        member ->
+            script.scheduleAction(random.nextDouble(seconds), () -> script.dropDevice(member)));
     returnPhones(leaving.size(), seconds);
   }
 
@@ -60,7 +61,7 @@ final class Faults {
     List<Integer> group =
         IntStream.range(0, population.getMembers().size() * 3 / 10).boxed().toList();
     script.addEvent(new Event.Partition(script.getNowMicros(), List.of(group)));
-    script.schedule(seconds, () -> script.addEvent(new Event.Heal(script.getNowMicros())));
+    script.scheduleAction(seconds, () -> script.addEvent(new Event.Heal(script.getNowMicros())));
   }
 
   void killContacts(double seconds) {
@@ -73,7 +74,7 @@ final class Faults {
   void pauseDevices(double seconds) {
     for (Member member : population.drawMembers(0.05, script::isActive)) {
       script.addEvent(new Event.Pause(script.getNowMicros(), member.index));
-      script.schedule(
+      script.scheduleAction(
           random.nextDouble(seconds),
           () -> {
             if (script.getState(member).isPaused()) {
@@ -87,7 +88,7 @@ final class Faults {
   void rebindDevices(double seconds) {
     for (Member member :
         population.drawMembers(0.1, each -> script.isActive(each) && !isContact(each))) {
-      script.schedule(
+      script.scheduleAction(
           random.nextDouble(seconds),
           () -> script.addEvent(new Event.Rebind(script.getNowMicros(), member.index)));
     }
@@ -103,7 +104,7 @@ final class Faults {
         if (disk == Event.Disk.SNAPSHOT) {
           script.addEvent(new Event.Snapshot(script.getNowMicros(), member.index));
         }
-        script.schedule(
+        script.scheduleAction(
             seconds, () -> script.interruptDevice(member, Event.OfflineMode.KILL, 5, disk));
       }
     }
@@ -116,7 +117,7 @@ final class Faults {
       script.interruptDevice(member, Event.OfflineMode.GRACEFUL, seconds, Event.Disk.INTACT);
       random
           .doubles(5, 0, seconds)
-          .forEach(delay -> script.schedule(delay, () -> script.addPost(member, channel)));
+          .forEach(delay -> script.scheduleAction(delay, () -> script.addPost(member, channel)));
     }
   }
 
@@ -145,7 +146,7 @@ final class Faults {
         .limit(count)
         .forEach(
             member ->
-                script.schedule(
+                script.scheduleAction(
                     random.nextDouble(seconds),
                     () -> script.bringOnline(member, Event.Disk.INTACT)));
   }

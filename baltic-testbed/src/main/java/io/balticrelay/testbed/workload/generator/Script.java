@@ -33,7 +33,7 @@ final class Script {
   }
 
   /** Runs {@code body} after a delay, rounded to milliseconds, unless the run has ended by then. */
-  void schedule(double delaySeconds, Runnable body) {
+  void scheduleAction(double delaySeconds, Runnable body) {
     long time = nowMicros + Math.round(delaySeconds * 1_000) * 1_000;
     if (time < durationMicros) {
       actions.add(new Action(time, actionCount++, body));
@@ -42,7 +42,7 @@ final class Script {
 
   /** Repeats {@code body} as a Poisson process. */
   void repeatAction(double timesPerSecond, Runnable body) {
-    schedule(
+    scheduleAction(
         -Math.log(1 - random.nextDouble()) / timesPerSecond,
         () -> {
           body.run();
@@ -110,7 +110,7 @@ final class Script {
     boolean wasOnline = getState(member).isOnline();
     takeOffline(member, mode);
     if (wasOnline) {
-      schedule(absenceSeconds, () -> bringOnline(member, disk));
+      scheduleAction(absenceSeconds, () -> bringOnline(member, disk));
     }
   }
 }

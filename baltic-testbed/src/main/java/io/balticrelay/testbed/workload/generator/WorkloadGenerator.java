@@ -49,7 +49,7 @@ public final class WorkloadGenerator {
   }
 
   /** Generates the {@link Scenario} {@code name}. */
-  public static Workload generate(String name, GeneratorOptions options) {
+  public static Workload generateWorkload(String name, GeneratorOptions options) {
     WorkloadGenerator generator = new WorkloadGenerator(Scenario.fromName(name), options);
     generator.planScenario();
     return generator.buildWorkload();
@@ -212,7 +212,7 @@ public final class WorkloadGenerator {
     Faults faults = new Faults(population, script, random);
     steps.forEach(
         step ->
-            script.schedule(
+            script.scheduleAction(
                 Micros.toSeconds(step.phase().startMicros()),
                 () -> step.action().accept(faults, script)));
     script.runActions();
@@ -236,9 +236,9 @@ public final class WorkloadGenerator {
         start < durationSeconds;
         start += Population.CYCLE_SECONDS) {
       if (start > 0) {
-        script.schedule(start, () -> script.bringOnline(phone, Event.Disk.INTACT));
+        script.scheduleAction(start, () -> script.bringOnline(phone, Event.Disk.INTACT));
       }
-      script.schedule(start + Population.SESSION_SECONDS, () -> script.dropDevice(phone));
+      script.scheduleAction(start + Population.SESSION_SECONDS, () -> script.dropDevice(phone));
     }
   }
 }

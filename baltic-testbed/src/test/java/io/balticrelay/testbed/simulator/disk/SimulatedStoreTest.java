@@ -107,7 +107,7 @@ class SimulatedStoreTest {
       for (int sequence = 2; sequence <= 4; sequence++) {
         copyRange(source, sequence, sequence);
       }
-      disk.crash(random);
+      disk.discardUnsyncedWrites(random);
       survivingCounts.add(log.getMessageCount());
       assertThat(log.getHeads().get(0).sequence()).isEqualTo(log.getMessageCount());
     }
@@ -148,8 +148,8 @@ class SimulatedStoreTest {
     Hash hash = Hash.ZERO;
     for (int index = 0; index < postIds.length; index++) {
       VerifiedRange range =
-          authenticator.sign(CHANNEL, index + 1, hash, archive.createPost(postIds[index], 10));
-      source.append(range);
+          authenticator.signPost(CHANNEL, index + 1, hash, archive.createPost(postIds[index], 10));
+      source.appendRange(range);
       hash = range.getLastHash();
     }
     return source;
@@ -158,9 +158,9 @@ class SimulatedStoreTest {
   private ChannelLog.AppendResult copyRange(ChannelLog source, long first, long last) {
     List<VerifiedRange> verified = new ArrayList<>();
     MessageRange range = source.read(source.getHeads().get(0), first, last, 1000);
-    authenticator.verify(CHANNEL, range, credential, verified::add);
+    authenticator.verifyRange(CHANNEL, range, credential, verified::add);
     runEvents();
-    return log.append(verified.get(0));
+    return log.appendRange(verified.get(0));
   }
 
   private void syncStore() {

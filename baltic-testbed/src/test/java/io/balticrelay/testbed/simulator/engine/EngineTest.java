@@ -47,11 +47,11 @@ class EngineTest {
       process.schedule(10, () -> times.add(process.getTimeMillis()));
       process.schedule(900, () -> times.add(process.getTimeMillis()));
 
-      process.pause();
+      process.pauseProcess();
       engine.runUntil(500_000, () -> {});
-      process.resume();
+      process.resumeProcess();
       engine.runUntil(600_000, () -> {});
-      process.kill();
+      process.killProcess();
       engine.runUntil(1_000_000, () -> {});
 
       assertThat(times).containsExactly(7500L);

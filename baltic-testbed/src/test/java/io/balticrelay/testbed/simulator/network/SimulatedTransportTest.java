@@ -142,11 +142,11 @@ class SimulatedTransportTest {
     receiver.host.setReachable(false);
     runFor(2000);
     receiver.host.setReachable(true);
-    receiver.process.pause();
+    receiver.process.pauseProcess();
     int countBeforePause = receiver.frames.size();
     runFor(3000);
     assertThat(receiver.frames).hasSize(countBeforePause).hasSizeLessThan(100);
-    receiver.process.resume();
+    receiver.process.resumeProcess();
     runFor(20_000);
 
     assertThat(receiver.frames)
@@ -160,7 +160,7 @@ class SimulatedTransportTest {
     TestPeer peer = addPeer(NatType.CONE, LAPTOP);
     Connection link = openLink(mobile, peer, false);
 
-    mobile.host.rebind();
+    mobile.host.changeExternalAddress();
     link.send(new TestFrame(Lane.CONTROL, 0, 10));
     mobile.connections.get(0).send(new TestFrame(Lane.CONTROL, 0, 10));
     runFor(2000);

@@ -43,7 +43,7 @@ final class TestPeer implements Transport.Listener, TrafficTap {
     process = new VirtualProcess(host.loop, 0);
     transport = new SimulatedTransport(host, process, new MemberId(host.index), this);
     transport.setListener(this);
-    host.bind(transport);
+    host.bindTransport(transport);
   }
 
   @Override

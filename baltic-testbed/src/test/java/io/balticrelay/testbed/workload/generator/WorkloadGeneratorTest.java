@@ -29,17 +29,17 @@ class WorkloadGeneratorTest {
             GeneratorOptions.of(20, 1),
             GeneratorOptions.of(23, 2).withDurationSeconds(7),
             GeneratorOptions.of(300, 3))) {
-      WorkloadWriter.write(
-          WorkloadGenerator.generate(scenario.getName(), options),
+      WorkloadWriter.writeWorkload(
+          WorkloadGenerator.generateWorkload(scenario.getName(), options),
           directory.resolve("workload.jsonl"));
       assertThat(WorkloadReader.read(directory.resolve("workload.jsonl")).getEvents())
-          .isEqualTo(WorkloadGenerator.generate(scenario.getName(), options).getEvents());
+          .isEqualTo(WorkloadGenerator.generateWorkload(scenario.getName(), options).getEvents());
     }
   }
 
   @Test
   void steadyHasTheStatedPopulationAndRates() {
-    Workload workload = WorkloadGenerator.generate("steady", GeneratorOptions.of(4_000, 1));
+    Workload workload = WorkloadGenerator.generateWorkload("steady", GeneratorOptions.of(4_000, 1));
     assertThat(workload.getChannelNames()).hasSize(10);
     assertThat(workload.getPublicDevices())
         .hasSize(40)
@@ -66,7 +66,8 @@ class WorkloadGeneratorTest {
 
   @Test
   void overnightPhonesMissEightHoursOfThreeChannels() {
-    Workload workload = WorkloadGenerator.generate("overnight", GeneratorOptions.of(500, 1));
+    Workload workload =
+        WorkloadGenerator.generateWorkload("overnight", GeneratorOptions.of(500, 1));
     assertThat(workload.getDevices())
         .filteredOn(device -> device.syncedUntilMicros() == -28_800 * Micros.SECOND)
         .map(
@@ -80,7 +81,8 @@ class WorkloadGeneratorTest {
 
   @Test
   void churnRemoves30PercentOfTheContacts() {
-    Workload workload = WorkloadGenerator.generate("churn30", GeneratorOptions.of(1_000, 1));
+    Workload workload =
+        WorkloadGenerator.generateWorkload("churn30", GeneratorOptions.of(1_000, 1));
     assertThat(workload.getPublicDevices())
         .filteredOn(
             device ->
