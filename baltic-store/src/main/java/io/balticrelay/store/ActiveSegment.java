@@ -11,14 +11,20 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * A log's last segment and its index file. A record enters the index file only when it is durable,
- * so an indexed record that fails its checksum is damaged, never torn. The index file itself needs
- * no sync: recovery rebuilds its missing end from the segment.
+ * so an indexed record that fails its checksum is damaged, never torn. Recovery rebuilds the index
+ * file's missing end from the segment, so its rare syncs only bound the duration of a restart.
  */
 final class ActiveSegment implements Closeable {
+  /** The limit on the records that recovery must read because a power loss has cut the index. */
+  private static final int MAX_RESCANNED_BYTES = 2 << 20;
+
   private final long startPosition;
   private final AppendFile records;
   private final AppendFile index;
   private final Queue<IndexEntry> unwrittenEntries = new ConcurrentLinkedQueue<>();
+
+  /** The size of the records at the last sync of the index file. Guarded by this. */
+  private long sizeAtIndexSync;
 
   /** Continues after the {@code indexedBytes} of records that the index file describes. */
   ActiveSegment(
@@ -38,7 +44,13 @@ final class ActiveSegment implements Closeable {
     records =
         new AppendFile(disk, directory.getSegmentPath(startPosition), parents, size, indexedBytes);
     index =
-        new AppendFile(disk, directory.getIndexPath(startPosition), List.of(), indexFileBytes, 0);
+        new AppendFile(
+            disk,
+            directory.getIndexPath(startPosition),
+            List.of(directory.getPath()),
+            indexFileBytes,
+            0);
+    sizeAtIndexSync = size;
     unwrittenEntries.addAll(unindexedRecords);
   }
 
@@ -80,6 +92,9 @@ final class ActiveSegment implements Closeable {
       for (int removedCount = 0; removedCount < entryCount; removedCount++) {
         unwrittenEntries.remove();
       }
+      if (targetSize - sizeAtIndexSync >= MAX_RESCANNED_BYTES) {
+        syncIndex(targetSize);
+      }
     }
   }
 
@@ -93,6 +108,15 @@ final class ActiveSegment implements Closeable {
   public synchronized void close() throws IOException {
     try (index) {
       records.close();
+    }
+  }
+
+  private void syncIndex(long indexedBytes) {
+    sizeAtIndexSync = indexedBytes;
+    try {
+      index.syncPrefix(index.getSize());
+    } catch (IOException expected) {
+      // The records are durable. The index file takes no more entries, and recovery rebuilds it.
     }
   }
 

@@ -114,7 +114,7 @@ final class Feed {
       int count = isAfterDamage ? 0 : branch.getAvailableCount();
       if (parent == null || parent.getLastAvailableSequence() >= forkSequence) {
         while (forkSequence + count < branch.getLastSequence()
-            && !slots.getLocation(branch.getSlot(forkSequence + count + 1)).isDamaged()) {
+            && !slots.isDamaged(branch.getSlot(forkSequence + count + 1))) {
           count++;
         }
       }

@@ -10,6 +10,7 @@ final class MessageSlots {
   private final MessageTable delivered = new MessageTable();
   private final MessageTable repeated = new MessageTable();
   private long payloadBytes;
+  private boolean hasHadDamage;
 
   int getDeliveredCount() {
     return delivered.getSize();
@@ -30,6 +31,7 @@ final class MessageSlots {
   /** Returns the new slot. */
   int addLocation(MessageLocation location, MemberId author, boolean isDelivered) {
     payloadBytes += location.payloadBytes();
+    hasHadDamage |= location.isDamaged();
     return isDelivered
         ? delivered.addLocation(location, author)
         : ~repeated.addLocation(location, author);
@@ -39,7 +41,13 @@ final class MessageSlots {
     return slot >= 0 ? delivered.getLocation(slot) : repeated.getLocation(~slot);
   }
 
+  /** Avoids the lookup in an undamaged log, where it would be a cache miss for each message. */
+  boolean isDamaged(int slot) {
+    return hasHadDamage && getLocation(slot).isDamaged();
+  }
+
   void setLocation(int slot, MessageLocation location) {
+    hasHadDamage |= location.isDamaged();
     if (slot >= 0) {
       delivered.setLocation(slot, location);
     } else {

@@ -150,6 +150,22 @@ class DiskStoreTest {
   }
 
   @Test
+  void syncsIndexOnceMuchWouldBeRescanned() throws IOException {
+    List<TestMessage> messages = TestMessage.createChain(BOB, null, 1, 40, 60_000);
+    try (TestStore large = new TestStore(directory.resolve("large"))) {
+      Path largeIndex = large.listSegments().getIndexPath(0);
+      messages.subList(0, 20).forEach(message -> large.appendChain(List.of(message)));
+      large.syncStore();
+      assertThat(large.disk.syncedSizes).doesNotContainKey(largeIndex);
+
+      messages.subList(20, 40).forEach(message -> large.appendChain(List.of(message)));
+      large.syncStore();
+
+      assertThat(large.disk.syncedSizes).containsEntry(largeIndex, Files.size(largeIndex));
+    }
+  }
+
+  @Test
   void storesLargestRange() throws IOException {
     List<TestMessage> largest = TestMessage.createChain(BOB, null, 1, 1024, 128);
     store.appendChain(largest);
