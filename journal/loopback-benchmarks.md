@@ -83,3 +83,24 @@ I first blamed the outbox's compaction for the first gap, but a memory file syst
 166/s). Reading ahead did not speed up HTTP (50,000 to 69,000 messages/s before, 47,000 to 68,000 after). It remains
 the largest gap: at 64 KiB it has a fifth of the library's rate, probably because C1 has no Base64 intrinsic.
 `post --lines` at 64 KiB did not gain either (180 to 208/s before, 166 to 197/s after).
+
+### Base64, and a client that was the limit
+
+A profile confirmed the guess: Base64 was 47% of the HTTP thread at 1 KB and most of it at 64 KiB, about 200 MB/s. Two
+changes followed: a batch is encoded on all cores, and a raw format has no Base64 at all. The first result was poor, 2,033
+and 3,838 messages/s at 64 KiB, because the benchmark's `HttpClient` was itself the limit. It now reads through a blocking
+connection, so **these rates are not comparable with the tables above**. Five cores, a host load of 30 to 45, thousands/s:
+
+| Payload | Library | JSON, one thread | JSON, all cores | Raw |
+| --- | --- | --- | --- | --- |
+| 1 KB, 100,000 messages | 215, 225 | 107 | 131, 133 | 193, 201 |
+| 64 KiB, 4,000 messages | 14.5, 17.8 | 3.6 | 4.2, 4.0 | 12.4, 11.1 |
+
+Batches of 512 KiB that end at a record's end also raised the library's own rate (node-cpu.md).
+
+## The warm catch-up, second attempt
+
+Under a load of 30 it took 1.33 s, and NATS 1.01 s on the same cores. The source's protocol thread needed 1.44 s for each
+catch-up, of which 0.62 s was reads: 5 µs for each message, mostly cache misses in the page cache's tree, in the copy and
+in the index. The receiver's needed 1.19 s, of which 0.23 s was the store. So even free reads would gain 17%. Reading a
+range on several threads could approach that on loopback, and would cost CPU time everywhere else; I did not build it.
