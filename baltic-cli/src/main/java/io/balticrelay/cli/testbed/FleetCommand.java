@@ -1,6 +1,7 @@
 package io.balticrelay.cli.testbed;
 
 import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.testbed.firewall.Firewall;
 import io.balticrelay.testbed.fleet.FleetOptions;
 import io.balticrelay.testbed.fleet.FleetReport;
 import io.balticrelay.testbed.fleet.FleetRun;
@@ -104,6 +105,16 @@ public final class FleetCommand {
                 + " with --hosts.")
     private @Nullable Integer firstPort;
 
+    // A higher MTU saves the machines' CPU time (journal/link-emulation.md), but a network without
+    // jumbo frames would fragment or drop the datagrams.
+    @Option(
+        names = "--mtu",
+        paramLabel = "BYTES",
+        description =
+            "The MTU between the machines. Above the default of ${DEFAULT-VALUE}, bursts of the"
+                + " nodes' packets share datagrams.")
+    private int mtuBytes = Firewall.DEFAULT_MTU_BYTES;
+
     @Option(
         names = "--warm-up-s",
         paramLabel = "SECONDS",
@@ -128,6 +139,7 @@ public final class FleetCommand {
               recordFile,
               nodesPerProcess,
               firstPort,
+              mtuBytes,
               warmUpSeconds == null ? null : Duration.ofSeconds(warmUpSeconds),
               isTraced,
               readSharding());

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * settings and counters, which any thread may use; {@link #createHandler} applies them.
  */
 public final class Firewall {
+  public static final int DEFAULT_MTU_BYTES = 1500;
+
   private static final int EPHEMERAL_PORT_COUNT = 256;
   private static final int MAX_PORT = 65_535;
 
@@ -26,6 +28,7 @@ public final class Firewall {
   final AtomicLong sentBytes = new AtomicLong();
   final AtomicLong receivedBytes = new AtomicLong();
   volatile AccessLink link = AccessLink.IDEAL;
+  volatile int mtuBytes = DEFAULT_MTU_BYTES;
   volatile @Nullable TicketGate gate;
   volatile @Nullable EventLoop eventLoop;
   private volatile boolean isSilent;
@@ -65,9 +68,20 @@ public final class Firewall {
     return Objects.requireNonNull(eventLoop, "no socket has used this firewall yet");
   }
 
-  /** A link with a delay needs a firewall at every peer, since the receiver applies the delay. */
+  /**
+   * A link with a delay or an upload rate needs a firewall at every peer, since the receiver
+   * applies the delay.
+   */
   public void setLink(AccessLink link) {
     this.link = link;
+  }
+
+  /**
+   * Sets the real network's MTU, before the socket is bound. The node's packets keep their size,
+   * but a burst crosses that network in fewer datagrams.
+   */
+  public void setMtuBytes(int mtuBytes) {
+    this.mtuBytes = mtuBytes;
   }
 
   /** Drops all packets in both directions, or stops doing so. */

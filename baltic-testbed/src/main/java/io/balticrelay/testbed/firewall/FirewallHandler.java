@@ -1,8 +1,7 @@
 package io.balticrelay.testbed.firewall;
 
-import io.balticrelay.testbed.workload.LinkQueue;
-import java.net.Inet6Address;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.LinkQueue;
 import io.balticrelay.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -13,6 +12,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DatagramPacket;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /** Passes one socket's packets over the access link and through the NAT, which is outermost. */
@@ -36,6 +35,7 @@ final class FirewallHandler extends ChannelDuplexHandler {
   private final List<ChannelOutboundInvoker> socketsToFlush = new ArrayList<>();
   private final LinkQueue uplink = new LinkQueue();
   private ChannelHandlerContext context;
+  private PacketBundler bundler;
   private Downlink downlink;
   private boolean hasDeliveredPacket;
 
@@ -49,6 +49,9 @@ final class FirewallHandler extends ChannelDuplexHandler {
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
     firewall.eventLoop = context.channel().eventLoop();
+    bundler =
+        new PacketBundler(
+            context.alloc(), firewall.mtuBytes - IPV6_UDP_HEADER_BYTES, this::sendThroughNat);
     downlink = new Downlink(context.executor(), this::deliverPacket, this::completeDelivery);
   }
 
@@ -59,6 +62,7 @@ final class FirewallHandler extends ChannelDuplexHandler {
 
   @Override
   public void close(ChannelHandlerContext context, ChannelPromise promise) {
+    flush(context);
     externalSockets.values().forEach(binding -> binding.channel().close());
     context.close(promise);
   }
@@ -83,8 +87,14 @@ final class FirewallHandler extends ChannelDuplexHandler {
       return;
     }
     firewall.sentBytes.addAndGet(ipBytes);
-    double delayMillis = (departureMicros - nowMicros) / 1e3 + link.delayMillis();
-    sendThroughNat(DelayHeader.prepend(context.alloc(), packet, delayMillis));
+    int delayMicros = (int) (departureMicros - nowMicros + link.delayMillis() * 1e3);
+    if (isLost()) {
+      packet.release();
+    } else if (delayMicros == 0) {
+      sendThroughNat(packet);
+    } else {
+      bundler.addPacket(packet, delayMicros);
+    }
   }
 
   private static int getIpBytes(DatagramPacket packet, InetSocketAddress remote) {
@@ -95,15 +105,16 @@ final class FirewallHandler extends ChannelDuplexHandler {
 
   @Override
   public void flush(ChannelHandlerContext context) {
-    flushSockets();
+    bundler.sendBundle();
+    while (!socketsToFlush.isEmpty()) {
+      socketsToFlush.remove(socketsToFlush.size() - 1).flush();
+    }
   }
 
   private void sendThroughNat(DatagramPacket packet) {
     nat.setRebindCount(firewall.rebindCount.get());
     int portIndex = nat.mapOutbound(packet.recipient(), System.nanoTime());
-    if (isLost()) {
-      packet.release();
-    } else if (portIndex == 0) {
+    if (portIndex == 0) {
       writeToSocket(context, packet);
     } else {
       ChannelFuture binding = externalSockets.computeIfAbsent(portIndex, this::bindExternalSocket);
@@ -165,12 +176,6 @@ final class FirewallHandler extends ChannelDuplexHandler {
     }
   }
 
-  private void flushSockets() {
-    while (!socketsToFlush.isEmpty()) {
-      socketsToFlush.remove(socketsToFlush.size() - 1).flush();
-    }
-  }
-
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     receiveThroughNat((DatagramPacket) message, 0);
@@ -181,26 +186,31 @@ final class FirewallHandler extends ChannelDuplexHandler {
     completeDelivery();
   }
 
-  private void receiveThroughNat(DatagramPacket packet, int portIndex) {
+  private void receiveThroughNat(DatagramPacket datagram, int portIndex) {
     nat.setRebindCount(firewall.rebindCount.get());
-    if (!firewall.isReachable(packet.sender())
-        || !nat.acceptsInbound(packet.sender(), portIndex, System.nanoTime())
-        || isLost()) {
+    if (!firewall.isReachable(datagram.sender())
+        || !nat.acceptsInbound(datagram.sender(), portIndex, System.nanoTime())) {
+      datagram.release();
+    } else if (PacketBundler.isBundle(datagram.content())) {
+      PacketBundler.splitBundle(copyAndRelease(datagram), this::receivePacket);
+    } else if (isIdeal(firewall.link)) {
+      deliverPacket(datagram, getIpBytes(datagram, datagram.sender()));
+    } else {
+      receivePacket(copyAndRelease(datagram), 0);
+    }
+  }
+
+  private void receivePacket(DatagramPacket packet, int senderDelayMicros) {
+    if (isLost()) {
       packet.release();
       return;
     }
     AccessLink link = firewall.link;
-    double delayMillis = link.delayMillis() + DelayHeader.readDelayMillis(packet.content());
-    int ipBytes = getIpBytes(packet, packet.sender());
-    if (delayMillis == 0 && link.downMbitPerSecond() == AccessLink.NO_CAP) {
-      deliverPacket(packet, ipBytes);
-    } else {
-      downlink.offerPacket(
-          copyAndRelease(packet),
-          ipBytes,
-          (long) (delayMillis * 1e3),
-          link.getDownBytesPerSecond());
-    }
+    downlink.offerPacket(
+        packet,
+        getIpBytes(packet, packet.sender()),
+        senderDelayMicros + (long) (link.delayMillis() * 1e3),
+        link.getDownBytesPerSecond());
   }
 
   /** A queued packet must not keep the socket's whole 64 KiB read buffer. */
@@ -222,6 +232,13 @@ final class FirewallHandler extends ChannelDuplexHandler {
       hasDeliveredPacket = false;
       context.fireChannelReadComplete();
     }
+  }
+
+  /** The record's own {@code equals} would cost start-up time. */
+  private static boolean isIdeal(AccessLink link) {
+    return link.delayMillis() == 0
+        && link.lossPercent() == 0
+        && link.downMbitPerSecond() == AccessLink.NO_CAP;
   }
 
   private boolean isLost() {

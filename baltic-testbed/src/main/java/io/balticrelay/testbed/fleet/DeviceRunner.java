@@ -20,6 +20,7 @@ final class DeviceRunner {
   private final Workload workload;
   private final Device device;
   private final FleetLayout layout;
+  private final int mtuBytes;
   private final DataDirectory data;
   private final NodeHost host;
   private final ClientState client;
@@ -47,6 +48,7 @@ final class DeviceRunner {
       long executedUntilMicros) {
     workload = plan.workload();
     layout = plan.layout();
+    mtuBytes = plan.mtuBytes();
     device = workload.getDevices().get(index);
     this.data = data;
     this.host = host;
@@ -166,6 +168,7 @@ final class DeviceRunner {
         new Command.Start(
             data.getDeviceDirectory(index),
             layout.getListenBlock(index),
+            mtuBytes,
             device.natType(),
             layout.getBlocks(contacts).stream().map(block -> block.firstAddress()).toList(),
             link,

@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.fleet;
 
+import io.balticrelay.testbed.firewall.Firewall;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     does, which is deleted after the run
  * @param recordFile the shard's record, or null for one in the data directory
  * @param firstPort the start of each machine's port range, or null for the default
+ * @param mtuBytes the MTU of the real network between the nodes
  * @param warmUp the time from the first process start to {@code t} = 0, or null for the default
  * @param isTraced whether to write every observation as text
  * @param sharding null for a run on this machine alone
@@ -23,13 +25,21 @@ public record FleetOptions(
     @Nullable Path recordFile,
     int nodesPerProcess,
     @Nullable Integer firstPort,
+    int mtuBytes,
     @Nullable Duration warmUp,
     boolean isTraced,
     @Nullable Sharding sharding) {
+  private static final int MAX_MTU_BYTES = 65_535;
+
   public FleetOptions {
     if (nodesPerProcess < 1) {
       throw new IllegalArgumentException(
           "the number of nodes per process must be positive, got " + nodesPerProcess);
+    }
+    if (mtuBytes < Firewall.DEFAULT_MTU_BYTES || mtuBytes > MAX_MTU_BYTES) {
+      throw new IllegalArgumentException(
+          "the MTU must be from %d to %d bytes, got %d"
+              .formatted(Firewall.DEFAULT_MTU_BYTES, MAX_MTU_BYTES, mtuBytes));
     }
     if (warmUp != null && warmUp.isNegative()) {
       throw new IllegalArgumentException(
@@ -39,7 +49,8 @@ public record FleetOptions(
 
   /** Returns the options of a run on this machine with one process per node. */
   public static FleetOptions createLocal(Path outputDirectory, @Nullable Duration warmUp) {
-    return new FleetOptions(outputDirectory, null, null, 1, null, warmUp, false, null);
+    return new FleetOptions(
+        outputDirectory, null, null, 1, null, Firewall.DEFAULT_MTU_BYTES, warmUp, false, null);
   }
 
   /**

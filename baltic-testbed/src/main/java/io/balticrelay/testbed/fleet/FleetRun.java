@@ -69,11 +69,15 @@ public final class FleetRun implements Closeable {
       return new ShardPlan(
           workload,
           new FleetLayout(workload, List.of(InetAddress.getLoopbackAddress()), firstPort),
-          0);
+          0,
+          options.mtuBytes());
     }
     int port = Objects.requireNonNullElse(firstPort, DEFAULT_FIRST_PORT);
     return new ShardPlan(
-        workload, new FleetLayout(workload, sharding.hosts(), port), sharding.shardIndex());
+        workload,
+        new FleetLayout(workload, sharding.hosts(), port),
+        sharding.shardIndex(),
+        options.mtuBytes());
   }
 
   /** Writes the devices' identities and history, which a later run then finds ready. */

@@ -19,7 +19,8 @@ import java.util.List;
 final class ShardBalancer {
   private static final int PERIOD_COUNT = 48;
 
-  // Relative CPU use while online; see journal/fleet-scale.md.
+  // Relative CPU use of a process; see journal/fleet-scale.md.
+  private static final int OFFLINE_LOAD = 1;
   private static final int PHONE_LOAD = 2;
   private static final int LAPTOP_LOAD = 4;
   private static final int CONTACT_LOAD = 14;
@@ -84,7 +85,7 @@ final class ShardBalancer {
     long syncedUntilMicros = device.syncedUntilMicros();
     for (DeviceState state : workload.computeStates(device.index())) {
       int period = (int) (Math.max(0, state.startMicros()) / periodMicros);
-      int load = state.isOnline() ? onlineLoad : 0;
+      int load = state.isOnline() ? onlineLoad : state.isRunning() ? OFFLINE_LOAD : 0;
       loadByPeriod[period] = Math.max(loadByPeriod[period], load);
       Arrays.fill(loadByPeriod, period + 1, PERIOD_COUNT, load);
       if (wasOnline) {

@@ -4,7 +4,7 @@ import io.balticrelay.testbed.workload.Workload;
 import java.util.List;
 
 /** The part of a workload that one shard runs. */
-record ShardPlan(Workload workload, FleetLayout layout, int shardIndex) {
+record ShardPlan(Workload workload, FleetLayout layout, int shardIndex, int mtuBytes) {
   /** Returns the devices that the shard checks. */
   List<Integer> getDevices() {
     return layout.getDevices(shardIndex);

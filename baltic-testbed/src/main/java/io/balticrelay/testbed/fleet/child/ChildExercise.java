@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.fleet.child;
 
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.firewall.Firewall;
 import io.balticrelay.testbed.workload.AccessLink;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,6 +22,7 @@ public final class ChildExercise {
         new Command.Start(
             dataDirectory,
             new PortBlock(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), PORT_COUNT),
+            Firewall.DEFAULT_MTU_BYTES,
             NatType.CONE,
             List.of(contact),
             AccessLink.IDEAL,

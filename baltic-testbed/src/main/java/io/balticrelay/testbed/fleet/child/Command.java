@@ -22,6 +22,7 @@ public sealed interface Command {
   record Start(
       Path dataDirectory,
       PortBlock ports,
+      int mtuBytes,
       NatType natType,
       List<InetSocketAddress> contacts,
       AccessLink link,

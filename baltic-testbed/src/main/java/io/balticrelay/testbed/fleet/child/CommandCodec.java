@@ -75,6 +75,7 @@ public final class CommandCodec {
     output.writeUTF(start.dataDirectory().toString());
     writeAddress(start.ports().firstAddress(), output);
     output.writeInt(start.ports().portCount());
+    output.writeInt(start.mtuBytes());
     output.writeUTF(start.natType().name());
     writeLink(start.link(), output);
     output.writeBoolean(start.isConnected());
@@ -93,6 +94,7 @@ public final class CommandCodec {
     return new Command.Start(
         Path.of(input.readUTF()),
         new PortBlock(readAddress(input), input.readInt()),
+        input.readInt(),
         NatType.valueOf(input.readUTF()),
         contacts,
         readLink(input),

@@ -51,6 +51,7 @@ final class DeviceClient {
             NatBehavior.valueOf(start.natType().name()),
             address.getPort(),
             start.ports().portCount());
+    firewall.setMtuBytes(start.mtuBytes());
     firewall.setLink(start.link());
     firewall.setSilent(start.isSilent());
     setPartition(start.reachable());
