@@ -52,6 +52,12 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
   }
 
   @Override
+  public void onDigestFailed(ChannelId channel, RuntimeException failure) {
+    LoggerFactory.getLogger(BalticNode.class)
+        .warn("the digest of channel {} failed", followedChannels.findName(channel), failure);
+  }
+
+  @Override
   public void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {
     String name = followedChannels.findName(channel);
     if (name != null) {

@@ -93,7 +93,13 @@ final class ChannelSession implements Publisher.Host {
   }
 
   void setDigest(@Nullable Digest digest) {
-    digestExchange = digest == null ? null : new DigestExchange(channel, digest);
+    digestExchange =
+        digest == null
+            ? null
+            : new DigestExchange(
+                channel,
+                digest,
+                failure -> shared.listener().onDigestFailed(channel.getId(), failure));
     if (digestExchange != null) {
       digestExchange.queryPeers();
     }
@@ -142,6 +148,7 @@ final class ChannelSession implements Publisher.Host {
   void closePeer(Link link) {
     ChannelPeer peer = channel.findPeer(link);
     if (peer != null) {
+      tracker.onPeerRemoved();
       channel.removePeer(peer);
       tree.onPeerRemoved(peer);
       broadcaster.removePeer(peer);

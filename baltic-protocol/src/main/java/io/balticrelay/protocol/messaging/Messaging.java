@@ -72,5 +72,8 @@ public interface Messaging {
     default void onSaved(ChannelId channel, long postId, List<MemberId> holders) {}
 
     default void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {}
+
+    /** Reports the first failure of an attached digest. Later ones are only counted. */
+    default void onDigestFailed(ChannelId channel, RuntimeException failure) {}
   }
 }

@@ -19,6 +19,9 @@ public final class CatchUpTracker {
   /** How long to wait for further carriers if no peer is caught up itself. */
   private static final int SETTLE_MILLIS = 1_000;
 
+  /** How long to wait for a backlog whose sources are gone. Their digests were unsigned. */
+  private static final int LOST_BACKLOG_MILLIS = 300_000;
+
   /** A backlog that takes longer at the present rate is worth a further source. */
   private static final int SLOW_BACKLOG_SECONDS = 15;
 
@@ -45,6 +48,8 @@ public final class CatchUpTracker {
   private final Consumer<SyncState> listener;
   private long lastPeerAddedMillis;
   private long settledSinceMillis = -1;
+  private long knownMessageCount;
+  private long knownUntilMillis;
   private boolean isSyncRunning;
   private long previousDueCount;
   private int behindSeconds;
@@ -59,6 +64,22 @@ public final class CatchUpTracker {
 
   public void onPeerAdded() {
     lastPeerAddedMillis = context.getTimeMillis();
+  }
+
+  /** Remembers the size of a backlog. Called before a lost peer's offers are forgotten. */
+  public void onPeerRemoved() {
+    if (channel.getSyncState() == SyncState.FETCHING) {
+      long messageCount = channel.getLog().getMessageCount() + missingFeeds.getDueCount();
+      if (!isBacklogLost() || messageCount > knownMessageCount) {
+        knownMessageCount = messageCount;
+        knownUntilMillis = context.getTimeMillis() + LOST_BACKLOG_MILLIS;
+      }
+    }
+  }
+
+  private boolean isBacklogLost() {
+    return context.getTimeMillis() < knownUntilMillis
+        && channel.getLog().getMessageCount() < knownMessageCount;
   }
 
   /** Requires a new comparison, after the loss of all peers or of messages. */
@@ -154,6 +175,7 @@ public final class CatchUpTracker {
   private boolean isComplete() {
     return !missingFeeds.hasBacklog()
         && missingFeeds.getDueCount() <= (channel.isWritable() ? MAX_DUE_COUNT / 4 : 0)
+        && !isBacklogLost()
         && hasComparedEnough();
   }
 

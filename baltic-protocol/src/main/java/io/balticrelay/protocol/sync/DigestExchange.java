@@ -4,6 +4,7 @@ import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reconciles an application's {@link Digest} with a channel's peers that have one too. */
@@ -13,8 +14,12 @@ public final class DigestExchange {
   private final Channel channel;
   private final Digest digest;
   private final Alarm announceAlarm;
+  private final Consumer<RuntimeException> failureListener;
+  private boolean hasFailed;
 
-  public DigestExchange(Channel channel, Digest digest) {
+  public DigestExchange(
+      Channel channel, Digest digest, Consumer<RuntimeException> failureListener) {
+    this.failureListener = failureListener;
     this.channel = channel;
     this.digest = digest;
     this.announceAlarm =
@@ -61,6 +66,14 @@ public final class DigestExchange {
     return digest.summarize();
   }
 
+  private void recordFailure(RuntimeException failure) {
+    channel.getContext().incrementCounter(Counter.APPLICATION_DIGEST_FAILURES);
+    if (!hasFailed) {
+      hasFailed = true;
+      failureListener.accept(failure);
+    }
+  }
+
   /** A call into the application. */
   private interface Callback {
     byte @Nullable [] computeBody();
@@ -72,11 +85,13 @@ public final class DigestExchange {
     try {
       body = callback.computeBody();
     } catch (RuntimeException e) {
-      channel.getContext().incrementCounter(Counter.APPLICATION_DIGEST_FAILURES);
+      recordFailure(e);
       return;
     }
     if (body != null && body.length > Digest.MAX_BYTES) {
-      channel.getContext().incrementCounter(Counter.APPLICATION_DIGEST_FAILURES);
+      recordFailure(
+          new IllegalStateException(
+              "a digest may return at most " + Digest.MAX_BYTES + " bytes, got " + body.length));
     } else if (body != null && !peer.getLink().isLiveLaneFull()) {
       peer.send(new DigestFrame(channel.getId(), step, body));
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replicated map in memory, as an example of a {@link Digest}. For each key the write with the
- * highest logical clock wins, and the greater value breaks a tie. Thread-safe.
+ * highest logical clock wins, and a hash of the write breaks a tie. Thread-safe.
  *
  * <p>The summary has a hash for each of a fixed number of key buckets. A request lists the
  * requester's versions in the buckets that differ, and the delta holds the entries that beat them.

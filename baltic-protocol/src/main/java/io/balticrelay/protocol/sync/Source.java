@@ -8,6 +8,10 @@ import java.util.List;
 final class Source {
   private static final int INITIAL_SILENCE_MILLIS = 300;
   private static final int TIMEOUT_MARGIN_MILLIS = 50;
+
+  /** A source that has not answered yet may be as slow as the one that it would overtake. */
+  private static final int UNTRIED_MARGIN_MILLIS = 3_000;
+
   private static final int QUEUEING_DELAY_MILLIS = 30;
 
   /** The rate to expect of a link that has been idle: 1 Mbit/s. */
@@ -62,9 +66,8 @@ final class Source {
   /** Returns whether this source is idle, and would have answered {@code request} long ago. */
   boolean canOvertake(OpenRequest request, long nowMillis) {
     long usualMillis = Math.max(lastLatencyMillis, window.getTargetLatencyMillis());
-    return requests.isEmpty()
-        && lastLatencyMillis > 0
-        && nowMillis - request.sentMillis > 2 * usualMillis + TIMEOUT_MARGIN_MILLIS;
+    int marginMillis = lastLatencyMillis > 0 ? TIMEOUT_MARGIN_MILLIS : UNTRIED_MARGIN_MILLIS;
+    return requests.isEmpty() && nowMillis - request.sentMillis > 2 * usualMillis + marginMillis;
   }
 
   /** Takes a frame of the answer to {@code request}. */

@@ -57,16 +57,18 @@ class ApplicationDigestTest {
   }
 
   @Test
-  void countsMalformedDeltaAndKeepsState() {
+  void countsMalformedDeltasReportsTheFirstAndKeepsState() {
     List<FakeDevice> laptops = fleet.addMesh(2);
     LastWriterWinsMap map = attachMap(laptops.get(1));
     map.put("key", new byte[] {1});
 
     DigestFrame frame = new DigestFrame(FakeFleet.CHANNEL, DigestFrame.Step.DELTA, new byte[] {5});
     laptops.get(0).links.get(0).send(frame);
+    laptops.get(0).links.get(0).send(frame);
     fleet.advanceTime(100);
 
-    assertThat(laptops.get(1).getCounter("application_digest_failures")).isEqualTo(1);
+    assertThat(laptops.get(1).getCounter("application_digest_failures")).isEqualTo(2);
+    assertThat(laptops.get(1).digestFailures).hasSize(1);
     assertThat(map.get("key")).containsExactly(1);
   }
 }

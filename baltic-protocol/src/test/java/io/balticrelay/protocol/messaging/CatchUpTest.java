@@ -69,6 +69,20 @@ class CatchUpTest {
   }
 
   @Test
+  void staysBehindAfterLosingAllSourcesOfItsBacklog() {
+    storeHistory(50, 300, 1024);
+    FakeDevice emptyPhone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(500);
+    laptops.forEach(FakeDevice::disconnect);
+    fleet.linkToAll(phone, List.of(emptyPhone));
+
+    fleet.advanceTime(60_000);
+    assertThat(phone.getLog().getMessageCount()).isLessThan(15_000);
+    assertThat(phone.getStatus().isCaughtUp()).isFalse();
+  }
+
+  @Test
   void finishesWithoutWaitingForSourceThatTrickles() {
     for (int index = 0; index < 400; index++) {
       FakeFleet.storeRanges(laptops, fleet.createFeed(10, 1024));

@@ -21,6 +21,7 @@ final class FakeDevice implements Overlay {
   final FakeAuthenticator authenticator;
   final List<FakeLink> links = new ArrayList<>();
   final List<String> rejections = new ArrayList<>();
+  final List<RuntimeException> digestFailures = new ArrayList<>();
   FakeStore store;
   MessagingService service;
 
@@ -58,7 +59,14 @@ final class FakeDevice implements Overlay {
     disconnect();
     generation++;
     Ports ports = new Ports(createScheduler(), null, store, authenticator, fleet.random);
-    service = new MessagingService(ports, this, new Messaging.Listener() {}, fleet.treeMode);
+    Messaging.Listener listener =
+        new Messaging.Listener() {
+          @Override
+          public void onDigestFailed(ChannelId channel, RuntimeException failure) {
+            digestFailures.add(failure);
+          }
+        };
+    service = new MessagingService(ports, this, listener, fleet.treeMode);
   }
 
   private Scheduler createScheduler() {
