@@ -24,6 +24,9 @@ class DownlinkTest {
   @BeforeEach
   void createDownlink() {
     clock.freezeTime();
+    // Releases are rounded to ticks of the absolute time, so every run starts at a whole second.
+    clock.advanceTimeBy(
+        Math.floorMod(-clock.eventLoop().ticker().nanoTime(), 1_000_000_000), TimeUnit.NANOSECONDS);
     downlink = new Downlink(clock.eventLoop(), (packet, ipBytes) -> released.add(packet), () -> {});
   }
 
