@@ -6,7 +6,9 @@ package io.balticrelay.protocol.handshake;
  */
 final class CongestionDetector {
   private static final int WINDOW_MILLIS = 10_000;
-  private static final int MIN_RESUMED_COUNT = 6;
+
+  /** Starved peers fall silent and resume too, and a false alarm makes neighbors replace links. */
+  private static final int MIN_RESUMED_COUNT = 12;
 
   /** The inverse of the share of connections that must resume within one window. */
   private static final int RESUMED_SHARE_DIVISOR = 10;

@@ -30,6 +30,7 @@ public final class Handshake {
 
   @Nullable Callback callback;
   Scheduler.@Nullable Timer timeout;
+  long startMillis;
 
   /** Known to the offerer from the answer on. */
   @Nullable PeerDescriptor peer;

@@ -39,12 +39,15 @@ public final class Offerer {
     boolean reusesConnection =
         existing != null && (existing.equals(broker) || sessions.isResponsive(existing));
     boolean needsRelay =
-        !isTargetPublic && !self.getDescriptor().isPublic() && relays.shouldOfferRelay(target);
+        !isTargetPublic
+            && !self.getDescriptor().isPublic()
+            && relays.shouldOfferRelay(target, purpose);
     int timeoutMillis =
         (int)
             Math.min(
                 Offer.MAX_TIMEOUT_MILLIS,
                 BASE_TIMEOUT_MILLIS
+                    + 2 * pending.getUsualMillis()
                     + (long) TIMEOUT_ROUND_TRIP_COUNT
                         * broker.getConnection().getRoundTripMillis());
     Offer offer =

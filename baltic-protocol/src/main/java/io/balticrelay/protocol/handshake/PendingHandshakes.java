@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
  * forgotten then; so a reused, expired or pre-restart ticket matches nothing here.
  */
 public final class PendingHandshakes {
+  private static final int SMOOTHING_SAMPLE_COUNT = 4;
+
   private final LocalMember self;
   private final SessionTable sessions;
   private final RelaySelector relays;
   private final BiConsumer<Session, Handshake> linkListener;
   private final Map<Long, Handshake> handshakesByNonce = new LinkedHashMap<>();
+
+  private long usualMillis;
 
   /** Creates a table that calls {@code linkListener} for each new link, at either end. */
   public PendingHandshakes(
@@ -41,7 +45,16 @@ public final class PendingHandshakes {
     return handshakesByNonce.size();
   }
 
+  /**
+   * Returns the smoothed duration of the handshakes that have succeeded, or 0 before the first.
+   * Unlike a round-trip time, it includes the time for which starved processes did not run.
+   */
+  public long getUsualMillis() {
+    return usualMillis;
+  }
+
   void add(Handshake handshake, long timeoutMillis) {
+    handshake.startMillis = self.getTimeMillis();
     handshakesByNonce.put(handshake.offer.nonce(), handshake);
     handshake.timeout =
         self.getPorts().scheduler().schedule(timeoutMillis, () -> expire(handshake));
@@ -198,6 +211,11 @@ public final class PendingHandshakes {
   }
 
   private void complete(Handshake handshake, Session session) {
+    if (handshake.broker != null) {
+      long durationMillis = self.getTimeMillis() - handshake.startMillis;
+      usualMillis +=
+          (durationMillis - usualMillis) / (usualMillis == 0 ? 1 : SMOOTHING_SAMPLE_COUNT);
+    }
     if (session.getDescriptor() == null) {
       session.setDescriptor(Objects.requireNonNull(handshake.peer));
     }

@@ -45,17 +45,30 @@ public final class RelaySelector {
 
   /**
    * Returns whether an offer to {@code target} should name a relay, which the target may ignore.
+   * One failed punch is no reason for a link of low priority: the target may only have been slow.
    */
-  boolean shouldOfferRelay(MemberId target) {
+  boolean shouldOfferRelay(MemberId target, Offer.Purpose purpose) {
     return self.getDescriptor().isSymmetric()
-        || unreachablePeers.contains(target)
+        || (purpose != Offer.Purpose.LOW_PRIORITY && unreachablePeers.contains(target))
         || isPunchingFailing();
   }
 
-  /** Returns whether the latest punches towards other firewalled members have all failed. */
+  /**
+   * Returns whether the latest punches towards other firewalled members have all failed, and no
+   * punched connection is working.
+   */
   public boolean isPunchingFailing() {
     return consecutiveFailureCount >= SUSPICIOUS_FAILURE_COUNT
-        && self.getTimeMillis() - lastFailureMillis < FAILURE_MEMORY_MILLIS;
+        && self.getTimeMillis() - lastFailureMillis < FAILURE_MEMORY_MILLIS
+        && sessions.getAll().stream().noneMatch(this::isPunched);
+  }
+
+  private boolean isPunched(Session session) {
+    PeerDescriptor peer = session.getDescriptor();
+    return peer != null
+        && !peer.isPublic()
+        && !session.isRelayed()
+        && sessions.isResponsive(session);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.MembershipCounter;
+import io.balticrelay.protocol.handshake.PendingHandshakes;
 import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -38,6 +39,7 @@ final class ContactDialer {
 
   private final LocalMember self;
   private final SessionTable sessions;
+  private final PendingHandshakes pending;
   private final ContactDirectory directory;
   private final Map<Connection, Dial> dials = new LinkedHashMap<>();
 
@@ -46,7 +48,12 @@ final class ContactDialer {
 
   private int seniority;
 
-  ContactDialer(LocalMember self, SessionTable sessions, ContactDirectory directory) {
+  ContactDialer(
+      LocalMember self,
+      SessionTable sessions,
+      PendingHandshakes pending,
+      ContactDirectory directory) {
+    this.pending = pending;
     this.self = self;
     this.sessions = sessions;
     this.directory = directory;
@@ -81,8 +88,7 @@ final class ContactDialer {
   /** Counts the joins that await their reply, and the dials that are not yet overdue. */
   int countRecentDials() {
     return joins.size()
-        + (int)
-            dials.values().stream().filter(dial -> getAgeMillis(dial) < DIAL_DUE_MILLIS).count();
+        + (int) dials.values().stream().filter(dial -> getAgeMillis(dial) < getDueMillis()).count();
   }
 
   /** Counts the dials and joins to carriers of {@code scope} that are not yet overdue. */
@@ -92,12 +98,16 @@ final class ContactDialer {
       for (Dial dial : table.values()) {
         if (dial.entry() != null
             && dial.entry().carries(scope)
-            && getAgeMillis(dial) < DIAL_DUE_MILLIS) {
+            && getAgeMillis(dial) < getDueMillis()) {
           dialCount++;
         }
       }
     }
     return dialCount;
+  }
+
+  private long getDueMillis() {
+    return Math.max(DIAL_DUE_MILLIS, 2 * pending.getUsualMillis());
   }
 
   private long getAgeMillis(Dial dial) {

@@ -75,7 +75,7 @@ final class Maintenance {
         parts.relays.isPunchingFailing());
     if (!parts.activeView.isEmpty()) {
       if (!parts.sessions.isCongested()) {
-        parts.randomWalks.onTick();
+        parts.randomWalks.onTick(parts.pending.getUsualMillis());
       }
       if (++tickCount % TICKS_PER_RELEASE == 0) {
         parts.planner.releaseSurplus();

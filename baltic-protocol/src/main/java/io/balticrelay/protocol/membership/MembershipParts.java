@@ -64,7 +64,7 @@ final class MembershipParts {
     broker = new Broker(self, sessions);
     invites = new Invites(self, pending, blocklist::isBlocked);
     directory = new ContactDirectory(self, activeView, config.contacts());
-    dialer = new ContactDialer(self, sessions, directory);
+    dialer = new ContactDialer(self, sessions, pending, directory);
     entryDialer = new EntryDialer(self, sessions, activeView, dialer);
     backgroundDialer = new BackgroundDialer(self, sessions, activeView, dialer);
     contactService = new ContactService(self, sessions, directory);

@@ -30,6 +30,15 @@ final class RandomWalks {
   private static final int START_DELAY_MILLIS = 8000;
 
   private static final int WALK_INTERVAL_MILLIS = 2000;
+
+  /**
+   * Slow handshakes mean starved processes or full links, so walks pause for this many times the
+   * excess over {@link #FAST_HANDSHAKE_MILLIS}.
+   */
+  private static final int PAUSE_FACTOR = 40;
+
+  private static final int FAST_HANDSHAKE_MILLIS = 400;
+
   private static final int MAX_WALK_INTERVAL_MILLIS = 256_000;
 
   private final LocalMember self;
@@ -74,9 +83,11 @@ final class RandomWalks {
     }
   }
 
-  void onTick() {
+  /** Takes the usual duration of a handshake. */
+  void onTick(long handshakeMillis) {
     long nowMillis = self.getTimeMillis();
-    if (nowMillis >= nextWalkMillis && !self.getDescriptor().isSymmetric()) {
+    long pauseMillis = PAUSE_FACTOR * Math.max(0, handshakeMillis - FAST_HANDSHAKE_MILLIS);
+    if (nowMillis >= nextWalkMillis + pauseMillis && !self.getDescriptor().isSymmetric()) {
       List<ChannelId> scopes = Scopes.listScopes(self.getDescriptor());
       scopes.removeIf(scope -> !needsRandomLink(scope));
       ChannelId scope = self.pickRandom(scopes);

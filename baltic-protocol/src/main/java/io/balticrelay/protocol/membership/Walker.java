@@ -187,7 +187,9 @@ final class Walker {
       dueMillis =
           self.getTimeMillis()
               + BASE_STEP_MILLIS
-              + (long) STEP_ROUND_TRIP_COUNT * broker.getConnection().getRoundTripMillis();
+              + Math.max(
+                  2 * pending.getUsualMillis(),
+                  (long) STEP_ROUND_TRIP_COUNT * broker.getConnection().getRoundTripMillis());
       if (nextHop == null) {
         offerer.sendOffer(broker, getTarget(), route.member().isPublic(), purpose, this);
       } else {

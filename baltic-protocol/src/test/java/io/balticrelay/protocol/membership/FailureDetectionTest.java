@@ -56,10 +56,10 @@ class FailureDetectionTest {
     assertThat(resumeAfterSilence(/* tickDueMillis= */ 500).isCongested()).isFalse();
   }
 
-  /** Opens ten sessions at time 0, and receives a frame on each at 4,000 ms. */
+  /** Opens 20 sessions at time 0, and receives a frame on each at 4,000 ms. */
   private SessionTable resumeAfterSilence(long tickDueMillis) {
     SessionTable sessions = new SessionTable(self, session -> {});
-    for (int index = 0; index < 10; index++) {
+    for (int index = 0; index < 20; index++) {
       sessions.open(new SilentConnection(new MemberId(index)), Session.Role.LINK, true, true);
     }
     sessions.setTickDueMillis(tickDueMillis);
