@@ -122,7 +122,8 @@ Two faults of the checker turned up on the way:
   where it found no uplink and therefore no limit. It now uses the middle reachable second.
 - A link counted as broken by a rebind only if it ended within 10 s, but a congested member's lease lasts 12 to 16 s. The
   dead link then counted as working, and the member as knowing the contact's new address (seeds 59325 and 54244, both
-  false `isolated_over_30_s`). The bound is 17 s.
+  false `isolated_over_30_s`). The bound is 17 s. That gave a false `half_done` (124502): a relayed link survived the rebind
+  and ended 15 s later with a kill. Links that end with their process therefore keep the 10 s.
 
 Simulated `faults --devices 900 --seed 31` has 12 `partly_reachable_holder` and no violation. Its slowest returns began
 while all contacts were down, and had their first link after 40 to 55 s.

@@ -24,6 +24,9 @@ final class LinkGraph {
    */
   private static final long REBIND_MICROS = 17 * Micros.SECOND;
 
+  /** The same for a link that ends with its process, which is no sign of an expired lease. */
+  private static final long REBIND_BEFORE_KILL_MICROS = 10 * Micros.SECOND;
+
   /** A link during an interval in which it worked, with the channels that both ends report. */
   record Edge(int first, int second, Interval interval, List<Integer> channels) {}
 
@@ -139,10 +142,12 @@ final class LinkGraph {
                   Math.min(
                       link.downMicros(),
                       timeline.findTime(link.upMicros(), state -> !state.isRunning()));
+              long limitMicros =
+                  down < link.downMicros() ? REBIND_BEFORE_KILL_MICROS : REBIND_MICROS;
               for (long rebind : rebindTimes) {
                 if (link.upMicros() < rebind
                     && rebind < down
-                    && link.downMicros() <= rebind + REBIND_MICROS) {
+                    && link.downMicros() <= rebind + limitMicros) {
                   down = rebind;
                 }
               }
