@@ -20,7 +20,7 @@ public final class Addresses {
    * @throws IllegalArgumentException if the text is malformed or the host is unknown
    */
   public static InetSocketAddress parse(String text) {
-    return resolve(parseUnresolved(text, 0));
+    return resolveHost(parseUnresolved(text, 0));
   }
 
   /**
@@ -44,7 +44,7 @@ public final class Addresses {
     return InetSocketAddress.createUnresolved(text.substring(0, colonIndex), port);
   }
 
-  static InetSocketAddress resolve(InetSocketAddress unresolvedAddress) {
+  static InetSocketAddress resolveHost(InetSocketAddress unresolvedAddress) {
     String host = unresolvedAddress.getHostString();
     InetSocketAddress address = new InetSocketAddress(host, unresolvedAddress.getPort());
     if (address.isUnresolved()) {

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  * <pre>{@code
  * try (BalticNode node = BalticNode.builder(dataDirectory).addChannel("crew").start();
  *     Subscription subscription = node.subscribe("crew", Cursor.START)) {
- *   node.post("crew", payload).saved().join();
+ *   node.postMessage("crew", payload).saved().join();
  *   List<Message> messages = subscription.readNext().join();
  * }
  * }</pre>
@@ -72,8 +72,8 @@ public final class BalticNode implements AutoCloseable {
    * Posts a copy of {@code payload} to a followed channel, also while offline. Every device
    * delivers one thread's posts to a channel in the order of the calls.
    */
-  public PostReceipt post(String channel, byte[] payload) {
-    return post(channel, payload, engine.random.nextLong());
+  public PostReceipt postMessage(String channel, byte[] payload) {
+    return postMessage(channel, payload, engine.random.nextLong());
   }
 
   /**
@@ -81,20 +81,21 @@ public final class BalticNode implements AutoCloseable {
    * call returns the progress of the first, or fails with {@link Reason#KEY_CONFLICT} if the store
    * holds a different payload under the key.
    */
-  public PostReceipt post(String channel, byte[] payload, String idempotencyKey) {
-    return post(channel, payload, toPostId(idempotencyKey));
+  public PostReceipt postMessage(String channel, byte[] payload, String idempotencyKey) {
+    return postMessage(channel, payload, toPostId(idempotencyKey));
   }
 
   /**
-   * Like {@link #post(String, byte[], String)}, with a number that becomes the message's post id.
+   * Like {@link #postMessage(String, byte[], String)}, with a number that becomes the message's
+   * post id.
    */
-  public PostReceipt post(String channel, byte[] payload, long postId) {
+  public PostReceipt postMessage(String channel, byte[] payload, long postId) {
     return engine.posts.submitPosts(channel, List.of(payload), List.of(postId)).last();
   }
 
   /**
    * Posts {@code payloads} in order, with one sync. If one is refused, no later one is posted, so a
-   * retry keeps the order; separate calls of {@link #post} fail independently.
+   * retry keeps the order; separate calls of {@link #postMessage} fail independently.
    */
   public BatchReceipt postAll(String channel, List<byte[]> payloads) {
     List<Long> postIds = new ArrayList<>();
@@ -179,12 +180,12 @@ public final class BalticNode implements AutoCloseable {
   }
 
   /** Follows {@code channel} and fetches its history. Completes when the change is durable. */
-  public CompletableFuture<Void> follow(String channel) {
+  public CompletableFuture<Void> followChannel(String channel) {
     ChannelId id = ChannelNames.toChannelId(channel);
     return changeChannels(
         () -> checkCapacity(id),
         () -> engine.followedChannels.addAll(List.of(channel)),
-        () -> messaging.follow(id));
+        () -> messaging.followChannel(id));
   }
 
   private void checkCapacity(ChannelId channel) {
@@ -201,16 +202,16 @@ public final class BalticNode implements AutoCloseable {
    * Stops following {@code channel} and ends its subscriptions. The messages stay on the disk, and
    * the node keeps serving them while other members may depend on its copy.
    */
-  public CompletableFuture<Void> unfollow(String channel) {
+  public CompletableFuture<Void> unfollowChannel(String channel) {
     ChannelId id = ChannelNames.toChannelId(channel);
     return changeChannels(
         () -> {},
         () -> {
-          engine.followedChannels.remove(channel);
+          engine.followedChannels.removeChannel(channel);
           engine.subscriptions.terminateChannel(
               id, FollowedChannels.createNotFollowedException(channel));
         },
-        () -> messaging.unfollow(id));
+        () -> messaging.unfollowChannel(id));
   }
 
   private synchronized CompletableFuture<Void> changeChannels(

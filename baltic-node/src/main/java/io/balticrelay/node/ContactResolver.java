@@ -42,7 +42,7 @@ final class ContactResolver {
   private void resolveContacts() {
     for (InetSocketAddress contact : contacts) {
       try {
-        InetSocketAddress address = Addresses.resolve(contact);
+        InetSocketAddress address = Addresses.resolveHost(contact);
         scheduler.execute(() -> membership.addContact(address));
       } catch (IllegalArgumentException e) {
         if (reportedContacts.add(contact)) {

@@ -48,7 +48,7 @@ final class FollowedChannels {
     }
   }
 
-  synchronized void remove(String name) {
+  synchronized void removeChannel(String name) {
     Set<String> allNames = new TreeSet<>(idsByName.keySet());
     if (allNames.remove(name)) {
       configuration.writeChannels(allNames);

@@ -65,7 +65,7 @@ final class NodeEngine {
 
   private NodeEngine(NodeBuilder settings, Deque<AutoCloseable> resources) throws IOException {
     this.resources = resources;
-    identity = DeviceIdentity.load(settings.dataDirectory);
+    identity = DeviceIdentity.loadIdentity(settings.dataDirectory);
     // Netty has cyclic class initializers, which can deadlock if two threads enter them.
     settings.preloading.join();
     if (settings.runtime == null) {
@@ -161,7 +161,7 @@ final class NodeEngine {
 
   private void startProtocol(boolean isOffline) {
     store.setDeliveryListener(subscriptions::onDelivery);
-    followedChannels.getAll().values().forEach(protocol.getMessaging()::follow);
+    followedChannels.getAll().values().forEach(protocol.getMessaging()::followChannel);
     if (!isOffline) {
       protocol.getMembership().connect();
     }
@@ -192,7 +192,7 @@ final class NodeEngine {
     scheduler.execute(
         () -> {
           protocol.getMembership().disconnect();
-          store.sync(failure -> syncLatch.countDown());
+          store.syncWrites(failure -> syncLatch.countDown());
         });
     try {
       if (!syncLatch.await(FINAL_SYNC_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {

@@ -137,12 +137,12 @@ final class PostTracker {
       ProtocolCalls.Promise<Void> promise) {
     followedChannels.checkFollowed(channelName);
     // The followed set changes on another thread, possibly just before the protocol is told.
-    messaging.follow(channel);
+    messaging.followChannel(channel);
     for (int index = 0; index < posts.size(); index++) {
       Post post = posts.get(index);
       boolean isLast = index == posts.size() - 1;
       checkKeyConflict(channel, post);
-      messaging.post(
+      messaging.postMessage(
           channel,
           post,
           failure -> {
@@ -177,7 +177,7 @@ final class PostTracker {
     if (position == null) {
       return store.findPendingPost(channel, postId);
     }
-    MessageRange range = log.read(position, position.sequence(), position.sequence(), 0);
+    MessageRange range = log.readRange(position, position.sequence(), position.sequence(), 0);
     return range == null ? null : range.posts().get(0);
   }
 
@@ -190,7 +190,7 @@ final class PostTracker {
             promise.setResult(status);
             return;
           }
-          store.sync(
+          store.syncWrites(
               failure -> {
                 if (failure == null) {
                   promise.setResult(status);

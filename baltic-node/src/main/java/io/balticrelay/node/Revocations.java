@@ -13,7 +13,7 @@ public final class Revocations {
 
   /** Returns {@code revocation} in URL-safe base64. */
   public static String format(Revocation revocation) {
-    return Base64.getUrlEncoder().encodeToString(WireWriter.encode(revocation::writeTo));
+    return Base64.getUrlEncoder().encodeToString(WireWriter.encodeValue(revocation::writeTo));
   }
 
   /**
@@ -23,7 +23,7 @@ public final class Revocations {
    */
   public static Revocation parse(String text) {
     try {
-      return WireReader.decode(
+      return WireReader.decodeValue(
           ByteBuffer.wrap(Base64.getUrlDecoder().decode(text)), Revocation::readFrom);
     } catch (IllegalArgumentException | MalformedDataException e) {
       throw new IllegalArgumentException("malformed revocation: " + e.getMessage(), e);

@@ -47,7 +47,7 @@ class BalticNodeTest {
     byte[] payload = new byte[BalticNode.MAX_PAYLOAD_BYTES];
     new Random(1).nextBytes(payload);
 
-    PostReceipt receipt = author.post(CHANNEL, payload);
+    PostReceipt receipt = author.postMessage(CHANNEL, payload);
 
     assertThat(awaitResult(receipt.saved()))
         .hasSize(3)
@@ -86,7 +86,7 @@ class BalticNodeTest {
   @Test
   void stopsABatchAtAKeyConflict() throws IOException {
     BalticNode node = startOfflineNode();
-    awaitResult(node.post(CHANNEL, encodeText("first"), "a").stored());
+    awaitResult(node.postMessage(CHANNEL, encodeText("first"), "a").stored());
 
     BatchReceipt receipt =
         node.postAll(CHANNEL, List.of(encodeText("other"), encodeText("next")), List.of("a", "b"));
@@ -98,7 +98,7 @@ class BalticNodeTest {
   @Test
   void savesAnOfflinePostAfterARestart() throws IOException {
     BalticNode offlineNode = startOfflineNode();
-    PostReceipt receipt = offlineNode.post(CHANNEL, encodeText("offline"));
+    PostReceipt receipt = offlineNode.postMessage(CHANNEL, encodeText("offline"));
     awaitResult(receipt.stored());
     assertThat(awaitResult(offlineNode.getPostStatus(CHANNEL, receipt.id())).isSaved()).isFalse();
     offlineNode.abort();
@@ -112,15 +112,17 @@ class BalticNodeTest {
   @Test
   void postsOnceForEachKeyAndRefusesAnotherPayload() throws IOException {
     BalticNode node = deployment.startFollower("author", deployment.startHolders());
-    PostReceipt first = node.post(CHANNEL, encodeText("one"), "key");
-    assertRefused(node.post(CHANNEL, encodeText("other"), "key").stored(), Reason.KEY_CONFLICT);
+    PostReceipt first = node.postMessage(CHANNEL, encodeText("one"), "key");
+    assertRefused(
+        node.postMessage(CHANNEL, encodeText("other"), "key").stored(), Reason.KEY_CONFLICT);
     awaitResult(first.saved());
 
-    PostReceipt repeated = node.post(CHANNEL, encodeText("one"), "key");
-    PostReceipt second = node.post(CHANNEL, encodeText("two"));
+    PostReceipt repeated = node.postMessage(CHANNEL, encodeText("one"), "key");
+    PostReceipt second = node.postMessage(CHANNEL, encodeText("two"));
 
     assertThat(awaitResult(repeated.saved())).containsAll(awaitResult(first.saved()));
-    assertRefused(node.post(CHANNEL, encodeText("other"), "key").stored(), Reason.KEY_CONFLICT);
+    assertRefused(
+        node.postMessage(CHANNEL, encodeText("other"), "key").stored(), Reason.KEY_CONFLICT);
     assertThat(readMessages(node.subscribe(CHANNEL, 0), 2))
         .extracting(Message::id)
         .containsExactly(first.id(), second.id());
@@ -129,8 +131,8 @@ class BalticNodeTest {
   @Test
   void resumesAfterAnOffsetOnlyIfItHoldsTheGivenId() throws IOException {
     BalticNode node = deployment.startFollower("author", deployment.startHolders());
-    MessageId firstId = node.post(CHANNEL, encodeText("one")).id();
-    MessageId secondId = node.post(CHANNEL, encodeText("two")).id();
+    MessageId firstId = node.postMessage(CHANNEL, encodeText("one")).id();
+    MessageId secondId = node.postMessage(CHANNEL, encodeText("two")).id();
     readMessages(node.subscribe(CHANNEL, 0), 2);
 
     assertThat(awaitResult(node.subscribe(CHANNEL, 1, firstId).readNext()))
@@ -147,9 +149,9 @@ class BalticNodeTest {
     List<Message> lastMessages = new ArrayList<>();
     // The two channels stand for one channel before and after a restore.
     for (String channel : List.of("before", "after")) {
-      awaitResult(node.follow(channel));
-      node.post(channel, encodeText(channel), channel);
-      node.post(channel, encodeText("same"), "same");
+      awaitResult(node.followChannel(channel));
+      node.postMessage(channel, encodeText(channel), channel);
+      node.postMessage(channel, encodeText("same"), "same");
       lastMessages.add(readMessages(node.subscribe(channel, Cursor.START), 2).get(1));
     }
     Cursor cursor = Cursor.parse(lastMessages.get(0).cursor().toString());
@@ -163,8 +165,8 @@ class BalticNodeTest {
   void refusesAnOffsetBeyondTheEndAlthoughTheChannelGrowsPastIt() throws IOException {
     BalticNode node = deployment.startFollower("author", deployment.startHolders());
     Subscription subscription = node.subscribe(CHANNEL, 1);
-    node.post(CHANNEL, encodeText("one"));
-    node.post(CHANNEL, encodeText("two"));
+    node.postMessage(CHANNEL, encodeText("one"));
+    node.postMessage(CHANNEL, encodeText("two"));
 
     awaitResult(node.awaitMessageCount(CHANNEL, 2));
 
@@ -180,7 +182,7 @@ class BalticNodeTest {
 
     BalticNode node = deployment.startNode(builder);
 
-    assertThat(awaitResult(node.post(CHANNEL, encodeText("one")).saved())).hasSize(3);
+    assertThat(awaitResult(node.postMessage(CHANNEL, encodeText("one")).saved())).hasSize(3);
   }
 
   @Test
@@ -189,7 +191,7 @@ class BalticNodeTest {
     Subscription subscription = node.subscribe(CHANNEL, 0);
     subscription.readNext().cancel(false);
 
-    PostReceipt receipt = node.post(CHANNEL, encodeText("one"));
+    PostReceipt receipt = node.postMessage(CHANNEL, encodeText("one"));
     awaitResult(receipt.saved());
 
     assertThat(awaitResult(subscription.readNext()))
@@ -205,7 +207,7 @@ class BalticNodeTest {
         node.subscribe(CHANNEL, 0).readNext().thenAccept(batch -> awaitResult(unblockSignal));
 
     for (int index = 0; index < 20; index++) {
-      awaitResult(node.post(CHANNEL, new byte[1024]).saved());
+      awaitResult(node.postMessage(CHANNEL, new byte[1024]).saved());
     }
 
     assertThat(readMessages(node.subscribe(CHANNEL, 0), 20)).hasSize(20);
@@ -254,10 +256,10 @@ class BalticNodeTest {
   void keepsTheFollowedChannelsWhenTheStoreIsLost() throws IOException {
     BalticNode node = startOfflineNode();
     CompletableFuture<List<Message>> pendingRead = node.subscribe(CHANNEL, 0).readNext();
-    awaitResult(node.follow("harbor / Rīga"));
-    awaitResult(node.unfollow(CHANNEL));
+    awaitResult(node.followChannel("harbor / Rīga"));
+    awaitResult(node.unfollowChannel(CHANNEL));
     assertRefused(pendingRead, Reason.NOT_FOLLOWED);
-    assertRefused(node.post(CHANNEL, encodeText("one")).stored(), Reason.NOT_FOLLOWED);
+    assertRefused(node.postMessage(CHANNEL, encodeText("one")).stored(), Reason.NOT_FOLLOWED);
     node.close();
     Path dataDirectory = deployment.getDataDirectory("device");
     Files.move(dataDirectory.resolve("store"), dataDirectory.resolve("lost-store"));
@@ -276,8 +278,8 @@ class BalticNodeTest {
 
     assertRefused(pendingRead, Reason.CLOSED);
     assertRefused(node.getStatus(), Reason.CLOSED);
-    assertRefused(node.follow("other"), Reason.CLOSED);
-    assertRefused(node.post(CHANNEL, encodeText("one")).saved(), Reason.CLOSED);
+    assertRefused(node.followChannel("other"), Reason.CLOSED);
+    assertRefused(node.postMessage(CHANNEL, encodeText("one")).saved(), Reason.CLOSED);
     assertRefused(node.subscribe(CHANNEL, 0).readNext(), Reason.CLOSED);
   }
 
@@ -300,7 +302,7 @@ class BalticNodeTest {
             deployment.createBuilder("first").setRuntime(runtime).addChannel(CHANNEL).start()) {
       deployment.createBuilder("second").setRuntime(runtime).start().close();
 
-      PostReceipt receipt = survivor.post(CHANNEL, encodeText("one"));
+      PostReceipt receipt = survivor.postMessage(CHANNEL, encodeText("one"));
 
       awaitResult(receipt.stored());
       assertThat(awaitResult(survivor.getPostStatus(CHANNEL, receipt.id())).id())

@@ -29,7 +29,7 @@ public final class FrameCodec {
    * @throws MalformedDataException if the bytes are not a valid frame
    */
   public static Frame decodeFrame(ByteBuffer source) {
-    return WireReader.decode(source, FrameCodec::readFrame);
+    return WireReader.decodeValue(source, FrameCodec::readFrame);
   }
 
   private static Frame readFrame(WireReader reader) {

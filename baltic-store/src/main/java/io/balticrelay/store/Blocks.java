@@ -60,7 +60,7 @@ final class Blocks {
       return null;
     }
     try {
-      return WireReader.decode(block, decoder);
+      return WireReader.decodeValue(block, decoder);
     } catch (MalformedDataException e) {
       return null;
     }

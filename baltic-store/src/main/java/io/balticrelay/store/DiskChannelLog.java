@@ -116,7 +116,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
-  public @Nullable MessageRange read(
+  public @Nullable MessageRange readRange(
       FeedPosition head, long firstSequence, long lastSequence, int maxPayloadBytes) {
     Branch branch = findBranch(head);
     if (branch == null || firstSequence < 1 || firstSequence > head.sequence()) {

@@ -132,7 +132,7 @@ public final class DiskStore implements MessageStore, Closeable {
   }
 
   @Override
-  public void sync(SyncCallback callback) {
+  public void syncWrites(SyncCallback callback) {
     context.committer().requestSync(callback);
   }
 

@@ -43,7 +43,7 @@ final class RangeReader {
     return body == null ? null : body.getHash(location.index());
   }
 
-  /** Implements {@link ChannelLog#read} for the head at {@code headSequence}. */
+  /** Implements {@link ChannelLog#readRange} for the head at {@code headSequence}. */
   @Nullable MessageRange readRange(
       long headSequence, long firstSequence, long lastSequence, int maxPayloadBytes)
       throws IOException {

@@ -42,7 +42,7 @@ record RecordHeader(
             range.author(),
             range.firstSequence(),
             range.previousHash().getShortHash(),
-            credential == null ? NO_CREDENTIAL : WireWriter.encode(credential::writeTo),
+            credential == null ? NO_CREDENTIAL : WireWriter.encodeValue(credential::writeTo),
             new long[count],
             new int[count],
             new int[count],

@@ -187,7 +187,7 @@ class ChannelLogModelTest {
     syncedCount = held.size();
     TestStore.flipByte(path, recordEnd - 1);
     for (TestMessage message : held) {
-      store.getLog().read(message.getPosition(), message.sequence(), message.sequence(), 0);
+      store.getLog().readRange(message.getPosition(), message.sequence(), message.sequence(), 0);
     }
     store.runTasks();
     long availableCount = store.getLog().getMessageCount();
@@ -235,7 +235,8 @@ class ChannelLogModelTest {
         List<Hash> chain = message.getChain().stream().map(TestMessage::hash).toList();
         int first = 1 + random.nextInt(chain.size());
         MessageRange range =
-            log.read(message.getPosition(), first, first + random.nextInt(9), random.nextInt(300));
+            log.readRange(
+                message.getPosition(), first, first + random.nextInt(9), random.nextInt(300));
         assertThat(TestMessage.verifyRange(range).hashes())
             .isEqualTo(chain.subList(first - 1, (int) range.getLastSequence()));
       }

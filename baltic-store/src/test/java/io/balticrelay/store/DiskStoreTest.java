@@ -38,7 +38,7 @@ class DiskStoreTest {
   @Test
   void deliversOnlyWhatSyncCovers() {
     store.appendChain(chain.subList(0, 1));
-    store.store.sync(failure -> {});
+    store.store.syncWrites(failure -> {});
     store.appendChain(chain.subList(1, 2));
     store.assertDelivered(List.of());
     store.runTasks();
@@ -55,7 +55,7 @@ class DiskStoreTest {
       List<Long> sequences = new ArrayList<>();
       for (TestMessage message : chain.subList(1, 5)) {
         other.appendChain(List.of(message));
-        other.store.sync(failure -> sequences.add(message.sequence()));
+        other.store.syncWrites(failure -> sequences.add(message.sequence()));
       }
       other.runTasks();
       assertThat(sequences).containsExactly(2L, 3L, 4L, 5L);
@@ -69,7 +69,7 @@ class DiskStoreTest {
     store.disk.isSyncFailing = true;
     for (TestMessage message : chain.subList(0, 2)) {
       store.appendChain(List.of(message));
-      store.store.sync(failures::add);
+      store.store.syncWrites(failures::add);
     }
     store.tasks.remove().run();
     store.disk.isSyncFailing = false;
@@ -102,10 +102,10 @@ class DiskStoreTest {
     }
     FeedPosition head = chain.get(11).getPosition();
     ChannelLog log = store.getLog();
-    assertThat(log.read(head, 2, 8, 10_000).getLastSequence()).isEqualTo(6);
-    assertThat(log.read(head, 2, 12, 800).getLastSequence()).isEqualTo(9);
-    assertThat(log.read(head, 4, 4, 0).getLastSequence()).isEqualTo(6);
-    assertThat(log.read(head, 13, 13, 800)).isNull();
+    assertThat(log.readRange(head, 2, 8, 10_000).getLastSequence()).isEqualTo(6);
+    assertThat(log.readRange(head, 2, 12, 800).getLastSequence()).isEqualTo(9);
+    assertThat(log.readRange(head, 4, 4, 0).getLastSequence()).isEqualTo(6);
+    assertThat(log.readRange(head, 13, 13, 800)).isNull();
   }
 
   @Test
@@ -116,9 +116,9 @@ class DiskStoreTest {
     store.appendChain(trunk);
     store.appendChain(fork);
     FeedPosition head = fork.get(1).getPosition();
-    assertThat(TestMessage.verifyRange(store.getLog().read(head, 1, 3, 0)).getEnd())
+    assertThat(TestMessage.verifyRange(store.getLog().readRange(head, 1, 3, 0)).getEnd())
         .isEqualTo(trunk.get(1).getPosition());
-    assertThat(TestMessage.verifyRange(store.getLog().read(head, 2, 3, 0)).getEnd())
+    assertThat(TestMessage.verifyRange(store.getLog().readRange(head, 2, 3, 0)).getEnd())
         .isEqualTo(head);
   }
 

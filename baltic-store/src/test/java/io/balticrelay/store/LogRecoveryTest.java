@@ -103,7 +103,7 @@ class LogRecoveryTest {
   @Test
   void dropsOnlyDamagedFeedFromVector() throws IOException {
     replaceFiles(flipByte(segmentBytes, recordEnds.get(0) - 1), indexBytes);
-    assertThat(store.getLog().read(alice.get(3).getPosition(), 1, 4, 1000)).isNull();
+    assertThat(store.getLog().readRange(alice.get(3).getPosition(), 1, 4, 1000)).isNull();
     assertThat(store.damageCount).isZero();
     store.runTasks();
 
@@ -178,7 +178,7 @@ class LogRecoveryTest {
   @Test
   void doesNotTreatDescriptorLimitAsDamage() {
     store.disk.isOpenFailing = true;
-    assertThat(store.getLog().read(alice.get(3).getPosition(), 1, 4, 1000)).isNull();
+    assertThat(store.getLog().readRange(alice.get(3).getPosition(), 1, 4, 1000)).isNull();
     assertThatThrownBy(store::readMessages).hasMessageContaining("Too many open files");
     store.runTasks();
     assertThat(store.getLog().getMessageCount()).isEqualTo(6);

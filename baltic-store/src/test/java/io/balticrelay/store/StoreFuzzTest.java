@@ -73,11 +73,12 @@ class StoreFuzzTest {
       ChannelLog log = store.getLog();
       for (FeedPosition head : log.getHeads()) {
         assertThat(log.contains(head)).isTrue();
-        MessageRange range = log.read(head, 1, head.sequence(), MessageRange.MAX_PAYLOAD_BYTES);
+        MessageRange range =
+            log.readRange(head, 1, head.sequence(), MessageRange.MAX_PAYLOAD_BYTES);
         if (range != null) {
           assertThat(range.author()).isEqualTo(head.author());
-          WireReader.decode(
-              ByteBuffer.wrap(WireWriter.encode(range::writeTo)), MessageRange::readFrom);
+          WireReader.decodeValue(
+              ByteBuffer.wrap(WireWriter.encodeValue(range::writeTo)), MessageRange::readFrom);
         }
       }
       store.readMessages();

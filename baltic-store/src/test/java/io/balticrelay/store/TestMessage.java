@@ -63,8 +63,8 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
   /** Checks the encoding and the signature of {@code range}, as a peer would. */
   static VerifiedRange verifyRange(MessageRange sent) {
     MessageRange range =
-        WireReader.decode(
-            ByteBuffer.wrap(WireWriter.encode(sent::writeTo)), MessageRange::readFrom);
+        WireReader.decodeValue(
+            ByteBuffer.wrap(WireWriter.encodeValue(sent::writeTo)), MessageRange::readFrom);
     List<Hash> hashes = new ArrayList<>();
     Hash hash = range.previousHash();
     for (Post post : range.posts()) {
@@ -89,13 +89,13 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
   }
 
   private static byte[] signHash(Hash hash) {
-    return Arrays.copyOf(WireWriter.encode(hash::writeTo), Credential.SIGNATURE_BYTES);
+    return Arrays.copyOf(WireWriter.encodeValue(hash::writeTo), Credential.SIGNATURE_BYTES);
   }
 
   private static Hash hashPost(MemberId author, Hash previous, Post post) {
     long word =
         Identifiers.hashToLong(
-            WireWriter.encode(
+            WireWriter.encodeValue(
                 writer -> {
                   author.writeTo(writer);
                   previous.writeTo(writer);

@@ -87,7 +87,7 @@ final class TestStore implements Closeable {
   /** Syncs, and returns the failure or null. */
   StoreException syncStore() {
     List<StoreException> results = new ArrayList<>();
-    store.sync(results::add);
+    store.syncWrites(results::add);
     runTasks();
     assertThat(results).hasSize(1);
     return results.get(0);

@@ -194,7 +194,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
     try {
       do {
         for (QuicConnection next; (next = connectionsToFlush.poll()) != null; ) {
-          if (next.flush()) {
+          if (next.flushLanes()) {
             ackDelay.endWait();
           }
         }

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One connection, from the attempt to its end, and the handler of its QUIC channel. The protocol's
- * calls only change state; {@link #flush} acts on it later, so that no event is reentrant.
+ * calls only change state; {@link #flushLanes} acts on it later, so that no event is reentrant.
  */
 @SuppressWarnings({"FutureReturnValueIgnored", "EnumOrdinal"}) // A lane's ordinal is its stream's.
 final class QuicConnection extends ChannelInboundHandlerAdapter implements Connection {
@@ -41,7 +41,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   interface Owner {
     EventLoop getEventLoop();
 
-    /** Arranges one call of {@link #flush} before the event loop next waits. */
+    /** Arranges one call of {@link #flushLanes} before the event loop next waits. */
     void requestFlush(QuicConnection connection);
 
     @Nullable MemberId getVerifiedPeer(QuicChannel channel);
@@ -162,7 +162,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   }
 
   @Override
-  public void send(Frame frame) {
+  public void sendFrame(Frame frame) {
     if (!isOpen()) {
       return;
     }
@@ -245,7 +245,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
    *
    * @return whether the codec may have more than acknowledgements to send
    */
-  boolean flush() {
+  boolean flushLanes() {
     for (int index = 0; index < readers.size() && state == State.ESTABLISHED; index++) {
       readers.get(index).readAvailable();
     }

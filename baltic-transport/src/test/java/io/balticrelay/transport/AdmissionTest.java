@@ -50,7 +50,7 @@ class AdmissionTest {
     dialAcceptor(socket, acceptor, 1);
     Connection first = takeNext(acceptor.connected);
     // The session ticket precedes this frame.
-    acceptor.runOnEventLoop(() -> first.send(TestFrame.createRandom(Lane.CONTROL, 100, 1)));
+    acceptor.runOnEventLoop(() -> first.sendFrame(TestFrame.createRandom(Lane.CONTROL, 100, 1)));
     takeNext(clientStreams);
 
     QuicChannel resumed = dialAcceptor(socket, acceptor, 2);

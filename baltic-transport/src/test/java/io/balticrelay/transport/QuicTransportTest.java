@@ -68,10 +68,10 @@ class QuicTransportTest {
 
   private void assertExchangesFrames(Connection outbound) throws InterruptedException {
     assertThat(takeNext(dialer.connected)).isSameAs(outbound);
-    dialer.runOnEventLoop(() -> outbound.send(REQUEST));
+    dialer.runOnEventLoop(() -> outbound.sendFrame(REQUEST));
     Connection inbound = takeNext(acceptor.connected);
     assertThat(takeNext(acceptor.frames)).isEqualTo(REQUEST);
-    acceptor.runOnEventLoop(() -> inbound.send(RESPONSE));
+    acceptor.runOnEventLoop(() -> inbound.sendFrame(RESPONSE));
     assertThat(takeNext(dialer.frames)).isEqualTo(RESPONSE);
     assertThat(outbound.getPeer()).isEqualTo(acceptor.id);
     assertThat(inbound.getPeer()).isEqualTo(dialer.id);
@@ -92,7 +92,7 @@ class QuicTransportTest {
     acceptorTap.isHolding = true;
     acceptor.openLink(NONCE, dialer, false);
     Connection connection = dialer.openLink(NONCE, acceptor, true);
-    dialer.runOnEventLoop(() -> connection.send(REQUEST));
+    dialer.runOnEventLoop(() -> connection.sendFrame(REQUEST));
 
     dialer.runOnEventLoop(() -> dialerTap.deliverFlight(acceptorTap));
     dialer.runOnEventLoop(() -> acceptorTap.deliverFlight(dialerTap));
@@ -113,7 +113,7 @@ class QuicTransportTest {
     }
     Connection connection = dialer.dialContact(acceptor);
 
-    dialer.runOnEventLoop(() -> expected.forEach(connection::send));
+    dialer.runOnEventLoop(() -> expected.forEach(connection::sendFrame));
     List<Frame> actual = new ArrayList<>();
     while (actual.size() < expected.size()) {
       actual.add(takeNext(acceptor.frames));
@@ -131,8 +131,8 @@ class QuicTransportTest {
     assertExchangesFrames(connection);
     dialerTap.isDropped = packet -> true;
     TestFrame bulk = TestFrame.createRandom(Lane.BULK, 200_000, 3);
-    dialer.runOnEventLoop(() -> Collections.nCopies(40, bulk).forEach(connection::send));
-    dialer.runOnEventLoop(() -> connection.send(REQUEST));
+    dialer.runOnEventLoop(() -> Collections.nCopies(40, bulk).forEach(connection::sendFrame));
+    dialer.runOnEventLoop(() -> connection.sendFrame(REQUEST));
     assertThat(dialer.callOnEventLoop(() -> connection.getQueuedBytes(Lane.BULK)))
         .isBetween(7_500_000L, 8_001_000L);
 
@@ -150,7 +150,7 @@ class QuicTransportTest {
     Connection connection = dialer.dialContact(acceptor);
     TestFrame bulk = TestFrame.createRandom(Lane.BULK, 200_000, 3);
 
-    dialer.runOnEventLoop(() -> Collections.nCopies(200, bulk).forEach(connection::send));
+    dialer.runOnEventLoop(() -> Collections.nCopies(200, bulk).forEach(connection::sendFrame));
 
     assertThat(takeNext(dialer.closed)).isSameAs(connection);
   }
@@ -160,7 +160,7 @@ class QuicTransportTest {
     Connection connection = dialer.dialContact(acceptor);
     TestFrame frame = TestFrame.createRandom(Lane.BULK, Frame.MAX_BYTES, 3);
 
-    assertThatThrownBy(() -> dialer.runOnEventLoop(() -> connection.send(frame)))
+    assertThatThrownBy(() -> dialer.runOnEventLoop(() -> connection.sendFrame(frame)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("262144");
   }
@@ -184,7 +184,7 @@ class QuicTransportTest {
           public void writeTo(WireWriter writer) {}
         };
 
-    dialer.runOnEventLoop(() -> List.of(unknownType, REQUEST).forEach(connection::send));
+    dialer.runOnEventLoop(() -> List.of(unknownType, REQUEST).forEach(connection::sendFrame));
 
     assertThat(takeNext(acceptor.closed)).isSameAs(takeNext(acceptor.connected));
     assertThat(takeNext(dialer.closed)).isSameAs(connection);
@@ -249,7 +249,7 @@ class QuicTransportTest {
 
     dialer.runOnEventLoop(
         () -> {
-          connection.send(REQUEST);
+          connection.sendFrame(REQUEST);
           connection.close();
         });
 
@@ -294,7 +294,7 @@ class QuicTransportTest {
       dialer.runOnEventLoop(
           () -> {
             open.get(random.nextInt(open.size()))
-                .send(
+                .sendFrame(
                     TestFrame.createRandom(
                         Lane.values()[random.nextInt(3)], random.nextInt(150_000), 0));
             LockSupport.parkNanos(random.nextInt(20) == 0 ? 50_000_000 : 0);
@@ -355,7 +355,7 @@ class QuicTransportTest {
   private void assertAcceptorRefuses(DeviceKeys keys) throws InterruptedException {
     TestEndpoint outsider = createEndpoint(keys, null);
     Connection connection = outsider.dialContact(acceptor);
-    outsider.runOnEventLoop(() -> connection.send(REQUEST));
+    outsider.runOnEventLoop(() -> connection.sendFrame(REQUEST));
 
     takeNext(outsider.closed);
     assertThat(acceptor.connected).isEmpty();
@@ -366,7 +366,7 @@ class QuicTransportTest {
   void refusesTicketPresentedByAnotherMember() throws InterruptedException {
     TestEndpoint other = createEndpoint(createKeys(DEPLOYMENT), null);
     Connection expected = acceptor.openLink(NONCE, dialer, false);
-    acceptor.runOnEventLoop(() -> expected.send(REQUEST));
+    acceptor.runOnEventLoop(() -> expected.sendFrame(REQUEST));
 
     other.openLink(NONCE, acceptor, true);
 
@@ -481,7 +481,7 @@ class QuicTransportTest {
     }
 
     assertThat(acceptor.callOnEventLoop(inbound::getRemoteAddress)).isEqualTo(dialer.address);
-    acceptor.runOnEventLoop(() -> inbound.send(RESPONSE));
+    acceptor.runOnEventLoop(() -> inbound.sendFrame(RESPONSE));
     assertThat(takeNext(dialer.frames)).isEqualTo(RESPONSE);
   }
 }

@@ -16,7 +16,7 @@ record TestFrame(Lane lane, ByteBuffer payload) implements Frame {
   }
 
   static Frame decode(ByteBuffer bytes) {
-    return WireReader.decode(
+    return WireReader.decodeValue(
         bytes,
         reader -> new TestFrame(reader.readEnum(Lane.values()), reader.readBuffer(MAX_BYTES)));
   }

@@ -32,7 +32,7 @@ public final class Chat {
       printMessages(subscription);
       BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
       for (String line = input.readLine(); line != null; line = input.readLine()) {
-        PostReceipt receipt = node.post(channel, line.getBytes(UTF_8));
+        PostReceipt receipt = node.postMessage(channel, line.getBytes(UTF_8));
         // From here on, the post survives a crash and the node retries until it is saved.
         receipt.stored().join();
         receipt.saved().thenAccept(holders -> System.out.println("(saved by " + holders + ")"));

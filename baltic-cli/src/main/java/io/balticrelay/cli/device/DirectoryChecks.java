@@ -20,7 +20,7 @@ final class DirectoryChecks {
   private DirectoryChecks() {}
 
   static List<Finding> checkDirectory(Path dataDirectory) throws IOException {
-    DeviceIdentity identity = DeviceIdentity.load(dataDirectory);
+    DeviceIdentity identity = DeviceIdentity.loadIdentity(dataDirectory);
     return List.of(
         Finding.createOk("identity", "member " + identity.getMemberId()),
         checkPermissions(DeviceIdentity.getDirectory(dataDirectory)),

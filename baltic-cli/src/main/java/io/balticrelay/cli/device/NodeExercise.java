@@ -57,9 +57,9 @@ public final class NodeExercise {
     startNode("laptop2", NatBehavior.CONE);
     BalticNode author = startNode("author", NatBehavior.CONE);
     for (int index = 1; index < MESSAGE_COUNT; index++) {
-      author.post(CHANNEL, new byte[1024]);
+      author.postMessage(CHANNEL, new byte[1024]);
     }
-    author.post(CHANNEL, new byte[BalticNode.MAX_PAYLOAD_BYTES]).saved().join();
+    author.postMessage(CHANNEL, new byte[BalticNode.MAX_PAYLOAD_BYTES]).saved().join();
   }
 
   private Path enrollDevice(String name) throws IOException {

@@ -49,7 +49,7 @@ final class MessageRoutes {
     String key = exchange.getHeader(KEY_HEADER);
     byte[] payload = exchange.getBody();
     PostReceipt receipt =
-        key == null ? node.post(channel, payload) : node.post(channel, payload, key);
+        key == null ? node.postMessage(channel, payload) : node.postMessage(channel, payload, key);
     exchange.sendWhenComplete(
         awaitPost(exchange, receipt, timeoutMillis)
             .thenApply(status -> createResponse(status, describePost(status))));

@@ -33,11 +33,13 @@ final class NodeRoutes {
             exchange.sendJsonWhenComplete(node.getStatus().thenApply(NodeRoutes::describeStatus)));
     String channelPath = "/v1/channels/{channel}";
     router.addRoute(
-        "PUT", channelPath, (exchange, path) -> sendResult(exchange, node.follow(path.get(0))));
+        "PUT",
+        channelPath,
+        (exchange, path) -> sendResult(exchange, node.followChannel(path.get(0))));
     router.addRoute(
         "DELETE",
         channelPath,
-        (exchange, path) -> sendResult(exchange, node.unfollow(path.get(0))));
+        (exchange, path) -> sendResult(exchange, node.unfollowChannel(path.get(0))));
     router.addRoute(
         "POST", "/v1/connect", (exchange, path) -> sendResult(exchange, node.connect()));
     router.addRoute(

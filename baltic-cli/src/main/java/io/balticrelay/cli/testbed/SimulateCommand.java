@@ -83,7 +83,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Workload workload = WorkloadReader.read(workloadFile);
+    Workload workload = WorkloadReader.readWorkload(workloadFile);
     List<Integer> tracedDevices =
         resolveDevices(workload, Objects.requireNonNullElse(tracedIds, List.of()));
     Files.createDirectories(outputDirectory);

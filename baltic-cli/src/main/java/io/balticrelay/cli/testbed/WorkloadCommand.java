@@ -106,7 +106,7 @@ public final class WorkloadCommand {
 
     @Override
     public Integer call() throws IOException {
-      return printDescription(spec, WorkloadReader.read(file));
+      return printDescription(spec, WorkloadReader.readWorkload(file));
     }
   }
 }

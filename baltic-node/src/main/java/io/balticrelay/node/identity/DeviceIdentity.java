@@ -56,7 +56,7 @@ public final class DeviceIdentity {
     return dataDirectory.resolve(DIRECTORY_NAME);
   }
 
-  public static DeviceIdentity load(Path dataDirectory) throws IOException {
+  public static DeviceIdentity loadIdentity(Path dataDirectory) throws IOException {
     SecretDirectory files = new SecretDirectory(getDirectory(dataDirectory));
     files.requireFile(KEY_FILE, ENROLLMENT_ADVICE);
     byte[] credentialBytes =
@@ -98,7 +98,7 @@ public final class DeviceIdentity {
         .createFiles(
             Map.of(
                 KEY_FILE, hex.formatHex(privateKey),
-                CREDENTIAL_FILE, hex.formatHex(WireWriter.encode(credential::writeTo)),
+                CREDENTIAL_FILE, hex.formatHex(WireWriter.encodeValue(credential::writeTo)),
                 AUTHORITY_FILE, hex.formatHex(authorityPublicKey),
                 CLASS_FILE, deviceClass.name().toLowerCase(Locale.ROOT),
                 TOKEN_FILE, hex.formatHex(Authority.generateSecret())));

@@ -18,11 +18,12 @@ final class Statements {
   }
 
   static byte[] encodeRevocation(MemberId member) {
-    return encodeStatement("baltic-relay revocation 1\n", WireWriter.encode(member::writeTo));
+    return encodeStatement("baltic-relay revocation 1\n", WireWriter.encodeValue(member::writeTo));
   }
 
   static byte[] encodeMessage(Hash messageHash) {
-    return encodeStatement("baltic-relay message 1\n", WireWriter.encode(messageHash::writeTo));
+    return encodeStatement(
+        "baltic-relay message 1\n", WireWriter.encodeValue(messageHash::writeTo));
   }
 
   private static byte[] encodeStatement(String prefix, byte[] subject) {

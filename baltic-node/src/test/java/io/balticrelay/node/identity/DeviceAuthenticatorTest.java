@@ -55,7 +55,7 @@ class DeviceAuthenticatorTest {
   void rejectsChangeOfAnyByte() {
     for (long firstSequence : List.of(1L, 5L)) {
       MessageRange range = author.signRange(CHANNEL, firstSequence, Hash.ZERO, posts).range();
-      byte[] bytes = WireWriter.encode(range::writeTo);
+      byte[] bytes = WireWriter.encodeValue(range::writeTo);
       assertThat(isAccepted(bytes)).isTrue();
       for (int index = 0; index < bytes.length; index++) {
         byte[] altered = bytes.clone();
@@ -131,7 +131,8 @@ class DeviceAuthenticatorTest {
 
   private boolean isAccepted(byte[] encodedRange) {
     try {
-      MessageRange range = WireReader.decode(ByteBuffer.wrap(encodedRange), MessageRange::readFrom);
+      MessageRange range =
+          WireReader.decodeValue(ByteBuffer.wrap(encodedRange), MessageRange::readFrom);
       return reader.verifyRange(CHANNEL, range, author.getCredential()) != null;
     } catch (MalformedDataException e) {
       return false;

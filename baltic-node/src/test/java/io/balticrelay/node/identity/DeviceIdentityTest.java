@@ -25,7 +25,7 @@ class DeviceIdentityTest {
     Authority.createKey(directory.resolve("authority"))
         .enrollDevice(DeviceClass.PHONE)
         .saveIdentity(directory);
-    DeviceIdentity device = DeviceIdentity.load(directory);
+    DeviceIdentity device = DeviceIdentity.loadIdentity(directory);
     Authority authority = Authority.loadKey(directory.resolve("authority"));
     Authority foreign = Authority.fromSeed(1);
 
@@ -64,7 +64,7 @@ class DeviceIdentityTest {
         .isInstanceOf(IllegalArgumentException.class);
     assertThatThrownBy(() -> Authority.createKey(directory.resolve("authority")))
         .isInstanceOf(IllegalArgumentException.class);
-    assertThat(DeviceIdentity.load(directory).getMemberId()).isEqualTo(first.getMemberId());
+    assertThat(DeviceIdentity.loadIdentity(directory).getMemberId()).isEqualTo(first.getMemberId());
   }
 
   @Test
@@ -73,7 +73,7 @@ class DeviceIdentityTest {
       Authority.fromSeed(3)
           .deriveDevice(9, DeviceClass.PHONE)
           .saveIdentity(directory.resolve(name));
-      assertThat(DeviceIdentity.load(directory.resolve(name)).getMemberId())
+      assertThat(DeviceIdentity.loadIdentity(directory.resolve(name)).getMemberId())
           .isEqualTo(Authority.fromSeed(3).deriveMemberId(9))
           .isNotIn(
               Authority.fromSeed(3).deriveMemberId(8), Authority.fromSeed(4).deriveMemberId(9));
@@ -92,17 +92,19 @@ class DeviceIdentityTest {
         Files.writeString(file, "\uFEFF\r\n" + Files.readString(file).strip() + "\r\n\r\n");
       }
     }
-    assertThat(DeviceIdentity.load(directory).getPrivateKey()).isEqualTo(device.getPrivateKey());
+    assertThat(DeviceIdentity.loadIdentity(directory).getPrivateKey())
+        .isEqualTo(device.getPrivateKey());
     assertThat(DeviceIdentity.readApiToken(directory)).isEqualTo(token);
   }
 
   @Test
   void namesMissingOrInvalidFile() throws IOException {
-    assertThatThrownBy(() -> DeviceIdentity.load(directory)).hasMessageContaining("device enroll");
+    assertThatThrownBy(() -> DeviceIdentity.loadIdentity(directory))
+        .hasMessageContaining("device enroll");
     Authority.fromSeed(1).enrollDevice(DeviceClass.LAPTOP).saveIdentity(directory);
     Files.writeString(directory.resolve("identity/device.key"), "xyz");
     Files.writeString(directory.resolve("identity/api-token"), "\n");
-    assertThatThrownBy(() -> DeviceIdentity.load(directory))
+    assertThatThrownBy(() -> DeviceIdentity.loadIdentity(directory))
         .hasMessageEndingWith("device.key must hold 64 hexadecimal digits");
     assertThatThrownBy(() -> DeviceIdentity.readApiToken(directory))
         .hasMessageEndingWith("is empty");

@@ -79,7 +79,7 @@ public final class Broadcaster {
       channel.getContext().incrementCounter(Counter.PUSH_OVERFLOWS);
       return false;
     }
-    peer.send(gossip);
+    peer.sendFrame(gossip);
     return true;
   }
 
@@ -115,7 +115,7 @@ public final class Broadcaster {
       List<FeedPosition> heads = new ArrayList<>(pending.size());
       pending.values().forEach(heads::addAll);
       for (List<FeedPosition> chunk : Positions.splitList(heads)) {
-        peer.send(new IHaveFrame(channel.getId(), chunk, hopCount));
+        peer.sendFrame(new IHaveFrame(channel.getId(), chunk, hopCount));
       }
     }
     return true;

@@ -94,11 +94,11 @@ final class PaperTree implements TreePolicy {
   private void graftPeer(ChannelPeer peer) {
     channel.getContext().incrementCounter(Counter.GRAFTS_SENT);
     peer.setEager(true);
-    peer.send(new GraftFrame(channel.getId()));
+    peer.sendFrame(new GraftFrame(channel.getId()));
   }
 
   private void prunePeer(ChannelPeer peer) {
     peer.setEager(false);
-    peer.send(new PruneFrame(channel.getId(), 0));
+    peer.sendFrame(new PruneFrame(channel.getId(), 0));
   }
 }

@@ -112,7 +112,7 @@ final class RootedTree implements TreePolicy {
       updateTree();
     }
     edges.put(peer, new Edge(peer));
-    peer.send(Objects.requireNonNull(advertisedRoute));
+    peer.sendFrame(Objects.requireNonNull(advertisedRoute));
   }
 
   @Override
@@ -238,12 +238,12 @@ final class RootedTree implements TreePolicy {
     resetSuspicion();
     if (oldParent != null) {
       oldParent.peer.setEager(oldParent.isChild);
-      oldParent.peer.send(new PruneFrame(channel.getId(), 0));
+      oldParent.peer.sendFrame(new PruneFrame(channel.getId(), 0));
     }
     if (newParent != null) {
       context.incrementCounter(Counter.GRAFTS_SENT);
       newParent.peer.setEager(true);
-      newParent.peer.send(new GraftFrame(channel.getId()));
+      newParent.peer.sendFrame(new GraftFrame(channel.getId()));
     }
   }
 
@@ -268,7 +268,7 @@ final class RootedTree implements TreePolicy {
         || !previous.path().equals(path)) {
       RouteFrame route = new RouteFrame(channel.getId(), rank, cost, path);
       advertisedRoute = route;
-      edges.keySet().forEach(peer -> peer.send(route));
+      edges.keySet().forEach(peer -> peer.sendFrame(route));
       return true;
     }
     return false;
@@ -306,7 +306,7 @@ final class RootedTree implements TreePolicy {
 
   private void refuseChild(Edge edge) {
     setChild(edge, false);
-    edge.peer.send(new PruneFrame(channel.getId(), context.addJitter(REFUSAL_RETRY_MILLIS)));
+    edge.peer.sendFrame(new PruneFrame(channel.getId(), context.addJitter(REFUSAL_RETRY_MILLIS)));
   }
 
   private void setChild(Edge edge, boolean isChild) {

@@ -24,8 +24,8 @@ public final class ChannelPeer {
     return link.getId();
   }
 
-  public void send(Frame frame) {
-    link.send(frame);
+  public void sendFrame(Frame frame) {
+    link.sendFrame(frame);
   }
 
   /** Returns false once the link is down or either end has stopped carrying the channel. */

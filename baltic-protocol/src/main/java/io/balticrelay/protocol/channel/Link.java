@@ -56,8 +56,8 @@ public final class Link {
     return supplier.isPublic() && !client.isSymmetric();
   }
 
-  public void send(Frame frame) {
-    neighbor.send(frame);
+  public void sendFrame(Frame frame) {
+    neighbor.sendFrame(frame);
   }
 
   public boolean isLiveLaneFull() {

@@ -100,7 +100,7 @@ public final class NodeContext {
     if (!isSyncRunning) {
       isSyncRunning = true;
       lastSyncMillis = getTimeMillis();
-      ports.store().sync(this::onSynced);
+      ports.store().syncWrites(this::onSynced);
     }
   }
 

@@ -64,18 +64,18 @@ public final class Answerer {
     }
     if (refusal != null) {
       self.incrementCounter(MembershipCounter.OFFERS_REFUSED_AS_TARGET);
-      source.send(refusal);
+      source.sendFrame(refusal);
       return;
     }
     answeredNonces.add(offer.nonce(), NONCE_MEMORY_MILLIS);
     Handshake handshake = new Handshake(offer, false, source);
-    pending.add(handshake, offer.timeoutMillis());
+    pending.addHandshake(handshake, offer.timeoutMillis());
     // The peer has abandoned its earlier offers, and this one wins over any of this member's own.
     pending.failAll(other -> !other.equals(handshake) && isCompeting(other, offer));
     if (!reusesConnection) {
       pending.openConnection(handshake, offer.endpoint(), relay);
     }
-    source.send(
+    source.sendFrame(
         new Answer(
             offer.nonce(),
             self.getDescriptor(),
@@ -86,7 +86,7 @@ public final class Answerer {
   private @Nullable Refusal checkOffer(Session source, Offer offer, boolean reusesConnection) {
     MemberId peer = offer.offerer().id();
     if (answeredNonces.contains(offer.nonce())
-        || pending.get(offer.nonce()) != null
+        || pending.findHandshake(offer.nonce()) != null
         || peer.equals(self.getId())) {
       return createRejection(offer);
     }
@@ -96,7 +96,8 @@ public final class Answerer {
     }
     if (self.getId().compareTo(peer) < 0
         && !pending
-            .select(other -> other.isOfferer && other.broker != null && isCompeting(other, offer))
+            .selectHandshakes(
+                other -> other.isOfferer && other.broker != null && isCompeting(other, offer))
             .isEmpty()) {
       return createRefusal(offer, Refusal.Reason.CROSSED);
     }

@@ -27,7 +27,7 @@ public final class Broker {
       return;
     }
     sessions.keepOpen(source);
-    Session target = sessions.find(offer.target());
+    Session target = sessions.findByPeer(offer.target());
     if (target == null || !sessions.isResponsive(target)) {
       refuseOffer(source, offer, Refusal.Reason.NO_ROUTE);
     } else if (!canForward(source, target)
@@ -35,23 +35,23 @@ public final class Broker {
       refuseOffer(source, offer, Refusal.Reason.BROKER_BUSY);
     } else {
       self.incrementCounter(MembershipCounter.OFFERS_BROKERED);
-      target.send(offer.withObservedAddress(source.getPeerAddress()));
+      target.sendFrame(offer.withObservedAddress(source.getPeerAddress()));
     }
   }
 
   public void forwardAnswer(Session source, Answer answer) {
-    Session target = sessions.find(answer.target());
+    Session target = sessions.findByPeer(answer.target());
     if (target != null
         && answer.answerer().id().equals(source.getPeer())
         && canForward(source, target)) {
-      target.send(answer.withObservedAddress(source.getPeerAddress()));
+      target.sendFrame(answer.withObservedAddress(source.getPeerAddress()));
     }
   }
 
   public void forwardRefusal(Session source, Refusal refusal) {
-    Session target = sessions.find(refusal.target());
+    Session target = sessions.findByPeer(refusal.target());
     if (target != null && canForward(source, target)) {
-      target.send(refusal);
+      target.sendFrame(refusal);
     }
   }
 
@@ -61,7 +61,7 @@ public final class Broker {
         && self.getPorts().transport().openRelay(request.nonce())) {
       self.incrementCounter(MembershipCounter.RELAYS_OPENED);
     } else {
-      source.send(
+      source.sendFrame(
           new Refusal(
               request.nonce(),
               source.getPeer(),
@@ -79,6 +79,6 @@ public final class Broker {
 
   private void refuseOffer(Session source, Offer offer, Refusal.Reason reason) {
     self.incrementCounter(MembershipCounter.OFFERS_REFUSED_AS_BROKER);
-    source.send(Refusal.of(offer, reason, self.addJitter(RETRY_MILLIS)));
+    source.sendFrame(Refusal.of(offer, reason, self.addJitter(RETRY_MILLIS)));
   }
 }

@@ -55,7 +55,7 @@ public final class Invites {
   public String acceptOffer(String text) {
     Offer offer = decodeFrame(OFFER_PREFIX, text, Offer::readFrom);
     requireOtherMember(offer.offerer().id());
-    if (usedNonces.contains(offer.nonce()) || pending.get(offer.nonce()) != null) {
+    if (usedNonces.contains(offer.nonce()) || pending.findHandshake(offer.nonce()) != null) {
       throw new IllegalArgumentException("the offer has been used already");
     }
     usedNonces.add(offer.nonce(), LIFETIME_MILLIS);
@@ -73,7 +73,7 @@ public final class Invites {
   public void acceptAnswer(String text) {
     Answer answer = decodeFrame(ANSWER_PREFIX, text, Answer::readFrom);
     requireOtherMember(answer.answerer().id());
-    Handshake handshake = pending.get(answer.nonce());
+    Handshake handshake = pending.findHandshake(answer.nonce());
     if (handshake == null || handshake.broker != null || handshake.peer != null) {
       throw new IllegalArgumentException(
           "the answer matches no open offer of this device: it is expired, used, or for another device");
@@ -83,12 +83,12 @@ public final class Invites {
   }
 
   private Handshake addHandshake(Offer offer, boolean isOfferer) {
-    List<Handshake> invites = pending.select(handshake -> handshake.broker == null);
+    List<Handshake> invites = pending.selectHandshakes(handshake -> handshake.broker == null);
     if (invites.size() >= MAX_PENDING_COUNT) {
-      pending.fail(invites.get(0), null);
+      pending.failHandshake(invites.get(0), null);
     }
     Handshake handshake = new Handshake(offer, isOfferer, null);
-    pending.add(handshake, LIFETIME_MILLIS);
+    pending.addHandshake(handshake, LIFETIME_MILLIS);
     return handshake;
   }
 
@@ -108,7 +108,9 @@ public final class Invites {
 
   private static String encodeFrame(String prefix, Frame frame) {
     return prefix
-        + Base64.getUrlEncoder().withoutPadding().encodeToString(WireWriter.encode(frame::writeTo));
+        + Base64.getUrlEncoder()
+            .withoutPadding()
+            .encodeToString(WireWriter.encodeValue(frame::writeTo));
   }
 
   private static <T> T decodeFrame(String prefix, String text, Function<WireReader, T> decoder) {
@@ -121,7 +123,7 @@ public final class Invites {
       throw new IllegalArgumentException("expected text that starts with " + prefix);
     }
     try {
-      return WireReader.decode(
+      return WireReader.decodeValue(
           ByteBuffer.wrap(Base64.getUrlDecoder().decode(compact.substring(prefix.length()))),
           decoder);
     } catch (MalformedDataException | IllegalArgumentException e) {

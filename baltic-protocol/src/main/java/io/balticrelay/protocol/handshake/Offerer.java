@@ -61,15 +61,15 @@ public final class Offerer {
             self.createEndpoint(needsRelay ? relays.allocateRelay(nonce) : null, reusesConnection));
     Handshake handshake = new Handshake(offer, true, broker);
     handshake.callback = callback;
-    pending.add(handshake, timeoutMillis);
+    pending.addHandshake(handshake, timeoutMillis);
     self.incrementCounter(MembershipCounter.OFFERS_SENT);
     sessions.keepOpen(broker);
-    broker.send(offer);
+    broker.sendFrame(offer);
   }
 
   /** Takes an answer only once, from the offer's target, and through the offer's broker. */
   public void onAnswer(Session source, Answer answer) {
-    Handshake handshake = pending.get(answer.nonce());
+    Handshake handshake = pending.findHandshake(answer.nonce());
     if (handshake == null
         || handshake.peer != null
         || !source.equals(handshake.broker)
@@ -80,7 +80,7 @@ public final class Offerer {
     seniority = 0;
     if (!answer.endpoint().reusesConnection()) {
       if (source.getPeer().equals(handshake.getPeerId())) {
-        pending.fail(handshake, null);
+        pending.failHandshake(handshake, null);
       } else {
         pending.openConnection(handshake, answer.endpoint(), answer.endpoint().relay());
       }
@@ -88,18 +88,18 @@ public final class Offerer {
     }
     Session existing = sessions.findAuxiliary(handshake.getPeerId());
     if (existing == null || !handshake.offer.endpoint().reusesConnection()) {
-      pending.fail(handshake, null);
+      pending.failHandshake(handshake, null);
       return;
     }
-    existing.send(new LinkOpen(answer.nonce()));
-    pending.promote(handshake, existing);
+    existing.sendFrame(new LinkOpen(answer.nonce()));
+    pending.promoteSession(handshake, existing);
   }
 
   /**
    * Ends the handshake that {@code refusal} names. Only its ends, broker and relay know the nonce.
    */
   public void onRefusal(Refusal refusal) {
-    Handshake handshake = pending.get(refusal.nonce());
+    Handshake handshake = pending.findHandshake(refusal.nonce());
     if (handshake == null) {
       return;
     }
@@ -115,7 +115,7 @@ public final class Offerer {
       // renewed.
       broker.updateView(List.of(), List.of(handshake.getPeerId()));
     }
-    pending.fail(handshake, refusal);
+    pending.failHandshake(handshake, refusal);
   }
 
   /** Abandons the direct attempts that cannot succeed, now that this member's NAT is symmetric. */

@@ -53,19 +53,19 @@ public final class PendingHandshakes {
     return usualMillis;
   }
 
-  void add(Handshake handshake, long timeoutMillis) {
+  void addHandshake(Handshake handshake, long timeoutMillis) {
     handshake.startMillis = self.getTimeMillis();
     handshakesByNonce.put(handshake.offer.nonce(), handshake);
     handshake.timeout =
-        self.getPorts().scheduler().schedule(timeoutMillis, () -> expire(handshake));
+        self.getPorts().scheduler().schedule(timeoutMillis, () -> expireHandshake(handshake));
   }
 
-  @Nullable Handshake get(long nonce) {
+  @Nullable Handshake findHandshake(long nonce) {
     return handshakesByNonce.get(nonce);
   }
 
   /** Returns a snapshot of the handshakes that match {@code filter}. */
-  List<Handshake> select(Predicate<Handshake> filter) {
+  List<Handshake> selectHandshakes(Predicate<Handshake> filter) {
     List<Handshake> selected = new ArrayList<>(0);
     for (Handshake handshake : handshakesByNonce.values()) {
       if (filter.test(handshake)) {
@@ -90,7 +90,7 @@ public final class PendingHandshakes {
 
   /** Returns how many slots of the active view are reserved for accepted offers. */
   public int countReservedSlots(Predicate<PeerDescriptor> filter) {
-    return select(
+    return selectHandshakes(
             handshake ->
                 !handshake.isOfferer
                     && handshake.getPurpose() != Offer.Purpose.TRANSIT
@@ -100,7 +100,7 @@ public final class PendingHandshakes {
 
   /** Returns whether a handshake still needs {@code session}, as its broker or as its link. */
   public boolean isInUse(Session session) {
-    return !select(
+    return !selectHandshakes(
             handshake ->
                 handshake.connection == null
                     && (session.equals(handshake.broker)
@@ -125,21 +125,23 @@ public final class PendingHandshakes {
 
   /** Completes the handshake that opened {@code connection}. Returns false if there is none. */
   public boolean onConnected(Connection connection) {
-    for (Handshake handshake : select(candidate -> connection.equals(candidate.connection))) {
+    for (Handshake handshake :
+        selectHandshakes(candidate -> connection.equals(candidate.connection))) {
       if (!connection.getPeer().equals(handshake.getPeerId())) {
-        fail(handshake, null);
+        failHandshake(handshake, null);
         return true;
       }
-      remove(handshake);
+      removeHandshake(handshake);
       Session.Role role =
           handshake.getPurpose() == Offer.Purpose.TRANSIT
               ? Session.Role.TRANSIT
               : Session.Role.LINK;
-      Session session = sessions.open(connection, role, handshake.isOfferer, handshake.isRelayed);
+      Session session =
+          sessions.openSession(connection, role, handshake.isOfferer, handshake.isRelayed);
       if (!handshake.isRelayed) {
         relays.recordPunch(Objects.requireNonNull(handshake.peer), true);
       }
-      complete(handshake, session);
+      completeHandshake(handshake, session);
       return true;
     }
     return false;
@@ -162,33 +164,33 @@ public final class PendingHandshakes {
    */
   public boolean acceptPromotion(Session session, @Nullable Long nonce) {
     for (Handshake handshake :
-        select(
+        selectHandshakes(
             candidate ->
                 !candidate.isOfferer
                     && candidate.connection == null
                     && candidate.getPeerId().equals(session.getPeer()))) {
       if (nonce == null || nonce == handshake.offer.nonce()) {
-        promote(handshake, session);
+        promoteSession(handshake, session);
         return true;
       }
     }
     return false;
   }
 
-  void promote(Handshake handshake, Session session) {
-    remove(handshake);
-    sessions.promote(session);
-    complete(handshake, session);
+  void promoteSession(Handshake handshake, Session session) {
+    removeHandshake(handshake);
+    sessions.promoteSession(session);
+    completeHandshake(handshake, session);
   }
 
   public void failAll(Predicate<Handshake> filter) {
-    for (Handshake handshake : select(filter)) {
-      fail(handshake, null);
+    for (Handshake handshake : selectHandshakes(filter)) {
+      failHandshake(handshake, null);
     }
   }
 
-  void fail(Handshake handshake, @Nullable Refusal refusal) {
-    if (!remove(handshake)) {
+  void failHandshake(Handshake handshake, @Nullable Refusal refusal) {
+    if (!removeHandshake(handshake)) {
       return;
     }
     if (handshake.connection != null) {
@@ -199,7 +201,7 @@ public final class PendingHandshakes {
     }
   }
 
-  private void expire(Handshake handshake) {
+  private void expireHandshake(Handshake handshake) {
     if (handshake.isOfferer) {
       self.incrementCounter(MembershipCounter.HANDSHAKES_TIMED_OUT);
       if (handshake.peer != null && handshake.connection != null && !handshake.isRelayed) {
@@ -207,10 +209,10 @@ public final class PendingHandshakes {
         relays.recordPunch(handshake.peer, false);
       }
     }
-    fail(handshake, null);
+    failHandshake(handshake, null);
   }
 
-  private void complete(Handshake handshake, Session session) {
+  private void completeHandshake(Handshake handshake, Session session) {
     if (handshake.broker != null) {
       long durationMillis = self.getTimeMillis() - handshake.startMillis;
       usualMillis +=
@@ -228,7 +230,7 @@ public final class PendingHandshakes {
     }
   }
 
-  private boolean remove(Handshake handshake) {
+  private boolean removeHandshake(Handshake handshake) {
     if (handshake.timeout != null) {
       handshake.timeout.cancel();
     }

@@ -83,7 +83,7 @@ public final class RelaySelector {
     if (relay == null) {
       return null;
     }
-    relay.send(new RelayRequest(nonce));
+    relay.sendFrame(new RelayRequest(nonce));
     return relay.getPeerAddress();
   }
 }

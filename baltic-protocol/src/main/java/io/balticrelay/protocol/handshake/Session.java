@@ -57,9 +57,9 @@ public final class Session {
     this.isRelayed = isRelayed;
   }
 
-  public void send(Frame frame) {
+  public void sendFrame(Frame frame) {
     if (!isClosed) {
-      connection.send(frame);
+      connection.sendFrame(frame);
     }
   }
 
@@ -113,7 +113,7 @@ public final class Session {
   /** Sends {@code descriptor} and the peer's address. */
   public void sendHello(PeerDescriptor descriptor) {
     reportedAddress = getPeerAddress();
-    send(new Hello(descriptor, reportedAddress));
+    sendFrame(new Hello(descriptor, reportedAddress));
   }
 
   /** Returns whether the peer's NAT has rebound since the last {@link #sendHello}. */

@@ -59,7 +59,7 @@ public final class SessionTable {
   }
 
   /** Registers an established connection and greets its peer. */
-  public Session open(
+  public Session openSession(
       Connection connection, Session.Role role, boolean isInitiator, boolean isRelayed) {
     Session session = new Session(connection, role, isInitiator, isRelayed);
     session.setReceiveMillis(self.getTimeMillis());
@@ -77,7 +77,7 @@ public final class SessionTable {
             + (session.isInitiator() ? INITIATOR_IDLE_MILLIS : ACCEPTOR_IDLE_MILLIS));
   }
 
-  void promote(Session session) {
+  void promoteSession(Session session) {
     auxiliaries.remove(session.getPeer(), session);
     session.setRole(Session.Role.LINK);
     registerSession(session);
@@ -108,7 +108,7 @@ public final class SessionTable {
   }
 
   /** Returns the connection to {@code peer} that was heard from last, or null. */
-  public @Nullable Session find(MemberId peer) {
+  public @Nullable Session findByPeer(MemberId peer) {
     Session link = links.get(peer);
     Session auxiliary = auxiliaries.get(peer);
     return link == null

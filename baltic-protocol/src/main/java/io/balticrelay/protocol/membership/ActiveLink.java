@@ -61,8 +61,8 @@ final class ActiveLink implements Neighbor {
   }
 
   @Override
-  public void send(Frame frame) {
-    session.send(frame);
+  public void sendFrame(Frame frame) {
+    session.sendFrame(frame);
   }
 
   @Override

@@ -53,7 +53,7 @@ final class ActiveView {
     return links.values();
   }
 
-  List<ActiveLink> select(Predicate<ActiveLink> filter) {
+  List<ActiveLink> selectLinks(Predicate<ActiveLink> filter) {
     List<ActiveLink> selected = new ArrayList<>();
     for (ActiveLink link : links.values()) {
       if (filter.test(link)) {
@@ -63,7 +63,7 @@ final class ActiveView {
     return selected;
   }
 
-  @Nullable ActiveLink get(MemberId peer) {
+  @Nullable ActiveLink findLink(MemberId peer) {
     return links.get(peer);
   }
 
@@ -73,7 +73,7 @@ final class ActiveView {
 
   boolean hasLink(ChannelId scope) {
     for (ActiveLink link : links.values()) {
-      if (Scopes.includes(link.getDescriptor(), scope)) {
+      if (Scopes.includesPeer(link.getDescriptor(), scope)) {
         return true;
       }
     }
@@ -85,7 +85,7 @@ final class ActiveView {
     for (ActiveLink other : links.values()) {
       view.add(other.getDescriptor());
     }
-    ViewUpdate.splitUpdate(view, List.of()).forEach(link::send);
+    ViewUpdate.splitUpdate(view, List.of()).forEach(link::sendFrame);
     links.put(link.getPeer(), link);
     markChanged(link);
   }
@@ -131,7 +131,7 @@ final class ActiveView {
 
   void sendToAll(Frame frame) {
     for (ActiveLink link : links.values()) {
-      link.send(frame);
+      link.sendFrame(frame);
     }
   }
 
@@ -154,7 +154,7 @@ final class ActiveView {
     int index = reply.path().indexOf(self.getId());
     ActiveLink previous = index > 0 ? links.get(reply.path().get(index - 1)) : null;
     if (previous != null) {
-      previous.send(reply);
+      previous.sendFrame(reply);
     }
   }
 
@@ -168,7 +168,7 @@ final class ActiveView {
                 MAX_CAPACITY,
                 (own.isLaptop() ? LAPTOP_BASE_CAPACITY : PHONE_BASE_CAPACITY)
                     + CAPACITY_PER_CHANNEL * Math.max(1, own.channels().size()));
-    return capacity - select(link -> sharesSlots(link.getDescriptor(), peer)).size();
+    return capacity - selectLinks(link -> sharesSlots(link.getDescriptor(), peer)).size();
   }
 
   /** Refuses an offer of low priority if no slot is free, and names neighbors to try instead. */
@@ -185,7 +185,7 @@ final class ActiveView {
     List<PeerDescriptor> alternatives = new ArrayList<>();
     for (ActiveLink link :
         self.pickSample(
-            select(
+            selectLinks(
                 link ->
                     link.getDescriptor().isLaptop()
                         && !Scopes.getSharedChannels(link.getDescriptor(), peer).isEmpty()),
@@ -209,7 +209,7 @@ final class ActiveView {
       return;
     }
     List<ActiveLink> candidates =
-        select(
+        selectLinks(
             link ->
                 !link.equals(added) && sharesSlots(link.getDescriptor(), added.getDescriptor()));
     List<ActiveLink> redundant = new ArrayList<>(candidates);
@@ -217,7 +217,7 @@ final class ActiveView {
     ActiveLink evictedLink = self.pickRandom(redundant.isEmpty() ? candidates : redundant);
     if (evictedLink != null) {
       self.incrementCounter(MembershipCounter.LINKS_EVICTED);
-      disconnect(evictedLink, self.addJitter(FULL_RETRY_MILLIS));
+      disconnectPeer(evictedLink, self.addJitter(FULL_RETRY_MILLIS));
     }
   }
 
@@ -227,7 +227,7 @@ final class ActiveView {
    */
   void shedLinks() {
     PeerDescriptor own = self.getDescriptor();
-    List<ActiveLink> candidates = select(link -> !usesSymmetricSlot(link.getDescriptor()));
+    List<ActiveLink> candidates = selectLinks(link -> !usesSymmetricSlot(link.getDescriptor()));
     int excessCount = candidates.size() - CONGESTED_CAPACITY;
     if (excessCount <= 0) {
       return;
@@ -255,7 +255,7 @@ final class ActiveView {
         excessCount--;
         shared.forEach(channel -> linkCounts.merge(channel, -1, Integer::sum));
         self.incrementCounter(MembershipCounter.LINKS_RELEASED);
-        disconnect(link, self.addJitter(FULL_RETRY_MILLIS));
+        disconnectPeer(link, self.addJitter(FULL_RETRY_MILLIS));
       }
     }
   }
@@ -266,22 +266,22 @@ final class ActiveView {
       return false;
     }
     for (ChannelId scope : Scopes.listScopes(self.getDescriptor())) {
-      if (Scopes.includes(link.getDescriptor(), scope) && countOtherCarriers(link, scope) < 2) {
+      if (Scopes.includesPeer(link.getDescriptor(), scope) && countOtherCarriers(link, scope) < 2) {
         return false;
       }
     }
     return true;
   }
 
-  void disconnect(ActiveLink link, int retryAfterMillis) {
-    link.send(new Disconnect(retryAfterMillis));
+  void disconnectPeer(ActiveLink link, int retryAfterMillis) {
+    link.sendFrame(new Disconnect(retryAfterMillis));
     sessions.closeSession(link.session);
   }
 
   private int countOtherCarriers(ActiveLink link, ChannelId scope) {
     int carrierCount = 0;
     for (PeerDescriptor member : link.session.getView()) {
-      if (Scopes.includes(member, scope) && !member.id().equals(self.getId())) {
+      if (Scopes.includesPeer(member, scope) && !member.id().equals(self.getId())) {
         carrierCount++;
       }
     }

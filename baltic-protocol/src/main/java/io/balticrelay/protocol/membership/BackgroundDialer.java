@@ -73,7 +73,7 @@ final class BackgroundDialer {
     if (!own.isPublic()
         && (own.isSymmetric()
             || isPunchingFailing
-            || activeView.select(link -> !link.isRelayed()).isEmpty())) {
+            || activeView.selectLinks(link -> !link.isRelayed()).isEmpty())) {
       keepPublicPeer();
     }
   }

@@ -38,7 +38,7 @@ final class Blocklist {
     this.file = new StateFile(self.getPorts().store(), "revocations");
     this.rejectedMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_REJECTED_COUNT);
     List<Revocation> stored =
-        file.read(reader -> reader.readList(Integer.MAX_VALUE, Revocation::readFrom));
+        file.readState(reader -> reader.readList(Integer.MAX_VALUE, Revocation::readFrom));
     if (stored != null) {
       stored.forEach(this::insertRevocation);
     }
@@ -94,7 +94,7 @@ final class Blocklist {
   /** Lets a new peer compare sets. Two members without revocations exchange nothing. */
   void sendSetHash(Session session, boolean isEvenIfEmpty) {
     if (isEvenIfEmpty || !revocations.isEmpty()) {
-      session.send(createFrame(List.of()));
+      session.sendFrame(createFrame(List.of()));
     }
   }
 
@@ -108,7 +108,7 @@ final class Blocklist {
       sendSetHash(session, true);
     }
     for (int start = 0; start < all.size(); start += RevocationList.MAX_ENTRY_COUNT) {
-      session.send(
+      session.sendFrame(
           createFrame(
               all.subList(start, Math.min(all.size(), start + RevocationList.MAX_ENTRY_COUNT))));
     }

@@ -111,7 +111,7 @@ final class ChannelSearch {
   }
 
   private boolean isLinkExpected(ChannelId channel) {
-    return LinkTargets.Coverage.count(self.getDescriptor(), channel, walker.getExpectedPeers())
+    return LinkTargets.Coverage.countLinks(self.getDescriptor(), channel, walker.getExpectedPeers())
             .totalCount()
         > 0;
   }

@@ -165,14 +165,14 @@ final class ContactDialer {
     }
     Session existing = sessions.findAuxiliary(connection.getPeer());
     if (connection.getPeer().equals(self.getId())) {
-      directory.remove(dial.address());
+      directory.removeContact(dial.address());
       connection.close();
     } else if (existing != null && existing.isInitiator() && sessions.isResponsive(existing)) {
       connection.close();
     } else {
-      Session session = sessions.open(connection, Session.Role.SIGNALING, true, false);
+      Session session = sessions.openSession(connection, Session.Role.SIGNALING, true, false);
       joins.put(session, dial);
-      session.send(new Join(dial.purpose(), seniority));
+      session.sendFrame(new Join(dial.purpose(), seniority));
     }
     if (dial.entry() != null) {
       dial.entry().isSuspected = false;
@@ -205,7 +205,7 @@ final class ContactDialer {
     if (dial.entry() != null) {
       dial.entry().retryMillis = 0;
     }
-    reply.contacts().forEach(directory::add);
+    reply.contacts().forEach(directory::addContact);
     directory.trimEntries();
     if (reply.retryAfterMillis() == 0) {
       seniority = 0;

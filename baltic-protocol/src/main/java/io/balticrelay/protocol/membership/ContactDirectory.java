@@ -50,7 +50,7 @@ final class ContactDirectory {
     }
 
     boolean carries(ChannelId scope) {
-      return descriptor != null && Scopes.includes(descriptor, scope);
+      return descriptor != null && Scopes.includesPeer(descriptor, scope);
     }
   }
 
@@ -68,9 +68,9 @@ final class ContactDirectory {
     this.file = new StateFile(self.getPorts().store(), "contacts");
     configured.forEach(this::addConfigured);
     List<ContactRecord> stored =
-        file.read(reader -> reader.readList(CONTACT_CAPACITY, ContactRecord::readFrom));
+        file.readState(reader -> reader.readList(CONTACT_CAPACITY, ContactRecord::readFrom));
     if (stored != null) {
-      stored.forEach(this::add);
+      stored.forEach(this::addContact);
     }
     isDirty = false;
   }
@@ -79,7 +79,7 @@ final class ContactDirectory {
     return entries.values();
   }
 
-  void remove(InetSocketAddress address) {
+  void removeContact(InetSocketAddress address) {
     entries.remove(address);
   }
 
@@ -102,7 +102,7 @@ final class ContactDirectory {
                     entry ->
                         entry.descriptor != null
                             && entry.descriptor.id().equals(contact.descriptor().id()));
-    add(contact);
+    addContact(contact);
     if (hasMoved && moveBudget.tryAcquire(self.getTimeMillis(), true)) {
       activeView.sendToAll(new ContactMove(contact));
     }
@@ -114,7 +114,7 @@ final class ContactDirectory {
   }
 
   /** Adds or refreshes a contact, unless the directory knows something newer about its address. */
-  void add(ContactRecord contact) {
+  void addContact(ContactRecord contact) {
     if (contact.descriptor().id().equals(self.getId()) || !contact.descriptor().isPublic()) {
       return;
     }

@@ -76,7 +76,7 @@ final class ContactService {
       standbys.add(session);
       session.keepOpenUntil(self.getTimeMillis() + MAX_STANDBY_MILLIS);
     }
-    session.send(
+    session.sendFrame(
         new JoinReply(0, selectCandidates(joiner), directory.selectFor(joiner, join.purpose())));
   }
 
@@ -94,7 +94,7 @@ final class ContactService {
 
   private void refuseJoin(Session session, PeerDescriptor joiner, Join join, int retryAfterMillis) {
     self.incrementCounter(MembershipCounter.JOINS_REFUSED);
-    session.send(
+    session.sendFrame(
         new JoinReply(retryAfterMillis, List.of(), directory.selectFor(joiner, join.purpose())));
     if (session.getRole() == Session.Role.SIGNALING) {
       sessions.closeSession(session);
@@ -121,7 +121,7 @@ final class ContactService {
     for (ChannelId scope : Scopes.listScopes(joiner)) {
       int selectedCount = 0;
       for (PeerDescriptor member : members) {
-        if (Scopes.includes(member, scope)
+        if (Scopes.includesPeer(member, scope)
             && selectedCount++ < JoinReply.getShare(CANDIDATES_PER_SCOPE, joiner)) {
           selected.put(member.id(), member);
         }

@@ -42,7 +42,7 @@ final class DescriptorPublisher {
     }
     updateDescriptor(sorted);
     for (ChannelId channel : previous.channels()) {
-      if (!parts.self.getDescriptor().carries(channel)) {
+      if (!parts.self.getDescriptor().carriesChannel(channel)) {
         parts.search.withdrawSearch(channel);
       }
     }

@@ -41,7 +41,7 @@ final class EntryDialer {
   /** Starts a round of dials if one is due. Returns whether to call again before the next tick. */
   boolean enterIfIsolated(boolean isLinkExpected) {
     long nowMillis = self.getTimeMillis();
-    if (!activeView.select(link -> sessions.isResponsive(link.session)).isEmpty()) {
+    if (!activeView.selectLinks(link -> sessions.isResponsive(link.session)).isEmpty()) {
       isolationStartMillis = nowMillis;
       return false;
     }

@@ -45,7 +45,7 @@ final class FrameRouter implements Transport.Listener {
       return;
     }
     parts.descriptors.applyNatType();
-    parts.sessions.open(connection, Session.Role.SIGNALING, false, false);
+    parts.sessions.openSession(connection, Session.Role.SIGNALING, false, false);
   }
 
   @Override
@@ -88,7 +88,7 @@ final class FrameRouter implements Transport.Listener {
       parts.sessions.closeSession(session);
       return;
     }
-    ActiveLink link = parts.activeView.get(session.getPeer());
+    ActiveLink link = parts.activeView.findLink(session.getPeer());
     if (link != null) {
       neighborListener.onFrame(link, frame);
     }
@@ -107,7 +107,7 @@ final class FrameRouter implements Transport.Listener {
       parts.natDiscovery.onObservation(session, hello.observedAddress());
       parts.descriptors.applyNatType();
     }
-    ActiveLink link = parts.activeView.get(peer.id());
+    ActiveLink link = parts.activeView.findLink(peer.id());
     if (link != null
         && link.session.equals(session)
         && previous != null
@@ -147,7 +147,7 @@ final class FrameRouter implements Transport.Listener {
     } else if (frame instanceof Join join) {
       if (parts.self.getDescriptor().isPublic()) {
         parts.contactService.onJoin(session, peer, join);
-        parts.heartbeats.send(session);
+        parts.heartbeats.sendHeartbeats(session);
       }
     } else if (frame instanceof JoinReply reply) {
       onJoinReply(session, reply);
@@ -214,7 +214,7 @@ final class FrameRouter implements Transport.Listener {
       case FORWARD_JOIN ->
           routes.forEach(route -> parts.randomWalks.onForwardJoinReply(reply.scope(), route));
       case SEARCH -> parts.search.onReply(reply);
-      case SHUFFLE -> routes.forEach(parts.passiveView::add);
+      case SHUFFLE -> routes.forEach(parts.passiveView::addRoute);
     }
   }
 

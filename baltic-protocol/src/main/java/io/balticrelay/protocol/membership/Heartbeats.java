@@ -31,7 +31,7 @@ final class Heartbeats {
   void sendToAll() {
     int distance = getLeaderDistance();
     for (Session session : parts.sessions.getAll()) {
-      send(session, distance);
+      sendHeartbeats(session, distance);
     }
   }
 
@@ -51,13 +51,13 @@ final class Heartbeats {
               isTriggered = false;
               int distance = getLeaderDistance();
               for (ActiveLink link : parts.activeView.getLinks()) {
-                send(link.session, distance);
+                sendHeartbeats(link.session, distance);
               }
             });
   }
 
-  void send(Session session) {
-    send(session, getLeaderDistance());
+  void sendHeartbeats(Session session) {
+    sendHeartbeats(session, getLeaderDistance());
   }
 
   private int getLeaderDistance() {
@@ -75,10 +75,10 @@ final class Heartbeats {
         : Math.min(Heartbeat.MAX_DISTANCE, next.leaderDistance + ownDistance);
   }
 
-  private void send(Session session, int leaderDistance) {
+  private void sendHeartbeats(Session session, int leaderDistance) {
     PeerDescriptor peer = session.getDescriptor();
     if (peer != null && session.getRole() == Session.Role.LINK) {
-      session.send(
+      session.sendFrame(
           new Heartbeat(
               parts.election.getBeacons(peer), leaderDistance, parts.sessions.isCongested()));
       return;
@@ -88,13 +88,13 @@ final class Heartbeats {
       beacons.addAll(parts.election.getBeacons(peer));
       beacons.removeIf(beacon -> getStableBeacon(beacon.scope()) == null);
     }
-    session.send(new Heartbeat(beacons, Heartbeat.MAX_DISTANCE, parts.sessions.isCongested()));
+    session.sendFrame(new Heartbeat(beacons, Heartbeat.MAX_DISTANCE, parts.sessions.isCongested()));
   }
 
   void onHeartbeat(Session session, PeerDescriptor peer, Heartbeat heartbeat) {
     session.setPeerCongested(heartbeat.isCongested());
     ActiveLink link =
-        session.getRole() == Session.Role.LINK ? parts.activeView.get(peer.id()) : null;
+        session.getRole() == Session.Role.LINK ? parts.activeView.findLink(peer.id()) : null;
     for (Beacon beacon : heartbeat.beacons()) {
       if (link != null) {
         if (beacon.scope().equals(Scopes.MEMBERSHIP)) {

@@ -65,7 +65,7 @@ final class LeaderElection {
   void onDescriptorChanged() {
     PeerDescriptor own = self.getDescriptor();
     int rankClass = (own.isLaptop() ? 0 : 2) + (own.isSymmetric() ? 1 : 0);
-    states.keySet().removeIf(scope -> !Scopes.includes(own, scope));
+    states.keySet().removeIf(scope -> !Scopes.includesPeer(own, scope));
     for (ChannelId scope : Scopes.listScopes(own)) {
       State state = states.get(scope);
       if (state != null && state.own.rank() >>> RANK_CLASS_SHIFT == rankClass) {
@@ -148,7 +148,7 @@ final class LeaderElection {
   List<Beacon> getBeacons(PeerDescriptor peer) {
     List<Beacon> beacons = new ArrayList<>(3);
     for (State state : states.values()) {
-      if (Scopes.includes(peer, state.current.scope())) {
+      if (Scopes.includesPeer(peer, state.current.scope())) {
         beacons.add(state.current);
       }
     }

@@ -55,7 +55,7 @@ final class LinkEvents {
     }
 
     parts.activeView.addLink(link);
-    parts.heartbeats.send(session);
+    parts.heartbeats.sendHeartbeats(session);
     parts.blocklist.sendSetHash(session, false);
     setState(Membership.State.CONNECTED);
     listener.onLinkUp(getStatus(link));
@@ -72,7 +72,7 @@ final class LinkEvents {
 
   void onLinkChanged(ActiveLink link) {
     parts.activeView.markChanged(link);
-    parts.heartbeats.send(link.session);
+    parts.heartbeats.sendHeartbeats(link.session);
     listener.onLinkUp(getStatus(link));
     getNeighborListener().onNeighborChanged(link);
     parts.maintenance.requestMaintenance();

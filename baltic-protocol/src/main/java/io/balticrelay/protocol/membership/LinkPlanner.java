@@ -80,7 +80,8 @@ final class LinkPlanner {
 
   /** Raises the target of {@code channel} to one above its present links, for a few seconds. */
   void requestLink(ChannelId channel) {
-    int linkCount = activeView.select(link -> link.getDescriptor().carries(channel)).size();
+    int linkCount =
+        activeView.selectLinks(link -> link.getDescriptor().carriesChannel(channel)).size();
     requests.put(
         channel,
         new Request(
@@ -122,10 +123,11 @@ final class LinkPlanner {
     PeerDescriptor own = self.getDescriptor();
     int target =
         sessions.isCongested() ? LinkTargets.MINIMUM_TARGET : LinkTargets.getTarget(own, scope);
-    LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
+    LinkTargets.Coverage coverage = LinkTargets.Coverage.countLinks(own, scope, peers);
     if (!sessions.isCongested()
         && self.getTimeMillis() < sourceRequestExpiryMillis.getOrDefault(scope, 0L)) {
-      int publicCount = LinkTargets.Coverage.count(own, Scopes.MEMBERSHIP, peers).backboneCount();
+      int publicCount =
+          LinkTargets.Coverage.countLinks(own, Scopes.MEMBERSHIP, peers).backboneCount();
       target = Math.max(target, coverage.backboneCount() + PUBLIC_SOURCE_COUNT - publicCount);
     }
     int totalTarget = Math.max(target, getRequestedCount(scope));
@@ -147,9 +149,10 @@ final class LinkPlanner {
     deficit.scanIntervalMillis = Math.min(MAX_SCAN_INTERVAL_MILLIS, 2 * deficit.scanIntervalMillis);
     boolean needsHighPriority =
         activeView
-            .select(
+            .selectLinks(
                 link ->
-                    Scopes.includes(link.getDescriptor(), scope) && !link.session.isPeerCongested())
+                    Scopes.includesPeer(link.getDescriptor(), scope)
+                        && !link.session.isPeerCongested())
             .isEmpty();
     List<Route> candidates = findCandidates(scope);
     // The public carriers of a busy channel are shared by all its members behind symmetric NATs, so
@@ -177,7 +180,7 @@ final class LinkPlanner {
         }
         if (startLink(route, needsHighPriority && totalCount == 0)) {
           peers.add(route.member());
-          coverage = LinkTargets.Coverage.count(own, scope, peers);
+          coverage = LinkTargets.Coverage.countLinks(own, scope, peers);
         }
       }
       if (tier == Tier.PREFERRED && own.isSymmetric()) {
@@ -206,7 +209,8 @@ final class LinkPlanner {
     if (!isHighPriority && activeView.countFreeSlots(route.member()) <= 0) {
       return false;
     }
-    boolean isLocal = route.brokers().size() == 1 && activeView.get(route.brokers().get(0)) != null;
+    boolean isLocal =
+        route.brokers().size() == 1 && activeView.findLink(route.brokers().get(0)) != null;
     return walker.startLink(
         route,
         isHighPriority ? Offer.Purpose.HIGH_PRIORITY : Offer.Purpose.LOW_PRIORITY,
@@ -263,14 +267,15 @@ final class LinkPlanner {
   }
 
   private int getCost(Route route) {
-    ActiveLink first = route.brokers().isEmpty() ? null : activeView.get(route.brokers().get(0));
+    ActiveLink first =
+        route.brokers().isEmpty() ? null : activeView.findLink(route.brokers().get(0));
     return route.brokers().size()
         + (first != null && first.session.isPeerCongested() ? Route.MAX_LENGTH : 0);
   }
 
   private boolean isCandidate(PeerDescriptor member, ChannelId scope) {
-    return Scopes.includes(member, scope)
-        && activeView.get(member.id()) == null
+    return Scopes.includesPeer(member, scope)
+        && activeView.findLink(member.id()) == null
         && !member.id().equals(self.getId());
   }
 
@@ -278,7 +283,7 @@ final class LinkPlanner {
   void releaseSurplus() {
     long nowMillis = self.getTimeMillis();
     List<ActiveLink> releasable =
-        activeView.select(
+        activeView.selectLinks(
             link ->
                 link.origin != ActiveLink.Origin.ACCEPTED
                     && link.retainedUntilMillis <= nowMillis
@@ -286,11 +291,11 @@ final class LinkPlanner {
     PeerDescriptor own = self.getDescriptor();
     List<PeerDescriptor> peers = getLinkedPeers();
     for (ChannelId scope : Scopes.listScopes(own)) {
-      LinkTargets.Coverage coverage = LinkTargets.Coverage.count(own, scope, peers);
+      LinkTargets.Coverage coverage = LinkTargets.Coverage.countLinks(own, scope, peers);
       int target = LinkTargets.getTarget(own, scope);
       releasable.removeIf(
           link ->
-              Scopes.includes(link.getDescriptor(), scope)
+              Scopes.includesPeer(link.getDescriptor(), scope)
                   && (LinkTargets.isBackbone(own, link.getDescriptor())
                           ? coverage.backboneCount()
                           : coverage.totalCount())
@@ -300,7 +305,7 @@ final class LinkPlanner {
       for (ActiveLink link : releasable) {
         if (link.origin == origin && activeView.isRedundant(link)) {
           self.incrementCounter(MembershipCounter.LINKS_RELEASED);
-          activeView.disconnect(link, MIN_LINK_AGE_MILLIS);
+          activeView.disconnectPeer(link, MIN_LINK_AGE_MILLIS);
           return;
         }
       }

@@ -34,11 +34,11 @@ final class LinkTargets {
 
   /** The links of one scope. */
   record Coverage(int totalCount, int backboneCount) {
-    static Coverage count(PeerDescriptor self, ChannelId scope, List<PeerDescriptor> peers) {
+    static Coverage countLinks(PeerDescriptor self, ChannelId scope, List<PeerDescriptor> peers) {
       int totalCount = 0;
       int backboneCount = 0;
       for (PeerDescriptor peer : peers) {
-        if (Scopes.includes(peer, scope)) {
+        if (Scopes.includesPeer(peer, scope)) {
           totalCount++;
           backboneCount += isBackbone(self, peer) ? 1 : 0;
         }

@@ -55,7 +55,7 @@ public final class MembershipService implements Membership, Overlay {
     parts.linkEvents.setState(State.OFFLINE);
     parts.maintenance.stopTicks();
     for (ActiveLink link : new ArrayList<>(parts.activeView.getLinks())) {
-      parts.activeView.disconnect(link, Maintenance.TICK_MILLIS);
+      parts.activeView.disconnectPeer(link, Maintenance.TICK_MILLIS);
     }
     new ArrayList<>(parts.sessions.getAll()).forEach(parts.sessions::closeSession);
     parts.pending.failAll(handshake -> true);

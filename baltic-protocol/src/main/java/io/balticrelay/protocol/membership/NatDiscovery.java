@@ -38,14 +38,14 @@ final class NatDiscovery {
     this.reachability = reachability;
     this.file = new StateFile(self.getPorts().store(), "nat");
     this.suspicionFile = new StateFile(self.getPorts().store(), "nat-suspicion");
-    isSuspicionStored = Objects.equals(suspicionFile.read(WireReader::readBoolean), true);
+    isSuspicionStored = Objects.equals(suspicionFile.readState(WireReader::readBoolean), true);
     suspectedUntilMillis = isSuspicionStored ? self.getTimeMillis() + SUSPICION_MILLIS : 0;
     if (reachability == MembershipConfig.Reachability.PUBLIC) {
       natType = NatType.PUBLIC;
     } else {
       // The last network is the best guess for this one.
       natType =
-          Objects.equals(file.read(WireReader::readBoolean), true)
+          Objects.equals(file.readState(WireReader::readBoolean), true)
               ? NatType.SYMMETRIC
               : NatType.CONE;
     }

@@ -29,7 +29,7 @@ final class PassiveView {
   }
 
   /** Adds {@code route}, and evicts the oldest entry if the view is full. */
-  void add(Route received) {
+  void addRoute(Route received) {
     Route route = received.removeHolder(self.getId());
     List<MemberId> brokers = route.brokers();
     MemberId member = route.member().id();
@@ -43,7 +43,7 @@ final class PassiveView {
     entries.put(member, new Entry(route, self.getTimeMillis()));
   }
 
-  void remove(MemberId member) {
+  void removeRoute(MemberId member) {
     entries.remove(member);
   }
 
@@ -55,7 +55,7 @@ final class PassiveView {
         .removeIf(
             entry ->
                 nowMillis - entry.addMillis() > MAX_AGE_MILLIS
-                    || sessions.find(entry.route().brokers().get(0)) == null);
+                    || sessions.findByPeer(entry.route().brokers().get(0)) == null);
     List<Route> routes = new ArrayList<>();
     for (Entry entry : entries.values()) {
       routes.add(entry.route());

@@ -77,7 +77,7 @@ final class RandomWalks {
   /** Walks through a link between two former islands, so that it does not stay the only one. */
   void onMerged(ActiveLink link) {
     for (ChannelId scope : Scopes.listScopes(self.getDescriptor())) {
-      if (Scopes.includes(link.getDescriptor(), scope) && !self.getDescriptor().isSymmetric()) {
+      if (Scopes.includesPeer(link.getDescriptor(), scope) && !self.getDescriptor().isSymmetric()) {
         startForwardJoin(scope, link);
       }
     }
@@ -105,7 +105,7 @@ final class RandomWalks {
       ActiveLink first = pickNextHop(Scopes.MEMBERSHIP, List.of());
       if (first != null) {
         self.incrementCounter(MembershipCounter.SHUFFLES_SENT);
-        first.send(
+        first.sendFrame(
             new Shuffle(List.of(self.getId()), sampleEntries(), natDiscovery.getProbeAddress()));
       }
     }
@@ -114,7 +114,7 @@ final class RandomWalks {
   private void startForwardJoin(ChannelId scope, ActiveLink first) {
     self.incrementCounter(MembershipCounter.FORWARD_JOINS_SENT);
     expectedReplyCount++;
-    first.send(new ForwardJoin(scope, self.getDescriptor(), List.of(self.getId())));
+    first.sendFrame(new ForwardJoin(scope, self.getDescriptor(), List.of(self.getId())));
   }
 
   private boolean needsRandomLink(ChannelId scope) {
@@ -122,7 +122,7 @@ final class RandomWalks {
     int randomCount = 0;
     boolean hasLocalLink = false;
     for (ActiveLink link : activeView.getLinks()) {
-      if (Scopes.includes(link.getDescriptor(), scope)) {
+      if (Scopes.includesPeer(link.getDescriptor(), scope)) {
         randomCount += link.origin == ActiveLink.Origin.RANDOM ? 1 : 0;
         hasLocalLink |=
             link.origin == ActiveLink.Origin.LOCAL
@@ -135,7 +135,7 @@ final class RandomWalks {
       return own.isLaptop()
           && randomCount <= LAPTOP_RANDOM_LINK_TARGET * own.channels().size()
           && activeView
-              .select(
+              .selectLinks(
                   link ->
                       link.origin == ActiveLink.Origin.RANDOM
                           && Scopes.getSharedChannels(own, link.getDescriptor()).isEmpty())
@@ -148,13 +148,13 @@ final class RandomWalks {
 
   void onForwardJoin(ForwardJoin request) {
     if (request.path().size() == PASSIVE_WALK_LENGTH) {
-      passiveView.add(new Route(request.joiner(), List.of()).prependReversed(request.path()));
+      passiveView.addRoute(new Route(request.joiner(), List.of()).prependReversed(request.path()));
     }
     List<MemberId> path = Route.extendPath(request.path(), self.getId());
     ActiveLink next =
         request.path().size() < ACTIVE_WALK_LENGTH ? pickNextHop(request.scope(), path) : null;
     if (next != null) {
-      next.send(new ForwardJoin(request.scope(), request.joiner(), path));
+      next.sendFrame(new ForwardJoin(request.scope(), request.joiner(), path));
     } else if (activeView.countFreeSlots(request.joiner()) > 0) {
       // A full member stays silent: the joiner would pay for every hop, and then be refused.
       activeView.sendTowardsOrigin(
@@ -168,11 +168,11 @@ final class RandomWalks {
   }
 
   void onForwardJoinReply(ChannelId scope, Route route) {
-    if (expectedReplyCount == 0 || !Scopes.includes(route.member(), scope)) {
+    if (expectedReplyCount == 0 || !Scopes.includesPeer(route.member(), scope)) {
       return;
     }
     expectedReplyCount--;
-    ActiveLink existing = activeView.get(route.member().id());
+    ActiveLink existing = activeView.findLink(route.member().id());
     if (existing != null) {
       if (existing.origin != ActiveLink.Origin.ACCEPTED) {
         existing.origin = ActiveLink.Origin.RANDOM;
@@ -188,16 +188,16 @@ final class RandomWalks {
     ActiveLink next =
         request.path().size() < SHUFFLE_WALK_LENGTH ? pickNextHop(Scopes.MEMBERSHIP, path) : null;
     if (next != null) {
-      next.send(new Shuffle(path, request.entries(), request.probeAddress()));
+      next.sendFrame(new Shuffle(path, request.entries(), request.probeAddress()));
       return;
     }
     activeView.sendTowardsOrigin(
         new PathReply(PathReply.Request.SHUFFLE, Scopes.MEMBERSHIP, false, path, sampleEntries()));
     for (Route entry : request.entries()) {
-      passiveView.add(entry.prependReversed(request.path()));
+      passiveView.addRoute(entry.prependReversed(request.path()));
     }
     // Packets from a neighbor would pass the origin's firewall, and so would prove nothing.
-    if (request.probeAddress() != null && activeView.get(path.get(0)) == null) {
+    if (request.probeAddress() != null && activeView.findLink(path.get(0)) == null) {
       dialer.probeAddress(request.probeAddress());
     }
   }
@@ -220,9 +220,9 @@ final class RandomWalks {
   /** Returns a random unvisited neighbor in {@code scope} that can punch, a laptop if possible. */
   private @Nullable ActiveLink pickNextHop(ChannelId scope, List<MemberId> path) {
     List<ActiveLink> hops =
-        activeView.select(
+        activeView.selectLinks(
             link ->
-                Scopes.includes(link.getDescriptor(), scope)
+                Scopes.includesPeer(link.getDescriptor(), scope)
                     && !link.getDescriptor().isSymmetric()
                     && !path.contains(link.getPeer()));
     List<ActiveLink> laptops = new ArrayList<>(hops);

@@ -74,7 +74,7 @@ final class Rendezvous {
         && forwardBudget.tryAcquire(
             self.getTimeMillis(), search.purpose() == Search.Purpose.ENTER)) {
       self.incrementCounter(MembershipCounter.SEARCHES_FORWARDED);
-      next.send(new Search(search.channel(), search.purpose(), search.origin(), path));
+      next.sendFrame(new Search(search.channel(), search.purpose(), search.origin(), path));
     }
     return null;
   }
@@ -84,7 +84,7 @@ final class Rendezvous {
     List<Route> routes = new ArrayList<>();
     for (ActiveLink link : activeView.getLinks()) {
       for (PeerDescriptor member : link.session.getView()) {
-        if (member.carries(search.channel())
+        if (member.carriesChannel(search.channel())
             && member.isLaptop()
             && !member.isSymmetric()
             && !search.path().contains(member.id())) {

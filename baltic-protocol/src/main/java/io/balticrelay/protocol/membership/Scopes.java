@@ -12,8 +12,8 @@ final class Scopes {
 
   private Scopes() {}
 
-  static boolean includes(PeerDescriptor member, ChannelId scope) {
-    return scope.equals(MEMBERSHIP) || member.carries(scope);
+  static boolean includesPeer(PeerDescriptor member, ChannelId scope) {
+    return scope.equals(MEMBERSHIP) || member.carriesChannel(scope);
   }
 
   /** Returns the channels of {@code member}, and then the membership. */
@@ -25,7 +25,7 @@ final class Scopes {
 
   static List<ChannelId> getSharedChannels(PeerDescriptor first, PeerDescriptor second) {
     List<ChannelId> shared = new ArrayList<>(first.channels());
-    shared.removeIf(channel -> !second.carries(channel));
+    shared.removeIf(channel -> !second.carriesChannel(channel));
     return shared;
   }
 }

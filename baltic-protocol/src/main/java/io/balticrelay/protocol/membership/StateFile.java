@@ -23,13 +23,13 @@ final class StateFile {
   }
 
   /** Returns the stored value, or null if it is absent or damaged. */
-  <T> @Nullable T read(Function<WireReader, T> decoder) {
+  <T> @Nullable T readState(Function<WireReader, T> decoder) {
     byte[] bytes = store.readState(key);
     if (bytes == null || bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
       return null;
     }
     try {
-      return WireReader.decode(ByteBuffer.wrap(bytes, 1, bytes.length - 1), decoder);
+      return WireReader.decodeValue(ByteBuffer.wrap(bytes, 1, bytes.length - 1), decoder);
     } catch (MalformedDataException e) {
       return null;
     }
@@ -40,7 +40,7 @@ final class StateFile {
     try {
       store.writeState(
           key,
-          WireWriter.encode(
+          WireWriter.encodeValue(
               writer -> {
                 writer.writeByte(FORMAT_VERSION);
                 encoder.accept(writer);
@@ -48,7 +48,7 @@ final class StateFile {
     } catch (StoreException e) {
       return false;
     }
-    store.sync(failure -> {});
+    store.syncWrites(failure -> {});
     return true;
   }
 }

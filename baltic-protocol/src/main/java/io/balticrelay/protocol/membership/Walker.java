@@ -70,7 +70,7 @@ final class Walker {
   /** Returns whether {@code member} is neither linked, nor being linked, nor to be left alone. */
   boolean isEligible(MemberId member, Offer.Purpose purpose) {
     return !member.equals(self.getId())
-        && activeView.get(member) == null
+        && activeView.findLink(member) == null
         && !avoidedMembers.contains(member)
         && !(purpose == Offer.Purpose.LOW_PRIORITY && fullMembers.contains(member))
         && !blocklist.isBlocked(member)
@@ -150,12 +150,12 @@ final class Walker {
     /** Sends the next offer, through the last broker of the route that is connected. */
     void advance() {
       List<MemberId> brokers = route.brokers();
-      if (activeView.get(getTarget()) != null || pending.isLinkPending(getTarget())) {
+      if (activeView.findLink(getTarget()) != null || pending.isLinkPending(getTarget())) {
         attempts.remove(getTarget());
         return;
       }
       for (int index = brokers.size() - 1; index > brokerIndex; index--) {
-        Session broker = sessions.find(brokers.get(index));
+        Session broker = sessions.findByPeer(brokers.get(index));
         if (broker != null) {
           brokerIndex = index;
           sendOffer(broker, index + 1 < brokers.size() ? brokers.get(index + 1) : null);
@@ -204,9 +204,9 @@ final class Walker {
         return;
       }
       attempts.remove(getTarget());
-      passiveView.remove(getTarget());
+      passiveView.removeRoute(getTarget());
       failureCounts.remove(getTarget());
-      ActiveLink link = activeView.get(getTarget());
+      ActiveLink link = activeView.findLink(getTarget());
       if (link != null) {
         link.origin = origin;
       }
@@ -215,14 +215,15 @@ final class Walker {
     @Override
     public void onFailed(@Nullable Refusal refusal) {
       attempts.remove(getTarget());
-      passiveView.remove(getTarget());
+      passiveView.removeRoute(getTarget());
       if (refusal == null) {
         avoidMember(getTarget(), recordFailure(getTarget()));
       } else {
         (refusal.reason() == Refusal.Reason.FULL ? fullMembers : avoidedMembers)
             .add(getTarget(), refusal.retryAfterMillis());
         for (PeerDescriptor alternative : refusal.alternatives()) {
-          passiveView.add(new Route(alternative, Route.extendPath(route.brokers(), getTarget())));
+          passiveView.addRoute(
+              new Route(alternative, Route.extendPath(route.brokers(), getTarget())));
         }
       }
       failureListener.run();

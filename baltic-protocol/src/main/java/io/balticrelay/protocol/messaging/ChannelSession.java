@@ -168,7 +168,7 @@ final class ChannelSession implements Publisher.Host {
   /** Leaves the channel on every link. */
   void close() {
     for (ChannelPeer peer : new ArrayList<>(channel.getPeers())) {
-      peer.send(new LeaveFrame(channel.getId()));
+      peer.sendFrame(new LeaveFrame(channel.getId()));
       closePeer(peer.getLink());
     }
     shared.downloader().removeDownload(channel);
@@ -216,7 +216,7 @@ final class ChannelSession implements Publisher.Host {
         && channel.isWritable()
         && !probe.isCoveredBy(channel.getLog())
         && !link.isLiveLaneFull()) {
-      link.send(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes()));
+      link.sendFrame(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes()));
     }
   }
 
@@ -343,7 +343,7 @@ final class ChannelSession implements Publisher.Host {
 
   private void sendStatus(ChannelPeer peer) {
     if (broadcaster.flushAnnouncements(peer)) {
-      peer.send(StatusFrame.describeChannel(channel));
+      peer.sendFrame(StatusFrame.describeChannel(channel));
     }
   }
 }

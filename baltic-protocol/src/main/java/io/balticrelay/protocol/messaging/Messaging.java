@@ -15,13 +15,13 @@ public interface Messaging {
    * Follows {@code channel}, whose history is then fetched. The caller persists the followed set
    * and repeats the calls after a restart.
    */
-  void follow(ChannelId channel);
+  void followChannel(ChannelId channel);
 
-  /** Returns false if {@link #follow} would exceed the limit on carried channels. */
+  /** Returns false if {@link #followChannel} would exceed the limit on carried channels. */
   boolean canFollow(ChannelId channel);
 
   /** Stops following. The device stays a replica while others may depend on its copy. */
-  void unfollow(ChannelId channel);
+  void unfollowChannel(ChannelId channel);
 
   /**
    * Adds {@code post} to the outbox, unless its id is known already, and retries until it is saved.
@@ -29,7 +29,7 @@ public interface Messaging {
    * @param onStored runs when the post is durable on this device, or the write has failed
    * @throws IllegalStateException if {@code channel} is not followed
    */
-  void post(ChannelId channel, Post post, MessageStore.SyncCallback onStored);
+  void postMessage(ChannelId channel, Post post, MessageStore.SyncCallback onStored);
 
   /**
    * Reconciles {@code digest} with the other followers of {@code channel} that have attached one,

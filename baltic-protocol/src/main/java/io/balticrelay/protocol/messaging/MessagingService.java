@@ -83,7 +83,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   }
 
   @Override
-  public void follow(ChannelId channel) {
+  public void followChannel(ChannelId channel) {
     ChannelSession session = sessions.get(channel);
     if (session == null) {
       if (!canFollow(channel)) {
@@ -101,7 +101,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   }
 
   @Override
-  public void unfollow(ChannelId channel) {
+  public void unfollowChannel(ChannelId channel) {
     ChannelSession session = sessions.get(channel);
     if (session != null && session.getChannel().getRole() == Channel.Role.FOLLOWER) {
       shared.carriedChannels().changeRole(session.getChannel(), Channel.Role.FORMER_FOLLOWER);
@@ -110,7 +110,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   }
 
   @Override
-  public void post(ChannelId channel, Post post, MessageStore.SyncCallback onStored) {
+  public void postMessage(ChannelId channel, Post post, MessageStore.SyncCallback onStored) {
     if (post.payload().remaining() > Post.MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
           "payload must have at most "
@@ -196,7 +196,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     } else if (session != null) {
       session.onFrame(link, channelFrame);
     } else if (frame instanceof SummaryFrame && !link.isLiveLaneFull()) {
-      link.send(new LeaveFrame(channelFrame.channel()));
+      link.sendFrame(new LeaveFrame(channelFrame.channel()));
     }
   }
 

@@ -12,7 +12,7 @@ public interface Neighbor {
   PeerDescriptor getDescriptor();
 
   /** Queues a frame on the live or bulk lane. Does nothing once the link is down. */
-  void send(Frame frame);
+  void sendFrame(Frame frame);
 
   long getQueuedBytes(Lane lane);
 

@@ -38,7 +38,7 @@ public record PeerDescriptor(
     return new PeerDescriptor(id, deviceClass, natType, subset);
   }
 
-  public boolean carries(ChannelId channel) {
+  public boolean carriesChannel(ChannelId channel) {
     return Collections.binarySearch(channels, channel) >= 0;
   }
 

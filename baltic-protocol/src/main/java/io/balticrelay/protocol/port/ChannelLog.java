@@ -45,7 +45,7 @@ public interface ChannelLog {
    *
    * @return null if the log lacks {@code head}, or if the messages are damaged
    */
-  @Nullable MessageRange read(
+  @Nullable MessageRange readRange(
       FeedPosition head, long firstSequence, long lastSequence, int maxPayloadBytes);
 
   /** Returns the position of this device's own post {@code postId}, or null. */

@@ -14,7 +14,7 @@ public interface Connection {
   InetSocketAddress getRemoteAddress();
 
   /** Queues {@code frame} on its lane. Never blocks; does nothing on a closed connection. */
-  void send(Frame frame);
+  void sendFrame(Frame frame);
 
   /** Returns the bytes that {@code lane} has queued but not yet put on the wire. */
   long getQueuedBytes(Lane lane);

@@ -5,9 +5,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A device's disk. Writes are visible to the protocol at once and durable after {@link #sync}. A
- * crash keeps a prefix of the unsynced writes of each log and of the outbox. A failed write throws
- * {@link StoreException}, changes nothing, and may be retried.
+ * A device's disk. Writes are visible to the protocol at once and durable after {@link
+ * #syncWrites}. A crash keeps a prefix of the unsynced writes of each log and of the outbox. A
+ * failed write throws {@link StoreException}, changes nothing, and may be retried.
  */
 public interface MessageStore {
   /** Returns the log of {@code channel}, which is empty if it is new. Repeated calls are cheap. */
@@ -27,7 +27,7 @@ public interface MessageStore {
    *
    * @param callback runs later on the protocol thread, in the order of the calls
    */
-  void sync(SyncCallback callback);
+  void syncWrites(SyncCallback callback);
 
   /**
    * Sets the receiver of the channels whose log has lost messages, through damage or a failed sync.

@@ -109,7 +109,7 @@ public final class CarriedChannels {
     Map<ChannelId, Channel.Role> roles = new TreeMap<>();
     retiredChannels.getIds().forEach(id -> roles.put(id, Channel.Role.RETIRED));
     channels.forEach((id, channel) -> roles.put(id, channel.getRole()));
-    return WireWriter.encode(
+    return WireWriter.encodeValue(
         writer ->
             roles.forEach(
                 (id, role) -> {

@@ -84,7 +84,8 @@ public final class Handover {
     for (ChannelPeer peer : channel.getPeers()) {
       if (isSuccessor(peer)) {
         unacknowledgedHeads.put(peer, new HashSet<>(heads));
-        Positions.splitList(heads).forEach(part -> peer.send(new HoldFrame(channel.getId(), part)));
+        Positions.splitList(heads)
+            .forEach(part -> peer.sendFrame(new HoldFrame(channel.getId(), part)));
       }
     }
   }

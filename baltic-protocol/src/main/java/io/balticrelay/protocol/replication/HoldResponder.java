@@ -77,7 +77,7 @@ public final class HoldResponder {
     channel
         .getContext()
         .getStore()
-        .sync(
+        .syncWrites(
             failure -> {
               if (failure != null) {
                 carriedChannels.invalidateState();
@@ -85,7 +85,7 @@ public final class HoldResponder {
                   && !isRetiring.getAsBoolean()
                   && !peer.getLink().isLiveLaneFull()) {
                 positions.removeIf(position -> !channel.getLog().contains(position));
-                peer.send(new HoldAckFrame(channel.getId(), positions));
+                peer.sendFrame(new HoldAckFrame(channel.getId(), positions));
               }
             });
   }

@@ -51,7 +51,8 @@ final class OwnFeed {
     for (Post post : waitingPosts) {
       FeedPosition known = channel.getLog().findOwnPost(post.id());
       if (known != null) {
-        MessageRange stored = channel.getLog().read(known, known.sequence(), known.sequence(), 0);
+        MessageRange stored =
+            channel.getLog().readRange(known, known.sequence(), known.sequence(), 0);
         if (stored == null) {
           break;
         }

@@ -77,13 +77,13 @@ final class OwnFeedWatermark {
     try {
       store.writeState(
           stateKey,
-          WireWriter.encode(
+          WireWriter.encodeValue(
               writer -> {
                 writer.writeVarint(length);
                 writer.writeList(savedPositions, FeedPosition::writeTo);
               }));
       isWritePending = false;
-      store.sync(failure -> isWritePending |= failure != null);
+      store.syncWrites(failure -> isWritePending |= failure != null);
     } catch (StoreException e) {
       channel.getContext().incrementCounter(Counter.STORE_FAILURES);
     }

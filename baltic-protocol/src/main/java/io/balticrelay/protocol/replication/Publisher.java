@@ -122,9 +122,9 @@ public final class Publisher {
       if (!getOutbox().isPending(id, post.id())
           && getOutbox().getHolders(id, post.id()).isEmpty()) {
         getOutbox().addPost(id, post);
-        context.getStore().sync(failure -> onPostStored(post));
+        context.getStore().syncWrites(failure -> onPostStored(post));
       }
-      context.getStore().sync(onStored);
+      context.getStore().syncWrites(onStored);
     } catch (StoreException e) {
       context.incrementCounter(Counter.STORE_FAILURES);
       context.createAlarm(() -> onStored.onResult(e)).scheduleWithin(0);
@@ -216,7 +216,7 @@ public final class Publisher {
   private void syncPosts(List<FeedPosition> positions) {
     context
         .getStore()
-        .sync(
+        .syncWrites(
             failure -> {
               for (FeedPosition position : positions) {
                 UnsavedPost unsaved = unsavedPosts.get(position);
@@ -274,7 +274,7 @@ public final class Publisher {
       }
     }
     if (!unacknowledged.isEmpty() && !peer.getLink().isLiveLaneFull()) {
-      peer.send(new HoldFrame(channel.getId(), unacknowledged));
+      peer.sendFrame(new HoldFrame(channel.getId(), unacknowledged));
     }
   }
 

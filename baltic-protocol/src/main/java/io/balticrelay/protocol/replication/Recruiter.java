@@ -143,7 +143,7 @@ public final class Recruiter {
         return;
       }
       askedMillis.put(link.getId(), nowMillis);
-      link.send(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes()));
+      link.sendFrame(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes()));
       nextAttemptMillis = nowMillis + ANSWER_TIMEOUT_MILLIS + link.getBaseRoundTripMillis();
     }
   }

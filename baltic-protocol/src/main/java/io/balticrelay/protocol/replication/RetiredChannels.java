@@ -75,7 +75,7 @@ public final class RetiredChannels {
           for (int index = probeRound % frames.size();
               index < frames.size();
               index += PROBE_ROUND_COUNT) {
-            link.send(frames.get(index));
+            link.sendFrame(frames.get(index));
           }
           probedMillis.put(id, context.getTimeMillis());
         }

@@ -98,7 +98,7 @@ public final class CatchUpTracker {
       setState(getIncompleteState());
     } else if (!isSyncRunning) {
       isSyncRunning = true;
-      context.getStore().sync(this::onSynced);
+      context.getStore().syncWrites(this::onSynced);
     }
   }
 

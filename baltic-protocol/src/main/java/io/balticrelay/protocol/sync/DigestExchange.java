@@ -93,7 +93,7 @@ public final class DigestExchange {
           new IllegalStateException(
               "a digest may return at most " + Digest.MAX_BYTES + " bytes, got " + body.length));
     } else if (body != null && !peer.getLink().isLiveLaneFull()) {
-      peer.send(new DigestFrame(channel.getId(), step, body));
+      peer.sendFrame(new DigestFrame(channel.getId(), step, body));
     }
   }
 }

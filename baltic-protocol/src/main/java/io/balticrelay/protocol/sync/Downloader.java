@@ -200,7 +200,7 @@ public final class Downloader {
     context.incrementCounter(
         isBulk ? Counter.CATCH_UP_REQUESTS_SENT : Counter.REPAIR_REQUESTS_SENT);
     context.getOverlay().retainLink(peer.getLink().getNeighbor());
-    peer.send(frame);
+    peer.sendFrame(frame);
     return true;
   }
 

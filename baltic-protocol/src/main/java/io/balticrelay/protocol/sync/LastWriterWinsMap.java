@@ -40,7 +40,7 @@ public final class LastWriterWinsMap implements Digest {
       this.clock = clock;
       this.value = value;
       this.keyHash = Identifiers.hashToLong(key.getBytes(StandardCharsets.UTF_8));
-      this.fingerprint = Identifiers.hashToLong(WireWriter.encode(this::writeTo));
+      this.fingerprint = Identifiers.hashToLong(WireWriter.encodeValue(this::writeTo));
     }
 
     static Entry readFrom(WireReader reader) {
@@ -121,7 +121,7 @@ public final class LastWriterWinsMap implements Digest {
 
   private byte[] encodeRequest(long bucketMask) {
     List<Entry> listed = entries.values().stream().filter(e -> e.isInBuckets(bucketMask)).toList();
-    return WireWriter.encode(
+    return WireWriter.encodeValue(
         writer -> {
           writer.writeLong(bucketMask);
           writer.writeVarint(listed.size());
@@ -154,14 +154,14 @@ public final class LastWriterWinsMap implements Digest {
         delta.add(entry);
       }
     }
-    return WireWriter.encode(writer -> writer.writeList(delta, Entry::writeTo));
+    return WireWriter.encodeValue(writer -> writer.writeList(delta, Entry::writeTo));
   }
 
   @Override
   public synchronized boolean merge(byte[] delta) {
     boolean isChanged = false;
     for (Entry entry :
-        WireReader.decode(
+        WireReader.decodeValue(
             ByteBuffer.wrap(delta), reader -> reader.readList(MAX_ENTRY_COUNT, Entry::readFrom))) {
       isChanged |= applyEntry(entry);
     }

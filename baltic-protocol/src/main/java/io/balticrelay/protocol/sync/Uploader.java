@@ -90,7 +90,8 @@ public final class Uploader {
       }
       FeedSpan span = request.spans().get(attemptedSpanCount - 1);
       MessageRange range =
-          log.read(span.head(), nextSequence, span.lastSequence(), MessageRange.MAX_PAYLOAD_BYTES);
+          log.readRange(
+              span.head(), nextSequence, span.lastSequence(), MessageRange.MAX_PAYLOAD_BYTES);
       nextSequence =
           range == null || range.getLastSequence() >= span.lastSequence()
               ? 0
@@ -161,7 +162,7 @@ public final class Uploader {
   private void refuseRequest(Link link, RequestFrame request) {
     context.incrementCounter(Counter.REQUESTS_REFUSED);
     int retryMillis = context.addJitter(RETRY_MILLIS);
-    link.send(
+    link.sendFrame(
         new ResponseFrame(
             request.channel(), request.requestId(), false, List.of(), 0, true, retryMillis));
   }
@@ -201,7 +202,7 @@ public final class Uploader {
       context.getAccessLink().recordPayload(Lane.BULK, frameBytes);
     }
     boolean isLast = isCutShort || job.isFinished();
-    link.send(
+    link.sendFrame(
         new ResponseFrame(
             request.channel(),
             request.requestId(),

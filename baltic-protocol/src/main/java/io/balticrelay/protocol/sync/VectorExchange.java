@@ -46,7 +46,7 @@ public final class VectorExchange {
       hashes.add(hashBucket(bucket));
     }
     openSinceMillis.put(peer, channel.getContext().getTimeMillis());
-    peer.send(new SummaryFrame(channel.getId(), channel.getLog().getMessageCount(), hashes));
+    peer.sendFrame(new SummaryFrame(channel.getId(), channel.getLog().getMessageCount(), hashes));
   }
 
   public void onSummary(ChannelPeer peer, SummaryFrame summary) {
@@ -133,9 +133,9 @@ public final class VectorExchange {
     List<List<FeedPosition>> chunks = Positions.splitList(heads);
     List<FeedPosition> lastChunk = chunks.isEmpty() ? heads : chunks.remove(chunks.size() - 1);
     for (List<FeedPosition> chunk : chunks) {
-      peer.send(new HeadsFrame(channel.getId(), 0, List.of(), chunk, false));
+      peer.sendFrame(new HeadsFrame(channel.getId(), 0, List.of(), chunk, false));
     }
-    peer.send(new HeadsFrame(channel.getId(), bucketCount, indexes, lastChunk, isLast));
+    peer.sendFrame(new HeadsFrame(channel.getId(), bucketCount, indexes, lastChunk, isLast));
   }
 
   /**

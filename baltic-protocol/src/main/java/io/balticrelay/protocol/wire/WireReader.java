@@ -25,7 +25,7 @@ public final class WireReader {
   }
 
   /** Decodes all remaining bytes of {@code source} as one value. */
-  public static <T> T decode(ByteBuffer source, Function<WireReader, T> decoder) {
+  public static <T> T decodeValue(ByteBuffer source, Function<WireReader, T> decoder) {
     T value = decoder.apply(new WireReader(source));
     if (source.hasRemaining()) {
       throw new MalformedDataException(source.remaining() + " unexpected trailing bytes");

@@ -24,7 +24,7 @@ public final class WireWriter {
   }
 
   /** Returns the bytes that {@code encoder} writes. It is called twice. */
-  public static byte[] encode(Consumer<WireWriter> encoder) {
+  public static byte[] encodeValue(Consumer<WireWriter> encoder) {
     ByteBuffer target = ByteBuffer.allocate(countBytes(encoder));
     encoder.accept(new WireWriter(target));
     return target.array();

@@ -60,7 +60,8 @@ class FailureDetectionTest {
   private SessionTable resumeAfterSilence(long tickDueMillis) {
     SessionTable sessions = new SessionTable(self, session -> {});
     for (int index = 0; index < 20; index++) {
-      sessions.open(new SilentConnection(new MemberId(index)), Session.Role.LINK, true, true);
+      sessions.openSession(
+          new SilentConnection(new MemberId(index)), Session.Role.LINK, true, true);
     }
     sessions.setTickDueMillis(tickDueMillis);
     network.runFor(4000);
@@ -80,7 +81,7 @@ class FailureDetectionTest {
     }
 
     @Override
-    public void send(Frame frame) {}
+    public void sendFrame(Frame frame) {}
 
     @Override
     public long getQueuedBytes(Lane lane) {

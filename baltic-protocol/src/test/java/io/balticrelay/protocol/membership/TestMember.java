@@ -147,7 +147,7 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   }
 
   @Override
-  public void sync(SyncCallback callback) {
+  public void syncWrites(SyncCallback callback) {
     network.schedule(0, () -> callback.onResult(null));
   }
 

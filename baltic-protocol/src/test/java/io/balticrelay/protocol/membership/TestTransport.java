@@ -163,7 +163,7 @@ final class TestTransport implements Transport {
     }
 
     @Override
-    public void send(Frame frame) {
+    public void sendFrame(Frame frame) {
       if (network.frameFilter.test(owner, frame)) {
         ByteBuffer bytes = ByteBuffer.allocate(FrameCodec.getEncodedSize(frame));
         FrameCodec.encodeFrame(frame, bytes);
@@ -192,6 +192,6 @@ final class TestTransport implements Transport {
   void injectFrame(TestMember peer, Frame frame) {
     owner.neighbors.stream()
         .filter(neighbor -> neighbor.getDescriptor().id().equals(peer.id))
-        .forEach(neighbor -> neighbor.send(frame));
+        .forEach(neighbor -> neighbor.sendFrame(frame));
   }
 }

@@ -63,8 +63,8 @@ class ApplicationDigestTest {
     map.put("key", new byte[] {1});
 
     DigestFrame frame = new DigestFrame(FakeFleet.CHANNEL, DigestFrame.Step.DELTA, new byte[] {5});
-    laptops.get(0).links.get(0).send(frame);
-    laptops.get(0).links.get(0).send(frame);
+    laptops.get(0).links.get(0).sendFrame(frame);
+    laptops.get(0).links.get(0).sendFrame(frame);
     fleet.advanceTime(100);
 
     assertThat(laptops.get(1).getCounter("application_digest_failures")).isEqualTo(2);

@@ -178,7 +178,10 @@ class BroadcastTest {
     FakeFleet.storeRanges(laptops, fleet.createFeed(500, 100));
 
     for (int index = 0; index < 15; index++) {
-      laptops.get(0).service.post(FakeFleet.CHANNEL, fleet.createPost(payloadBytes), failure -> {});
+      laptops
+          .get(0)
+          .service
+          .postMessage(FakeFleet.CHANNEL, fleet.createPost(payloadBytes), failure -> {});
       fleet.advanceTime(1_000);
     }
     assertThat(phone.getStatus().eagerPeers()).hasSize(parentCount);
@@ -224,7 +227,7 @@ class BroadcastTest {
             List.of(fleet.createPost(5)),
             valid.signature());
 
-    laptops.get(0).links.get(0).send(new GossipFrame(FakeFleet.CHANNEL, altered, 0, 1));
+    laptops.get(0).links.get(0).sendFrame(new GossipFrame(FakeFleet.CHANNEL, altered, 0, 1));
     fleet.advanceTime(2_000);
 
     assertThat(laptops.get(1).rejections).singleElement().asString().contains("forged");

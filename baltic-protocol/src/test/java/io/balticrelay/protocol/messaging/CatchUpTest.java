@@ -214,7 +214,7 @@ class CatchUpTest {
     FeedPosition head = new FeedPosition(new MemberId(7), 1L << 50, 0);
     FakeLink link = laptops.get(0).findLink(laptops.get(1));
 
-    link.send(new IHaveFrame(FakeFleet.CHANNEL, List.of(head), 0));
+    link.sendFrame(new IHaveFrame(FakeFleet.CHANNEL, List.of(head), 0));
     fleet.advanceTime(2_000);
 
     assertCaughtUp(laptops.get(1), laptops.get(0));

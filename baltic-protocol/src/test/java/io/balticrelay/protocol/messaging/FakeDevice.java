@@ -51,11 +51,11 @@ final class FakeDevice implements Overlay {
 
   void restartWithEmptyDisk() {
     store = new FakeStore(id, fleet.scheduler);
-    restart();
+    restartProcess();
   }
 
   /** Starts a new service on the same store. It follows nothing and has no link. */
-  void restart() {
+  void restartProcess() {
     disconnect();
     generation++;
     Ports ports = new Ports(createScheduler(), null, store, authenticator, fleet.random);
@@ -101,7 +101,7 @@ final class FakeDevice implements Overlay {
   /** Posts a new message in the fleet's channel and returns its id. */
   long postMessage() {
     Post post = fleet.createPost(100);
-    service.post(FakeFleet.CHANNEL, post, failure -> {});
+    service.postMessage(FakeFleet.CHANNEL, post, failure -> {});
     return post.id();
   }
 

@@ -34,7 +34,7 @@ final class FakeFleet {
 
   FakeDevice addFollower(DeviceClass deviceClass) {
     FakeDevice device = addDevice(deviceClass);
-    device.service.follow(CHANNEL);
+    device.service.followChannel(CHANNEL);
     return device;
   }
 

@@ -43,13 +43,13 @@ final class FakeLink implements Neighbor {
   }
 
   @Override
-  public void send(Frame original) {
+  public void sendFrame(Frame original) {
     Frame frame = filter.apply(original);
     if (frame == null || !isOpen) {
       return;
     }
     sentFrames.add(frame);
-    byte[] bytes = WireWriter.encode(frame::writeTo);
+    byte[] bytes = WireWriter.encodeValue(frame::writeTo);
     if (bytes.length >= Frame.MAX_BYTES) {
       throw new AssertionError("frame of " + bytes.length + " bytes");
     }
@@ -60,7 +60,7 @@ final class FakeLink implements Neighbor {
       delayMillis += bulkIdleMillis - nowMillis;
     }
     Frame decoded =
-        WireReader.decode(
+        WireReader.decodeValue(
             ByteBuffer.wrap(bytes), reader -> MessagingFrames.readFrame(frame.getType(), reader));
     scheduler.schedule(
         delayMillis,

@@ -139,7 +139,7 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
-  public MessageRange read(
+  public MessageRange readRange(
       FeedPosition head, long firstSequence, long lastSequence, int maxPayloadBytes) {
     ArrayDeque<Message> chain = new ArrayDeque<>();
     for (Message message = messages.get(head);
@@ -171,7 +171,7 @@ final class FakeLog implements ChannelLog {
                       && range.hashes().contains(chain.getLast().hash)
                       && !range.getEnd().equals(head))
           .findFirst()
-          .map(range -> read(range.getEnd(), firstSequence, lastSequence, maxPayloadBytes))
+          .map(range -> readRange(range.getEnd(), firstSequence, lastSequence, maxPayloadBytes))
           .orElse(null);
     }
     return new MessageRange(

@@ -58,7 +58,7 @@ final class FakeStore implements MessageStore, Outbox {
   }
 
   @Override
-  public void sync(SyncCallback callback) {
+  public void syncWrites(SyncCallback callback) {
     StoreException failure = isSyncFailing ? new StoreException("sync failed", false, null) : null;
     scheduler.schedule(SYNC_MILLIS, () -> callback.onResult(failure));
   }

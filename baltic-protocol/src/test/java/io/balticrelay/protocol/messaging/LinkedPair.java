@@ -31,7 +31,7 @@ final class LinkedPair {
     local.peer = remote;
     remote.peer = local;
     for (Endpoint endpoint : List.of(local, remote)) {
-      endpoint.node.getMessaging().follow(FakeFleet.CHANNEL);
+      endpoint.node.getMessaging().followChannel(FakeFleet.CHANNEL);
       endpoint.node.getMembership().connect();
     }
     Membership offerer = remote.node.getMembership();
@@ -41,7 +41,7 @@ final class LinkedPair {
       endpoint
           .node
           .getMessaging()
-          .post(FakeFleet.CHANNEL, new Post(1, ByteBuffer.allocate(3)), failure -> {});
+          .postMessage(FakeFleet.CHANNEL, new Post(1, ByteBuffer.allocate(3)), failure -> {});
     }
     scheduler.advanceTime(3_000);
   }
@@ -129,7 +129,7 @@ final class LinkedPair {
     }
 
     @Override
-    public void send(Frame frame) {
+    public void sendFrame(Frame frame) {
       // Whatever a node has received, it must send only valid frames.
       byte[] bytes = encodeFrame(frame);
       Frame decoded = FrameCodec.decodeFrame(ByteBuffer.wrap(bytes));

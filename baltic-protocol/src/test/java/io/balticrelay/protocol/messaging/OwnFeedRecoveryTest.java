@@ -44,12 +44,12 @@ class OwnFeedRecoveryTest {
     List<StoreException> results = new ArrayList<>();
     for (int restartCount = 0; restartCount < 2; restartCount++) {
       author.restartWithEmptyDisk();
-      author.service.follow(CHANNEL);
+      author.service.followChannel(CHANNEL);
       fleet.linkToAll(author, laptops);
-      author.service.post(CHANNEL, post, results::add);
-      author.service.post(CHANNEL, post, results::add);
+      author.service.postMessage(CHANNEL, post, results::add);
+      author.service.postMessage(CHANNEL, post, results::add);
       fleet.advanceTime(1_000);
-      author.service.post(CHANNEL, post, results::add);
+      author.service.postMessage(CHANNEL, post, results::add);
       fleet.advanceTime(1_000);
       assertThat(author.getHolders(post.id())).hasSize(3);
     }
@@ -63,8 +63,9 @@ class OwnFeedRecoveryTest {
     List<FakeDevice> laptops = fleet.addMesh(3);
     for (int payloadBytes = 1; payloadBytes <= 2; payloadBytes++) {
       author.restartWithEmptyDisk();
-      author.service.follow(CHANNEL);
-      author.service.post(CHANNEL, new Post(7, ByteBuffer.allocate(payloadBytes)), failure -> {});
+      author.service.followChannel(CHANNEL);
+      author.service.postMessage(
+          CHANNEL, new Post(7, ByteBuffer.allocate(payloadBytes)), failure -> {});
       fleet.linkToAll(author, laptops);
       fleet.advanceTime(1_000);
     }
@@ -84,8 +85,8 @@ class OwnFeedRecoveryTest {
     if (isRestartedWithPost) {
       author.postMessage();
       fleet.advanceTime(100);
-      author.restart();
-      author.service.follow(CHANNEL);
+      author.restartProcess();
+      author.service.followChannel(CHANNEL);
     }
     author.getLog().truncateRanges(0);
     author.store.damageListener.accept(CHANNEL);
@@ -117,8 +118,8 @@ class OwnFeedRecoveryTest {
     author.store.isDiskFull = false;
     fleet.advanceTime(2_000);
 
-    author.restart();
-    author.service.follow(CHANNEL);
+    author.restartProcess();
+    author.service.followChannel(CHANNEL);
     fleet.linkToAll(author, fleet.addBystanders(3, DeviceClass.LAPTOP));
     long secondPostId = author.postMessage();
     fleet.advanceTime(600_000);
@@ -138,9 +139,9 @@ class OwnFeedRecoveryTest {
     fleet.advanceTime(3_000);
     author.disconnect();
     author.getLog().truncateRanges(0);
-    author.restart();
+    author.restartProcess();
 
-    author.service.follow(CHANNEL);
+    author.service.followChannel(CHANNEL);
     fleet.linkToAll(author, fleet.addBystanders(3, DeviceClass.LAPTOP));
     author.postMessage();
     fleet.advanceTime(60_000);

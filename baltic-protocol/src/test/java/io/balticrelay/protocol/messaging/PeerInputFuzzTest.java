@@ -93,7 +93,7 @@ class PeerInputFuzzTest {
     pair.local
         .node
         .getMessaging()
-        .post(FakeFleet.CHANNEL, new Post(2, ByteBuffer.allocate(1)), results::add);
+        .postMessage(FakeFleet.CHANNEL, new Post(2, ByteBuffer.allocate(1)), results::add);
     pair.scheduler.advanceTime(6_000);
     assertThat(results).hasSize(1).containsOnlyNulls();
   }

@@ -44,7 +44,7 @@ class RandomFaultTest {
       survivingPostIds.addAll(device.getLog().getPostIds());
       device.store.getPendingPosts(FakeFleet.CHANNEL).forEach(p -> survivingPostIds.add(p.id()));
       device.store.isDiskFull = false;
-      device.service.follow(FakeFleet.CHANNEL);
+      device.service.followChannel(FakeFleet.CHANNEL);
       fleet.linkToAll(device, fleet.devices);
     }
     fleet.advanceTime(20_000);
@@ -104,8 +104,8 @@ class RandomFaultTest {
   /** The documented recovery of an author whose damaged messages exist on no device. */
   private static void restartWithoutState(FakeFleet fleet, FakeDevice device) {
     device.store.states.clear();
-    device.restart();
-    device.service.follow(FakeFleet.CHANNEL);
+    device.restartProcess();
+    device.service.followChannel(FakeFleet.CHANNEL);
     fleet.linkToAll(device, fleet.devices);
   }
 
@@ -114,7 +114,7 @@ class RandomFaultTest {
     FakeDevice other = fleet.devices.get(fleet.random.nextInt(DEVICE_COUNT));
     int kind = fleet.random.nextInt(100);
     if (kind < 45) {
-      device.service.follow(FakeFleet.CHANNEL);
+      device.service.followChannel(FakeFleet.CHANNEL);
       for (int count = kind == 0 ? 150 : 1 + kind % 3; count > 0; count--) {
         device.postMessage();
       }
@@ -123,7 +123,7 @@ class RandomFaultTest {
     } else if (kind < 80) {
       device.disconnect();
     } else if (kind < 84) {
-      device.restart();
+      device.restartProcess();
     } else if (kind < 88) {
       headsBeforeLoss.addAll(device.getLog().getHeads(device.id));
       device.restartWithEmptyDisk();
@@ -136,7 +136,7 @@ class RandomFaultTest {
     } else if (kind < 96) {
       device.store.isDiskFull = kind == 92;
     } else {
-      device.service.unfollow(FakeFleet.CHANNEL);
+      device.service.unfollowChannel(FakeFleet.CHANNEL);
     }
   }
 }

@@ -27,10 +27,10 @@ class ReplicaTest {
     fleet.linkToAll(author, laptops);
     long postId = laptops.get(0).postMessage();
     fleet.advanceTime(1_000);
-    author.service.unfollow(CHANNEL);
+    author.service.unfollowChannel(CHANNEL);
     fleet.advanceTime(30_000);
     laptops.get(0).postMessage();
-    author.restart();
+    author.restartProcess();
     fleet.linkToAll(author, laptops);
     fleet.advanceTime(30_000);
     assertThat(author.getCounter("replicas_retired")).isEqualTo(1);
@@ -50,7 +50,7 @@ class ReplicaTest {
     fleet.linkToAll(author, laptops);
     fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
     author.postMessage();
-    author.service.unfollow(CHANNEL);
+    author.service.unfollowChannel(CHANNEL);
     fleet.advanceTime(60_000);
     assertThat(author.getDescriptor().channels()).isEmpty();
 
@@ -83,13 +83,13 @@ class ReplicaTest {
     fleet.linkToAll(author, laptops);
     fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
     long postId = laptops.get(0).postMessage();
-    author.service.unfollow(CHANNEL);
+    author.service.unfollowChannel(CHANNEL);
     fleet.advanceTime(60_000);
     assertThat(author.getDescriptor().channels()).isEmpty();
 
     laptops.forEach(FakeDevice::restartWithEmptyDisk);
     for (FakeDevice laptop : laptops) {
-      laptop.service.follow(CHANNEL);
+      laptop.service.followChannel(CHANNEL);
       fleet.linkToAll(laptop, laptops);
     }
     fleet.linkDevices(author, laptops.get(0));
@@ -107,7 +107,7 @@ class ReplicaTest {
     feeds.forEach(feed -> FakeFleet.storeRanges(List.of(author), feed));
     fleet.linkToAll(author, laptops);
     fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
-    author.service.unfollow(CHANNEL);
+    author.service.unfollowChannel(CHANNEL);
     fleet.advanceTime(60_000);
     assertThat(author.getDescriptor().channels()).isEmpty();
 
@@ -115,7 +115,7 @@ class ReplicaTest {
     laptops.forEach(FakeDevice::restartWithEmptyDisk);
     feeds.forEach(feed -> FakeFleet.storeRanges(laptops, feed));
     for (FakeDevice laptop : laptops) {
-      laptop.service.follow(CHANNEL);
+      laptop.service.followChannel(CHANNEL);
       fleet.linkToAll(laptop, laptops);
     }
     fleet.linkDevices(author, laptops.get(0));
@@ -135,7 +135,7 @@ class ReplicaTest {
         bystanders.stream().filter(d -> author.getHolders(postId).contains(d.id)).findFirst().get();
 
     fleet.devices.forEach(FakeDevice::disconnect);
-    holder.restart();
+    holder.restartProcess();
     FakeDevice follower = fleet.addFollower(DeviceClass.PHONE);
     fleet.linkDevices(follower, holder);
     fleet.advanceTime(1_000);
@@ -171,7 +171,7 @@ class ReplicaTest {
     FakeDevice bystander = fleet.addDevice(DeviceClass.PHONE);
     fleet.linkDevices(author, bystander);
 
-    author.links.get(0).send(new RecruitFrame(CHANNEL, 1L << 30));
+    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 1L << 30));
     fleet.advanceTime(100);
 
     assertThat(bystander.getDescriptor().channels()).isEmpty();
@@ -181,7 +181,7 @@ class ReplicaTest {
   void carriesUnfollowedChannelUntilThreeOthersHoldIt() {
     List<FakeDevice> laptops = fleet.addMesh(3);
     FakeFleet.storeRanges(List.of(author), fleet.createFeed(30, 10));
-    author.service.unfollow(CHANNEL);
+    author.service.unfollowChannel(CHANNEL);
 
     fleet.linkToAll(author, laptops.subList(0, 2));
     fleet.advanceTime(60_000);
@@ -192,7 +192,7 @@ class ReplicaTest {
     assertThat(author.getDescriptor().channels()).isEmpty();
     assertThat(laptops).allMatch(laptop -> laptop.getLog().getMessageCount() == 30);
     assertThat(laptops.get(0).getStatus().lazyPeers()).doesNotContain(author.id);
-    author.restart();
+    author.restartProcess();
     assertThat(author.getDescriptor().channels()).isEmpty();
   }
 
@@ -202,9 +202,9 @@ class ReplicaTest {
     laptops.get(0).postMessage();
     fleet.advanceTime(1_000);
 
-    laptops.forEach(laptop -> laptop.service.unfollow(CHANNEL));
+    laptops.forEach(laptop -> laptop.service.unfollowChannel(CHANNEL));
     fleet.advanceTime(120_000);
 
-    assertThat(laptops.stream().filter(d -> d.getDescriptor().carries(CHANNEL))).hasSize(3);
+    assertThat(laptops.stream().filter(d -> d.getDescriptor().carriesChannel(CHANNEL))).hasSize(3);
   }
 }

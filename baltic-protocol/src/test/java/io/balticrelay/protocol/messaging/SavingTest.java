@@ -75,7 +75,7 @@ class SavingTest {
     fleet.advanceTime(20_000);
     assertThat(author.getLog().getMessageCount()).isZero();
 
-    author.restart();
+    author.restartProcess();
     List<FakeDevice> laptops = fleet.addMesh(3);
     fleet.linkToAll(author, laptops);
     fleet.advanceTime(3_000);
@@ -88,11 +88,11 @@ class SavingTest {
   void reportsFullDiskAndUnfollowedChannelToPoster() {
     List<StoreException> results = new ArrayList<>();
     author.store.isDiskFull = true;
-    author.service.post(CHANNEL, fleet.createPost(10), results::add);
+    author.service.postMessage(CHANNEL, fleet.createPost(10), results::add);
     fleet.advanceTime(100);
     assertThat(results).singleElement().matches(StoreException::isDiskFull);
 
-    author.service.unfollow(CHANNEL);
+    author.service.unfollowChannel(CHANNEL);
     assertThatThrownBy(author::postMessage).hasMessageContaining("not followed");
   }
 }

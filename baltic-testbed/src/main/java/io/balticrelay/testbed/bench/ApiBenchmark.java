@@ -111,7 +111,7 @@ public record ApiBenchmark(
     HttpRequest post =
         HttpRequest.newBuilder(messages)
             .header("Authorization", "Bearer " + token)
-            .POST(HttpRequest.BodyPublishers.ofByteArray(Payloads.create(0, payloadBytes)))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Payloads.createPayload(0, payloadBytes)))
             .build();
     PostLoad.measurePosts(
         measurements,

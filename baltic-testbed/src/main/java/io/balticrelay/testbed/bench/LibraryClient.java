@@ -18,7 +18,7 @@ public final class LibraryClient {
    */
   public static void main(String[] arguments) throws IOException {
     int messageCount = Integer.parseInt(arguments[3]);
-    byte[] payload = Payloads.create(0, Integer.parseInt(arguments[4]));
+    byte[] payload = Payloads.createPayload(0, Integer.parseInt(arguments[4]));
     Measurements measurements = new Measurements();
     try (BalticNode node =
             BenchNodes.configureNode(Path.of(arguments[1]), Reachability.FIREWALLED)
@@ -39,7 +39,7 @@ public final class LibraryClient {
       PostLoad.measurePosts(
           measurements,
           Integer.parseInt(arguments[5]),
-          () -> node.post(BenchFixture.CHANNEL, payload).saved());
+          () -> node.postMessage(BenchFixture.CHANNEL, payload).saved());
     }
     measurements.addPeakRss(ProcessHandle.current()).printLine();
   }

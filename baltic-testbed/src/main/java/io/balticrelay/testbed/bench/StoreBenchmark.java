@@ -44,7 +44,7 @@ public final class StoreBenchmark {
   /** Takes the data directories of the source and of the target. */
   public static void main(String[] arguments) throws IOException {
     ChannelId channel = ChannelId.fromName(BenchFixture.CHANNEL);
-    DeviceIdentity identity = DeviceIdentity.load(Path.of(arguments[1]));
+    DeviceIdentity identity = DeviceIdentity.loadIdentity(Path.of(arguments[1]));
     Queue<Runnable> tasks = new ArrayDeque<>();
     Measurements measurements = new Measurements();
     long emptyHeapBytes = measureLiveHeapBytes();
@@ -64,7 +64,7 @@ public final class StoreBenchmark {
             startNanos = System.nanoTime();
             MessageRange range =
                 Objects.requireNonNull(
-                    log.read(head, next, head.sequence(), MessageRange.MAX_PAYLOAD_BYTES));
+                    log.readRange(head, next, head.sequence(), MessageRange.MAX_PAYLOAD_BYTES));
             serveSeconds += Measurements.getSecondsSince(startNanos);
             VerifiedRange verified =
                 Objects.requireNonNull(identity.verifyRange(channel, range, author));
@@ -95,7 +95,7 @@ public final class StoreBenchmark {
   }
 
   private static void syncStore(DiskStore store, Queue<Runnable> tasks) {
-    store.sync(
+    store.syncWrites(
         failure -> {
           if (failure != null) {
             throw failure;

@@ -61,7 +61,7 @@ public final class ShardSummary {
   public static ShardSummary readSummary(Path file) throws IOException {
     try (InputStream raw = Files.newInputStream(file);
         InputStream input = new GZIPInputStream(raw)) {
-      return WireReader.decode(
+      return WireReader.decodeValue(
           ByteBuffer.wrap(input.readAllBytes()),
           reader -> new SummaryDecoder(reader).readSummary());
     } catch (EOFException | ZipException | MalformedDataException e) {
@@ -74,7 +74,7 @@ public final class ShardSummary {
   public void writeSummary(Path file) throws IOException {
     try (OutputStream raw = Files.newOutputStream(file);
         OutputStream output = new GZIPOutputStream(raw)) {
-      output.write(WireWriter.encode(writer -> new SummaryEncoder(writer).writeSummary(this)));
+      output.write(WireWriter.encodeValue(writer -> new SummaryEncoder(writer).writeSummary(this)));
     }
   }
 }

@@ -97,7 +97,7 @@ final class Downlink {
     if (last != null && last.index() == arrived.index()) {
       lastPacketInTransitBySender.remove(sender);
     }
-    long departureMicros = queue.enqueue(arrived.timeMicros(), arrived.ipBytes());
+    long departureMicros = queue.enqueuePacket(arrived.timeMicros(), arrived.ipBytes());
     if (departureMicros == LinkQueue.DROPPED) {
       arrived.packet().release();
     } else {

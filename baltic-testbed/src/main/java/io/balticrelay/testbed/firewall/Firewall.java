@@ -95,7 +95,7 @@ public final class Firewall {
   }
 
   /** Forgets all mappings and moves to another external port. */
-  public void rebind() {
+  public void changeExternalAddress() {
     rebindCount.incrementAndGet();
   }
 

@@ -81,7 +81,7 @@ final class FirewallHandler extends ChannelDuplexHandler {
     int ipBytes = getIpBytes(packet, packet.recipient());
     long nowMicros = System.nanoTime() / 1000;
     uplink.setBytesPerSecond(link.getUpBytesPerSecond());
-    long departureMicros = uplink.enqueue(nowMicros, ipBytes);
+    long departureMicros = uplink.enqueuePacket(nowMicros, ipBytes);
     if (departureMicros == LinkQueue.DROPPED) {
       packet.release();
       return;

@@ -169,9 +169,9 @@ public final class TicketAuditor implements Transport {
     }
 
     @Override
-    public void send(Frame frame) {
+    public void sendFrame(Frame frame) {
       auditFrame(frame, true);
-      inner.send(frame);
+      inner.sendFrame(frame);
     }
 
     @Override

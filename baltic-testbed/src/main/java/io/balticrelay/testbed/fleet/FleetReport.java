@@ -46,7 +46,7 @@ public final class FleetReport {
                         "shard 0 is missing: no directory holds " + ShardOutput.WORKLOAD_FILE));
     RunResult result =
         RunChecker.checkRun(
-            WorkloadReader.read(firstShard.resolve(ShardOutput.WORKLOAD_FILE)), summaries);
+            WorkloadReader.readWorkload(firstShard.resolve(ShardOutput.WORKLOAD_FILE)), summaries);
     Report report =
         Report.fromResult(result, Files.readString(firstShard.resolve(ShardOutput.RUNNER_FILE)));
     report.writeFiles(outputDirectory);

@@ -51,7 +51,7 @@ public final class FleetRun implements Closeable {
     this.workloadFile = workloadFile;
     this.options = options;
     this.log = log;
-    plan = createPlan(WorkloadReader.read(workloadFile), options);
+    plan = createPlan(WorkloadReader.readWorkload(workloadFile), options);
     dataPath =
         Objects.requireNonNullElse(
             options.dataDirectory(),

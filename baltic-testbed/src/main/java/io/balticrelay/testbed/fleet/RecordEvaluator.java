@@ -48,7 +48,7 @@ final class RecordEvaluator {
   private void visitShardEntry(RunRecord.Kind kind, long timeMicros, ByteBuffer body) {
     switch (kind) {
       case MACHINE_SAMPLE ->
-          addSample(timeMicros, WireReader.decode(body, MachineSample::readFrom));
+          addSample(timeMicros, WireReader.decodeValue(body, MachineSample::readFrom));
       case RESTART -> {
         if (previousEntryMicros < plan.workload().getDurationMicros()) {
           for (int device : plan.getRunningDevices()) {

@@ -184,7 +184,8 @@ final class ShardRunner {
         () -> {
           MachineSample sample =
               MachineSample.measureLoad(launcher.countChildren(), maxLatenessMicros.getAndSet(0));
-          record.appendEntry(RunRecord.Kind.MACHINE_SAMPLE, WireWriter.encode(sample::writeTo));
+          record.appendEntry(
+              RunRecord.Kind.MACHINE_SAMPLE, WireWriter.encodeValue(sample::writeTo));
         });
     if (isDurable) {
       schedulePeriodic(RECORD_SYNC_PERIOD_MILLIS, record::syncEntries);

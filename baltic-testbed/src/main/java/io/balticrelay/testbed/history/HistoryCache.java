@@ -95,7 +95,8 @@ public final class HistoryCache {
         int author = messages.getAuthor(index);
         long postId = messages.getPostId(index);
         Post post =
-            new Post(postId, ByteBuffer.wrap(Payloads.create(postId, messages.getSize(index))));
+            new Post(
+                postId, ByteBuffer.wrap(Payloads.createPayload(postId, messages.getSize(index))));
         VerifiedRange range =
             identities
                 .computeIfAbsent(author, this::deriveIdentity)

@@ -266,18 +266,18 @@ public final class SimulatedDevice {
 
   private void followChannel(ProtocolNode node, int channel) {
     storage.openStream(channel);
-    node.getMessaging().follow(context.directory().getChannelId(channel));
+    node.getMessaging().followChannel(context.directory().getChannelId(channel));
   }
 
   private void unfollowChannel(ProtocolNode node, int channel) {
     storage.closeStream(channel);
-    node.getMessaging().unfollow(context.directory().getChannelId(channel));
+    node.getMessaging().unfollowChannel(context.directory().getChannelId(channel));
   }
 
   private void postMessage(ProtocolNode node, Event.Post post) {
     Directory directory = context.directory();
     node.getMessaging()
-        .post(
+        .postMessage(
             directory.getChannelId(post.channel()),
             directory.getArchive().createPost(post.postId(), post.size()),
             failure -> {

@@ -22,7 +22,7 @@ public final class LinkQueue {
   }
 
   /** Returns the time at which {@code ipBytes} will have left the queue, or {@link #DROPPED}. */
-  public long enqueue(long nowMicros, int ipBytes) {
+  public long enqueuePacket(long nowMicros, int ipBytes) {
     double startMicros = Math.max((double) nowMicros, busyUntilMicros);
     if (startMicros - nowMicros > Math.max(MAX_DELAY_MICROS, MIN_CAPACITY_BYTES * microsPerByte)) {
       return DROPPED;

@@ -9,7 +9,7 @@ public final class Payloads {
 
   private Payloads() {}
 
-  public static byte[] create(long postId, int size) {
+  public static byte[] createPayload(long postId, int size) {
     ByteBuffer target = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
     long state = mixBits(postId);
     while (target.remaining() >= Long.BYTES) {

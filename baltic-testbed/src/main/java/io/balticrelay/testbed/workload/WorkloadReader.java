@@ -52,7 +52,7 @@ public final class WorkloadReader {
    *
    * @throws IllegalArgumentException if it is invalid, with the line number and the cause
    */
-  public static Workload read(Path file) throws IOException {
+  public static Workload readWorkload(Path file) throws IOException {
     requireValid(!Files.isDirectory(file), "%s is a directory, expected a workload file", file);
     WorkloadReader reader = new WorkloadReader();
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {

@@ -52,7 +52,7 @@ class FirewallTest {
     BlockingQueue<Connection> arrivals = new LinkedBlockingQueue<>();
     receiver.frameListener = (inbound, frame) -> arrivals.add(inbound);
     sender.runOnEventLoop(
-        () -> connection.send(new OpaqueFrame(Lane.BULK, ByteBuffer.allocate(50_000))));
+        () -> connection.sendFrame(new OpaqueFrame(Lane.BULK, ByteBuffer.allocate(50_000))));
     return arrivals.take();
   }
 
@@ -129,7 +129,7 @@ class FirewallTest {
     transferFrame(phone, atPhone, laptop);
     InetSocketAddress oldAddress = laptop.callOnEventLoop(atLaptop::getRemoteAddress);
 
-    phone.firewall.rebind();
+    phone.firewall.changeExternalAddress();
     transferFrame(phone, atPhone, laptop);
     transferFrame(laptop, atLaptop, phone);
 

@@ -83,7 +83,7 @@ class TicketAuditorTest {
   }
 
   private void exchangeAsOfferer(Ends broker) {
-    broker.outer().send(createOffer(SELF, PEER));
+    broker.outer().sendFrame(createOffer(SELF, PEER));
     receiveFrame(broker, createAnswer(PEER, SELF));
   }
 
@@ -97,7 +97,7 @@ class TicketAuditorTest {
     exchangeAsOfferer(broker);
     openLink(true);
     network.listener.onConnected(network.lastOpened);
-    lastConnected.send(LIVE_FRAME);
+    lastConnected.sendFrame(LIVE_FRAME);
     assertThat(violations).isEmpty();
 
     exchangeAsOfferer(broker);
@@ -112,7 +112,7 @@ class TicketAuditorTest {
     Ends broker = acceptSignaling(BROKER);
     receiveFrame(broker, createOffer(PEER, SELF));
     openLink(false);
-    broker.outer().send(createAnswer(SELF, PEER));
+    broker.outer().sendFrame(createAnswer(SELF, PEER));
     network.listener.onConnected(network.lastOpened);
 
     assertThat(violations).isEmpty();
@@ -124,7 +124,7 @@ class TicketAuditorTest {
     receiveFrame(broker, createOffer(PEER, SELF));
     openLink(false);
     broker.outer().close();
-    broker.outer().send(createAnswer(SELF, PEER));
+    broker.outer().sendFrame(createAnswer(SELF, PEER));
     network.listener.onConnected(network.lastOpened);
 
     assertThat(violations).containsExactly(PEER);
@@ -139,7 +139,7 @@ class TicketAuditorTest {
 
   @Test
   void countsAnswerThroughAnotherConnection() {
-    acceptSignaling(BROKER).outer().send(createOffer(SELF, PEER));
+    acceptSignaling(BROKER).outer().sendFrame(createOffer(SELF, PEER));
     receiveFrame(acceptSignaling(BROKER), createAnswer(PEER, SELF));
 
     openLink(true);
@@ -161,8 +161,8 @@ class TicketAuditorTest {
     Ends contact = acceptSignaling(PEER);
     exchangeAsOfferer(contact);
 
-    contact.outer().send(new LinkOpen(NONCE));
-    contact.outer().send(LIVE_FRAME);
+    contact.outer().sendFrame(new LinkOpen(NONCE));
+    contact.outer().sendFrame(LIVE_FRAME);
 
     assertThat(violations).isEmpty();
   }
@@ -183,10 +183,10 @@ class TicketAuditorTest {
   @Test
   void givesBrokerNoTicketForWhatItForwards() {
     Ends target = acceptSignaling(PEER);
-    target.outer().send(createOffer(BROKER, PEER));
+    target.outer().sendFrame(createOffer(BROKER, PEER));
     receiveFrame(target, createAnswer(PEER, BROKER));
 
-    target.outer().send(LIVE_FRAME);
+    target.outer().sendFrame(LIVE_FRAME);
 
     assertThat(violations).containsExactly(PEER);
   }
@@ -243,7 +243,7 @@ class TicketAuditorTest {
     }
 
     @Override
-    public void send(Frame frame) {}
+    public void sendFrame(Frame frame) {}
 
     @Override
     public long getQueuedBytes(Lane lane) {

@@ -102,11 +102,11 @@ final class TransportBenchmark {
             for (long queued = connection.getQueuedBytes(Lane.BULK);
                 queued < 4 << 20;
                 queued += FRAME_BYTES) {
-              connection.send(bulk);
+              connection.sendFrame(bulk);
             }
           }
         };
-    Runnable sendLive = () -> connections.get(0).send(createTimestampFrame());
+    Runnable sendLive = () -> connections.get(0).sendFrame(createTimestampFrame());
     long start = System.nanoTime();
     senderLoop.scheduleWithFixedDelay(refill, 0, 2, TimeUnit.MILLISECONDS);
     senderLoop.scheduleAtFixedRate(sendLive, 0, 20, TimeUnit.MILLISECONDS);
@@ -141,7 +141,7 @@ final class TransportBenchmark {
       laptop.openLink(nonce, receiver, null, false);
       Frame first = createTimestampFrame();
       Connection connection = receiver.openLink(nonce, laptop, null, true);
-      receiver.runOnEventLoop(() -> connection.send(first));
+      receiver.runOnEventLoop(() -> connection.sendFrame(first));
       TimeUnit.MILLISECONDS.sleep(20);
     }
     List<Long> delays = new ArrayList<>();
@@ -175,7 +175,10 @@ final class TransportBenchmark {
     Frame frame = new OpaqueFrame(Lane.LIVE, ByteBuffer.allocate(messageBytes));
     AtomicLong sentCount = new AtomicLong();
     senderLoop.scheduleAtFixedRate(
-        () -> connections.get((int) (sentCount.getAndIncrement() % connections.size())).send(frame),
+        () ->
+            connections
+                .get((int) (sentCount.getAndIncrement() % connections.size()))
+                .sendFrame(frame),
         0,
         1_000_000 / messagesPerSecond,
         TimeUnit.MICROSECONDS);

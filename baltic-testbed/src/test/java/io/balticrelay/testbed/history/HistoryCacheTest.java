@@ -42,7 +42,8 @@ class HistoryCacheTest {
         ChannelLog log = store.openLog(CHANNEL);
         long verifiedCount = 0;
         for (FeedPosition head : log.getHeads()) {
-          MessageRange range = log.read(head, 1, head.sequence(), MessageRange.MAX_PAYLOAD_BYTES);
+          MessageRange range =
+              log.readRange(head, 1, head.sequence(), MessageRange.MAX_PAYLOAD_BYTES);
           assertThat(verifier.verifyRange(CHANNEL, range, range.credential()).getEnd())
               .isEqualTo(head);
           verifiedCount += range.posts().size();

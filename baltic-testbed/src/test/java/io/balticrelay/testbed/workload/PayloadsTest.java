@@ -13,7 +13,7 @@ class PayloadsTest {
       @ForAll long postId,
       @ForAll @IntRange(min = 1, max = 100) int size,
       @ForAll @IntRange int position) {
-    byte[] payload = Payloads.create(postId, size);
+    byte[] payload = Payloads.createPayload(postId, size);
     assertThat(Payloads.matchesPayload(postId, ByteBuffer.wrap(payload))).isTrue();
     payload[position % size] ^= 1;
     assertThat(Payloads.matchesPayload(postId, ByteBuffer.wrap(payload))).isFalse();

@@ -40,7 +40,7 @@ class WorkloadReaderTest {
   @TempDir Path directory;
 
   private Workload readText(String text) throws IOException {
-    return WorkloadReader.read(Files.writeString(directory.resolve("input.jsonl"), text));
+    return WorkloadReader.readWorkload(Files.writeString(directory.resolve("input.jsonl"), text));
   }
 
   @Test
@@ -61,7 +61,7 @@ class WorkloadReaderTest {
   void readsBackWhatItWroteWithCompression() throws IOException {
     Workload expected = readText(SETUP + BODY);
     WorkloadWriter.writeWorkload(expected, directory.resolve("copy.gz"));
-    Workload copy = WorkloadReader.read(directory.resolve("copy.gz"));
+    Workload copy = WorkloadReader.readWorkload(directory.resolve("copy.gz"));
     assertThat(copy.getDevices()).isEqualTo(expected.getDevices());
     assertThat(copy.getHistories()).isEqualTo(expected.getHistories());
     assertThat(copy.getEvents()).isEqualTo(expected.getEvents());
@@ -106,7 +106,7 @@ class WorkloadReaderTest {
   @Test
   void namesThePathOfADirectory() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> WorkloadReader.read(directory))
+        .isThrownBy(() -> WorkloadReader.readWorkload(directory))
         .withMessageStartingWith(directory + " is a directory");
   }
 
@@ -122,7 +122,7 @@ class WorkloadReaderTest {
     WorkloadWriter.writeWorkload(readText(SETUP + BODY), file);
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 200));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> WorkloadReader.read(file))
+        .isThrownBy(() -> WorkloadReader.readWorkload(file))
         .withMessageContaining("damaged gzip data");
   }
 }

@@ -56,7 +56,7 @@ final class DeviceClient {
     firewall.setSilent(start.isSilent());
     setPartition(start.reachable());
     sampler = new NodeSampler(firewall, reporter);
-    MemberId self = DeviceIdentity.load(start.dataDirectory()).getMemberId();
+    MemberId self = DeviceIdentity.loadIdentity(start.dataDirectory()).getMemberId();
     LongConsumer ticketGate = firewall.requireTickets();
     NodeBuilder builder =
         BalticNode.builder(start.dataDirectory())
@@ -95,7 +95,7 @@ final class DeviceClient {
     // A kill may have prevented an unfollow from reaching the disk.
     for (String name : status.channels().keySet()) {
       if (!channelNames.containsValue(name)) {
-        node.unfollow(name).join();
+        node.unfollowChannel(name).join();
       }
     }
     for (Command.Post post : start.unsavedPosts()) {
@@ -111,10 +111,10 @@ final class DeviceClient {
       submitPost(post);
     } else if (command instanceof Command.Follow follow) {
       channelNames.put(follow.channel(), follow.name());
-      node.follow(follow.name()).join();
+      node.followChannel(follow.name()).join();
       openStream(follow, node.getStatus().join());
     } else if (command instanceof Command.Unfollow unfollow) {
-      node.unfollow(Objects.requireNonNull(channelNames.remove(unfollow.channel()))).join();
+      node.unfollowChannel(Objects.requireNonNull(channelNames.remove(unfollow.channel()))).join();
     } else if (command instanceof Command.SetLink change) {
       firewall.setLink(change.link());
     } else if (command instanceof Command.SetPartition partition) {
@@ -132,7 +132,7 @@ final class DeviceClient {
         firewall.setSilent(false);
         connectNode();
       }
-      case REBIND -> firewall.rebind();
+      case REBIND -> firewall.changeExternalAddress();
       case PAUSE -> {
         CompletableFuture<Void> end = new CompletableFuture<>();
         pauseEnd = end;
@@ -179,7 +179,7 @@ final class DeviceClient {
   private void submitPost(Command.Post post) {
     String name = Objects.requireNonNull(channelNames.get(post.channel()));
     PostReceipt receipt =
-        node.post(name, Payloads.create(post.postId(), post.size()), post.postId());
+        node.postMessage(name, Payloads.createPayload(post.postId(), post.size()), post.postId());
     reportWhenSaved(
         post,
         receipt

@@ -153,7 +153,7 @@ final class SimulatedLog implements ChannelLog {
   }
 
   @Override
-  public @Nullable MessageRange read(
+  public @Nullable MessageRange readRange(
       FeedPosition head, long firstSequence, long lastSequence, int maxPayloadBytes) {
     StoredMessage headMessage = findMessage(head);
     if (headMessage == null || firstSequence > head.sequence()) {

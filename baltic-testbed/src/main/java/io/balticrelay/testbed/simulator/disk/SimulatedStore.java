@@ -37,7 +37,7 @@ public final class SimulatedStore implements MessageStore {
 
   /** Syncs, and then loses a random suffix of one feed of {@code channel}. */
   public void damageLog(ChannelId channel, Random random) {
-    sync(
+    syncWrites(
         failure -> {
           disk.writeCache.commitUntil(Long.MAX_VALUE);
           if (disk.openLog(channel).damageFeed(random)) {
@@ -67,7 +67,7 @@ public final class SimulatedStore implements MessageStore {
   }
 
   @Override
-  public void sync(SyncCallback callback) {
+  public void syncWrites(SyncCallback callback) {
     waitingCallbacks.add(callback);
     if (!isSyncing) {
       startSync();

@@ -53,7 +53,7 @@ public final class EventLoop {
   }
 
   /** Schedules {@code event} on {@code target}, at least the engine's lookahead from now. */
-  public void send(EventLoop target, long eventTimeMicros, Event event) {
+  public void sendEvent(EventLoop target, long eventTimeMicros, Event event) {
     event.timeMicros = Math.max(eventTimeMicros, getTimeMicros() + engine.getLookaheadMicros());
     event.order = nextOrder++;
     long wakeTimeMicros = event.timeMicros;

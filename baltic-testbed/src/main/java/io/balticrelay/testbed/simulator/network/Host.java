@@ -88,18 +88,21 @@ public final class Host {
     return delayMicros + other.delayMicros;
   }
 
-  void send(Packet packet, Endpoint target) {
+  void sendPacket(Packet packet, Endpoint target) {
     packet.source = this;
     packet.sourcePort = getExternalPort(target.host(), target.port());
     packet.destination = target.host();
     packet.destinationPort = target.port();
     packet.hasCrossedDownlink = false;
     long departureMicros =
-        isReachable ? uplink.enqueue(loop.getTimeMicros(), packet.ipBytes) : LinkQueue.DROPPED;
+        isReachable
+            ? uplink.enqueuePacket(loop.getTimeMicros(), packet.ipBytes)
+            : LinkQueue.DROPPED;
     if (departureMicros == LinkQueue.DROPPED) {
       packet.onLost(this, packet.ipBytes);
     } else {
-      loop.send(target.host().loop, departureMicros + getPathDelayMicros(target.host()), packet);
+      loop.sendEvent(
+          target.host().loop, departureMicros + getPathDelayMicros(target.host()), packet);
     }
   }
 
@@ -122,7 +125,8 @@ public final class Host {
         isReachable
             && network.isConnected(packet.source, this)
             && packet.destinationPort == getExternalPort(packet.source, packet.sourcePort);
-    long arrivalMicros = isRouted ? downlink.enqueue(nowMicros, packet.ipBytes) : LinkQueue.DROPPED;
+    long arrivalMicros =
+        isRouted ? downlink.enqueuePacket(nowMicros, packet.ipBytes) : LinkQueue.DROPPED;
     int lostBytes = arrivalMicros == LinkQueue.DROPPED ? packet.ipBytes : drawLostBytes(packet);
     if (lostBytes > 0) {
       packet.onLost(this, lostBytes);

@@ -56,7 +56,7 @@ public final class Network {
   }
 
   /** Returns the endpoint with {@code address}, or null if no host has that external address. */
-  @Nullable Endpoint resolve(InetSocketAddress address) {
+  @Nullable Endpoint resolveAddress(InetSocketAddress address) {
     int index = ByteBuffer.wrap(address.getAddress().getAddress()).getInt() - FIRST_HOST_ADDRESS;
     return index >= 0 && index < hosts.size()
         ? new Endpoint(hosts.get(index), address.getPort())

@@ -20,7 +20,11 @@ final class NetworkPath {
     this.isDialer = isDialer;
     this.isRelayed = isRelayed;
     this.candidates =
-        addresses.stream().map(host.network::resolve).filter(Objects::nonNull).distinct().toList();
+        addresses.stream()
+            .map(host.network::resolveAddress)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
   }
 
   InetSocketAddress getRemoteAddress() {
@@ -38,7 +42,7 @@ final class NetworkPath {
   }
 
   /** Returns whether the NAT lets {@code packet} in, and if so follows the peer to its source. */
-  boolean accept(Packet packet) {
+  boolean acceptPacket(Packet packet) {
     if (remote != null && remote.matches(packet.source, packet.sourcePort)) {
       return true;
     }
@@ -51,20 +55,20 @@ final class NetworkPath {
   }
 
   /** Sends a packet to the peer, whose address is known. */
-  void send(Packet packet) {
-    send(packet, Objects.requireNonNull(remote));
+  void sendPacket(Packet packet) {
+    sendPacket(packet, Objects.requireNonNull(remote));
   }
 
   /** Sends a packet to the peer, or to each candidate while the peer's address is unknown. */
   void sendToCandidates(Supplier<Packet> packets) {
     for (Endpoint candidate : remote == null ? candidates : List.of(remote)) {
-      send(packets.get(), candidate);
+      sendPacket(packets.get(), candidate);
     }
   }
 
-  private void send(Packet packet, Endpoint target) {
+  private void sendPacket(Packet packet, Endpoint target) {
     packet.isForRelay = isRelayed;
     packet.isFromDialer = isDialer;
-    host.send(packet, target);
+    host.sendPacket(packet, target);
   }
 }

@@ -54,11 +54,11 @@ final class RelayTable {
         target = relay.dialer;
       }
     }
-    if (target == null || budget.enqueue(nowMicros, packet.ipBytes) == LinkQueue.DROPPED) {
+    if (target == null || budget.enqueuePacket(nowMicros, packet.ipBytes) == LinkQueue.DROPPED) {
       packet.onLost(host, packet.ipBytes);
     } else {
       packet.isForRelay = false;
-      host.send(packet, target);
+      host.sendPacket(packet, target);
     }
   }
 

@@ -55,7 +55,7 @@ final class Segment extends Packet {
     phase = Phase.DATA;
     ipBytes = missingBytes;
     sentTimeMicros = nowMicros;
-    sender.path.send(this);
+    sender.path.sendPacket(this);
   }
 
   @Override
@@ -84,7 +84,7 @@ final class Segment extends Packet {
       receiver.streamReceiver.onSegment(this);
       ipBytes = ACK_BYTES * ((super.getLossyDatagramCount() + 1) / 2);
       phase = Phase.ACKNOWLEDGEMENT;
-      receiver.path.send(this);
+      receiver.path.sendPacket(this);
     }
   }
 
@@ -99,7 +99,7 @@ final class Segment extends Packet {
     if (host == senderHost) {
       host.loop.schedule(nowMicros, this);
     } else {
-      host.loop.send(senderHost.loop, nowMicros + host.getPathDelayMicros(senderHost), this);
+      host.loop.sendEvent(senderHost.loop, nowMicros + host.getPathDelayMicros(senderHost), this);
     }
   }
 }

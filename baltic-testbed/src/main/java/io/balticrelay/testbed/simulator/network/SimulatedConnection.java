@@ -88,7 +88,7 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
-  public void send(Frame frame) {
+  public void sendFrame(Frame frame) {
     if (state == State.CLOSED) {
       return;
     }
@@ -146,7 +146,7 @@ final class SimulatedConnection implements Connection {
       streamSender.sendQueuedBytes(Lane.CONTROL.ordinal() + 1);
     }
     if (state != State.CLOSED && remoteEnd != null) {
-      path.send(new HandshakePacket(HandshakePacket.Type.CLOSE, this));
+      path.sendPacket(new HandshakePacket(HandshakePacket.Type.CLOSE, this));
     }
     terminateConnection();
   }
@@ -154,7 +154,7 @@ final class SimulatedConnection implements Connection {
   /** Returns whether the connection takes a segment or an acknowledgement. */
   boolean acceptPacket(Segment segment) {
     SimulatedConnection otherEnd = segment.sender == this ? segment.receiver : segment.sender;
-    if (state == State.CLOSED || otherEnd != remoteEnd || !path.accept(segment)) {
+    if (state == State.CLOSED || otherEnd != remoteEnd || !path.acceptPacket(segment)) {
       return false;
     }
     if (state == State.CONNECTING && !isDialer) {
@@ -169,7 +169,7 @@ final class SimulatedConnection implements Connection {
         remoteEnd == null
             ? expectedPeer == null || expectedPeer.equals(sender.transport.member)
             : remoteEnd == sender;
-    if (!isExpectedSender || !path.accept(packet)) {
+    if (!isExpectedSender || !path.acceptPacket(packet)) {
       return;
     }
     switch (packet.type) {
@@ -221,7 +221,7 @@ final class SimulatedConnection implements Connection {
 
   private void finishHandshake() {
     if (state != State.CLOSED) {
-      path.send(new HandshakePacket(HandshakePacket.Type.FINISH, this));
+      path.sendPacket(new HandshakePacket(HandshakePacket.Type.FINISH, this));
       establishConnection();
     }
   }
@@ -256,7 +256,7 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  void flush() {
+  void flushLanes() {
     isFlushRequested = false;
     if (state == State.ESTABLISHED) {
       streamSender.sendQueuedBytes(LANE_COUNT);

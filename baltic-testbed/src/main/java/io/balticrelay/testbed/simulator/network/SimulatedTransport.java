@@ -118,7 +118,7 @@ public final class SimulatedTransport implements Transport {
 
   void requestFlush(SimulatedConnection connection) {
     if (connectionsToFlush.isEmpty()) {
-      process.schedule(0, this::flush);
+      process.schedule(0, this::flushConnections);
     }
     connectionsToFlush.add(connection);
   }
@@ -168,8 +168,8 @@ public final class SimulatedTransport implements Transport {
     return connection;
   }
 
-  private void flush() {
-    connectionsToFlush.forEach(SimulatedConnection::flush);
+  private void flushConnections() {
+    connectionsToFlush.forEach(SimulatedConnection::flushLanes);
     connectionsToFlush.clear();
   }
 

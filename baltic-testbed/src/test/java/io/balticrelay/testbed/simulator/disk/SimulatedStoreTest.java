@@ -78,10 +78,10 @@ class SimulatedStoreTest {
     copyRange(source, 4, 5);
     FeedPosition head = log.getHeads().get(0);
 
-    assertThat(log.read(head, 1, 4, 1000).getLastSequence()).isEqualTo(3);
-    assertThat(log.read(head, 1, 2, 1000).getLastSequence()).isEqualTo(3);
-    assertThat(log.read(head, 1, 5, 40).getLastSequence()).isEqualTo(3);
-    assertThat(log.read(head, 1, 5, 50).getLastSequence()).isEqualTo(5);
+    assertThat(log.readRange(head, 1, 4, 1000).getLastSequence()).isEqualTo(3);
+    assertThat(log.readRange(head, 1, 2, 1000).getLastSequence()).isEqualTo(3);
+    assertThat(log.readRange(head, 1, 5, 40).getLastSequence()).isEqualTo(3);
+    assertThat(log.readRange(head, 1, 5, 50).getLastSequence()).isEqualTo(5);
   }
 
   @Test
@@ -157,14 +157,14 @@ class SimulatedStoreTest {
 
   private ChannelLog.AppendResult copyRange(ChannelLog source, long first, long last) {
     List<VerifiedRange> verified = new ArrayList<>();
-    MessageRange range = source.read(source.getHeads().get(0), first, last, 1000);
+    MessageRange range = source.readRange(source.getHeads().get(0), first, last, 1000);
     authenticator.verifyRange(CHANNEL, range, credential, verified::add);
     runEvents();
     return log.appendRange(verified.get(0));
   }
 
   private void syncStore() {
-    store.sync(failure -> assertThat(failure).isNull());
+    store.syncWrites(failure -> assertThat(failure).isNull());
     runEvents();
   }
 

@@ -90,7 +90,7 @@ class EngineTest {
           log.add(value);
           value = value * 31 + log.size();
           holder = Math.floorMod(value >> 3, LOOP_COUNT);
-          loop.send(loops.get(holder), loop.getTimeMicros() + 10 + (value & 3), this);
+          loop.sendEvent(loops.get(holder), loop.getTimeMicros() + 10 + (value & 3), this);
         }
       }
       for (int index = 0; index < 5 * LOOP_COUNT; index++) {

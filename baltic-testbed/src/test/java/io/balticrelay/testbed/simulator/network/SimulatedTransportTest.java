@@ -51,7 +51,7 @@ class SimulatedTransportTest {
     TestPeer acceptor = addPeer(acceptorNat, LAPTOP);
 
     Connection link = openLink(dialer, acceptor, isRelayed);
-    link.send(new TestFrame(Lane.LIVE, 0, 10));
+    link.sendFrame(new TestFrame(Lane.LIVE, 0, 10));
     runFor(1000);
 
     assertThat(acceptor.frames).hasSize(isLinkExpected ? 1 : 0);
@@ -126,7 +126,7 @@ class SimulatedTransportTest {
     Connection link = openLink(addPeer(NatType.CONE, LAPTOP), receiver, false);
 
     sendBulk(link, 10);
-    link.send(new TestFrame(Lane.LIVE, 0, 10));
+    link.sendFrame(new TestFrame(Lane.LIVE, 0, 10));
     runFor(2000);
 
     assertThat(receiver.frames.get(0).lane()).isEqualTo(Lane.LIVE);
@@ -161,8 +161,8 @@ class SimulatedTransportTest {
     Connection link = openLink(mobile, peer, false);
 
     mobile.host.changeExternalAddress();
-    link.send(new TestFrame(Lane.CONTROL, 0, 10));
-    mobile.connections.get(0).send(new TestFrame(Lane.CONTROL, 0, 10));
+    link.sendFrame(new TestFrame(Lane.CONTROL, 0, 10));
+    mobile.connections.get(0).sendFrame(new TestFrame(Lane.CONTROL, 0, 10));
     runFor(2000);
 
     assertThat(peer.frames).isEmpty();
@@ -175,7 +175,7 @@ class SimulatedTransportTest {
     TestPeer receiver = addPeer(NatType.CONE, LAPTOP);
     Connection link = openLink(sender, receiver, false);
 
-    link.send(new TestFrame(Lane.CONTROL, 0, 10));
+    link.sendFrame(new TestFrame(Lane.CONTROL, 0, 10));
     link.close();
     runFor(1000);
 
@@ -213,7 +213,7 @@ class SimulatedTransportTest {
 
   private static void sendBulk(Connection link, int frameCount) {
     IntStream.range(0, frameCount)
-        .forEach(index -> link.send(new TestFrame(Lane.BULK, index, BULK_FRAME_BYTES)));
+        .forEach(index -> link.sendFrame(new TestFrame(Lane.BULK, index, BULK_FRAME_BYTES)));
   }
 
   private void runFor(long millis) {

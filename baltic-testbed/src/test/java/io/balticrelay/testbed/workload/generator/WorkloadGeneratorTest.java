@@ -32,7 +32,7 @@ class WorkloadGeneratorTest {
       WorkloadWriter.writeWorkload(
           WorkloadGenerator.generateWorkload(scenario.getName(), options),
           directory.resolve("workload.jsonl"));
-      assertThat(WorkloadReader.read(directory.resolve("workload.jsonl")).getEvents())
+      assertThat(WorkloadReader.readWorkload(directory.resolve("workload.jsonl")).getEvents())
           .isEqualTo(WorkloadGenerator.generateWorkload(scenario.getName(), options).getEvents());
     }
   }
