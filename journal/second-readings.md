@@ -96,3 +96,12 @@ Verdict: run every seed with both delays.
 Seed 459 failed because the model took the direct path's delay as a relayed link's minimum round trip, which kept its
 window at the minimum. No packet can make that time, so the model was wrong. The workload and the checks are unchanged. One
 optimism remains: when a path's delay grows, the model follows at once, where BBR needs up to 10 s.
+
+## `REBIND_MICROS` back to 10 s for links that end with their process (35d0e72): accepted
+
+For those links this is the original bound, so it is no looser than before.
+
+## `FailureDetectionTest` from 10 to 20 sessions: accepted only beside the old case
+
+The congestion threshold rose from 6 to 12 resumed connections, and the test's input with it. No promise sets that
+threshold. Verdict: keep the case of 10 sessions, with its new result, so that the threshold is tested from both sides.
