@@ -37,6 +37,20 @@ Two consequences. A packet that waited in the sender's queue could be overtaken 
 delayed it more, so the receiver keeps each sender's order. And up to 100 ms of queued packets still arrive after their
 sender was killed, as if the queue were in its modem.
 
+## Bursts in one datagram
+
+Between virtual machines, every packet passes a user-space tunnel on the nodes' own core, which no device has to do. With
+`--mtu`, consecutive packets for one recipient cross that network as one datagram. They keep their 1,350 bytes, and each
+still has its own loss, queueing and delay, so the node sees what a network card with receive offload would give it.
+
+| `churn30`'s minute, 800 devices on the same 40 one-core machines, one run each | Machines busy, mean / most | Excess p50 / max | Longest isolation |
+| --- | --- | --- | --- |
+| MTU 1,500 | 67% / 91% | 6.7 / 34.7 s | 16.7 s |
+| `--mtu 60000` | 63% / 85% | 5.2 / 31.1 s | 15.8 s |
+
+I expected 15% of a return's CPU time. The tunnel fell only from 12.4 to 11.5 points, because most of its cost is the
+wake-up for each small live packet. It is off by default, because most networks have no jumbo frames.
+
 ## Limits
 
 Rejected:
