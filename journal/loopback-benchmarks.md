@@ -104,3 +104,15 @@ Under a load of 30 it took 1.33 s, and NATS 1.01 s on the same cores. The source
 catch-up, of which 0.62 s was reads: 5 µs for each message, mostly cache misses in the page cache's tree, in the copy and
 in the index. The receiver's needed 1.19 s, of which 0.23 s was the store. So even free reads would gain 17%. Reading a
 range on several threads could approach that on loopback, and would cost CPU time everywhere else; I did not build it.
+
+## A regression that only loopback showed
+
+Timing the start of this work against its end showed less CPU time and more wall time, with single runs of up to 5 s. The
+longer acknowledgement delay for sustained downloads (transport-cpu.md) was a share of the handshake's round trip, which a
+cold JVM stretches beyond 16 ms. It now uses the lowest estimate so far. Twelve cold catch-ups each, five cores, seconds:
+
+| Variant | Median | Range |
+| --- | --- | --- |
+| The handshake's round trip | 1.85 | 1.37–2.57 |
+| No longer delay | 1.43 | 1.12–1.55 |
+| The lowest estimate (kept) | 1.52 | 1.37–1.79 |

@@ -158,7 +158,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
   private void passToCodec(QuicConnection connection, ByteBuf packet) {
     long localId = connection.getLocalId();
     connection.requestFlush();
-    ackDelay.recordPacket(packet.readableBytes(), connection.getFirstRoundTripMillis());
+    ackDelay.recordPacket(packet.readableBytes(), connection.getMinRoundTripMillis());
     // Each codec consumes every packet, so the client codec is reached from behind the other.
     (ConnectionIds.isAcceptor(localId) ? context : serverCodecContext)
         .fireChannelRead(

@@ -81,7 +81,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   private boolean isHandshakeConfirmed;
   private int streamCount;
   private int roundTripMillis;
-  private int firstRoundTripMillis;
+  private int minRoundTripMillis;
   private long roundTripExpiryNanos = System.nanoTime();
 
   /** With {@code expectedPeer} null, any member of the deployment is accepted. */
@@ -186,14 +186,15 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
       QuicConnectionPathStats stats = channel.collectPathStats(0).getNow();
       if (stats != null) {
         roundTripMillis = (int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(stats.rtt()));
+        minRoundTripMillis = Math.min(minRoundTripMillis, roundTripMillis);
       }
     }
     return roundTripMillis;
   }
 
-  /** Returns the handshake's round-trip time, or 0 before its end. */
-  int getFirstRoundTripMillis() {
-    return firstRoundTripMillis;
+  /** Returns the lowest estimate so far. The first includes the handshake's CPU time. */
+  int getMinRoundTripMillis() {
+    return minRoundTripMillis;
   }
 
   @Override
@@ -320,7 +321,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     isKnownToListener = true;
     cancelTimer();
     path.markEstablished();
-    firstRoundTripMillis = getRoundTripMillis();
+    minRoundTripMillis = getRoundTripMillis();
     requestFlush();
     owner.onEstablished(this);
   }
