@@ -76,13 +76,81 @@ source now takes over any request that is twice as old as its own latency: exces
 16 MB. The first rule also deadlocked with the search for a forked branch, which was tied to one peer; an audit on real
 processes found that.
 
+## Windows that collapsed
+
+The second round used the shapes of [workload-shapes.md](workload-shapes.md). Excess is p50 / maximum, in seconds. Two
+runs that differ in any detail diverge, so on overloaded shapes a difference below about 30% is noise.
+
+With 15% loss on every link, a 36 MB return took 89 s. The window is rate times target latency, so whenever the latency
+*without* any queue exceeds the target, each sample shrinks it, down to 16 KB. Retransmissions do that, and so can a
+starved process. The tight target only matters near the end, where sources must finish together. So windows and timeouts
+now follow the *slack*, an eighth of the remaining time.
+
+| Each on top of the last | 15% loss | 2 Mbit/s, 77% backlog | Overdue requests at 2 Mbit/s |
+| --- | --- | --- | --- |
+| Before | 88.6 / 110.1 | 10.5 / 12.0 | 1,316 |
+| No timeout within the slack | 82.8 / 106.4 | 9.4 / 10.9 | 456 |
+| Source windows scaled to the slack, up to 1 s | 32.9 / 47.7 | 9.0 / 10.3 | 362 |
+| The device's window too | 14.1 / 23.2 | 9.9 / 12.4 | 345 |
+| ... only on paths without a queue | 14.5 / 24.5 | 9.2 / 10.6 | 485 |
+| No free request for an idle source that queues | 14.0 / 24.2 | 8.4 / 14.0 | 215 |
+
+- **Failed: a gain of 1.5** in place of 2.5. Best at 2 Mbit/s (8.7 / 9.2), but 48 late channels by satellite against 20.
+- **One author.** Larger windows made a single feed slower (p50 3.4 to 5.8 s): answers arrive out of order, and splits
+  stopped at 2 MiB of held ranges. Limiting the scaled windows to 2 MiB gave 3.2 s, allowing splits while held and
+  requested bytes fit in 8 MiB gave 4.3 s, and both 2.4 s.
+- **Satellite.** The last quarter ran at half the rate, because the longest feeds advanced by one request per round trip.
+  Splitting a feed up to twice its share of the open requests took the late channels from 29 to 7 (three times: 12).
+  A limit of 2 s in place of 1 s on the scaling took them from 15 to 3 and from 19 to 1 on two seeds, in a later build.
+  More sources changed nothing (17 and 14).
+- **A dead source** kept its requests in the device's window, the rate fell, and the window shrank with it, so that healthy
+  sources idled for 3 s. The window now follows the peak rate. On four `churn30` runs of 900 to 1,000 devices the slowest
+  return went from 16.3, 29.5, 37.2 and 10.1 to 16.5, 24.0, 35.8 and 10.2 s.
+
+## More public sources
+
+Three links for each channel overlap, so in a fleet with four channels a symmetric phone had about four public sources.
+It now links to eight as soon as a digest shows 4 MiB. In the first minute of `steady --devices 900 --seed 52`, the slowest
+return went from 2.25 s to 1.65 s with this alone, and to 1.88 s with the larger windows alone. Cone devices took under 1%
+of the public members' payload bytes in a `churn30` run, so there was nothing to gain from keeping them off.
+
+The median did not move (1.52 to 1.55 s before and after, on three seeds). It is process start, three round trips to the
+link, two to the first byte, and 8% of headers and framing. Leaving out the previous hash would save about 20 ms.
+
+## Real processes
+
+d61c94b against ab5536e, which also contains other people's changes. One machine, one process for each node, the two
+versions alternating or side by side. Each figure is one return.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Three symmetric phones within 2 s, nine public members, 37 MB: slowest excess, two runs | 2.46, 4.32 | 1.59, 1.70 |
+| Cone phones in the same runs: excess | 1.42 to 1.63 | 1.42 to 1.55 |
+| Satellite (10 Mbit/s, 620 ms), 57 MB: catch-up | 66.8 | 58.3 |
+| 5% loss at the phone, 57 MB: catch-up | 17.5 | 11.7 |
+| 15% loss at the phone, 57 MB: catch-up | 39.7 | 19.5 |
+| Ten processes on one core, 215 MB at 100 Mbit/s: excess, two runs | 16.7, 10.1 | 7.4, 12.2 |
+
+The last row is within its noise. I had expected the windows to collapse on a starved core, but both versions sent about
+1,200 requests and fetched nothing twice: the CPU time per byte is the limit there.
+
+## Not built
+
+- **An order of service.** In `churn30` at 900 devices the surviving public uplinks run at line rate for 30 s, and equal
+  sharing makes the first large return finish last. Serving the client that is furthest behind its transfer bound would
+  even out the excess. But a source does not know its own rate or the client's, so it could only serve the first few
+  clients, and a few slow phones would then block all others. Promise 2 is also stated for a fair share.
+- **The version vector as a `Digest`.** That interface moves one byte array from one peer, and merges it at once. The log
+  needs spans from several peers, windows, verification on other threads and backpressure. An adapter would be used by
+  nothing, and an interface that covers both would be too hard for an application to implement.
+- **One congestion detector.** The membership's looks at silence and sets leases, and works when no round trip can be
+  measured. The data plane's looks at queueing and at who causes it. [congested-members.md](congested-members.md) has the
+  run in which the second did better at the second job. The two elections stay too: a tree's root must be able to step
+  down, and needs path vectors.
+
 ## Not solved
 
-- `churn30` at 2,000 devices depends on how many public members survive. With seed 7, 14 do, five of them in one channel,
-  and symmetric phones had an excess of up to 16 s (before the last change above).
-- With a backlog of 77% of what the downlink carries in 60 s, some returns take up to 61 s at 2 Mbit/s, and longer by
-  satellite, where joining takes 5 s and slow start loses 4 s more. The promise allows 80%. Announcing instead of pushing
-  to a device that is catching up would return up to 5% on the slow links; not tried.
-- With three public members at 1 Mbit/s and 1.2 s round trips, symmetric phones take up to 160 s for 2.4 MB. About half of
-  the public uplinks goes to relayed links and packet headers. No setting of the windows changed it (11 to 13 late
-  channels), nor did asking for fewer links.
+- With few public members, `churn30` is bound by their uplinks: the slowest symmetric return has an excess of 10 to 36 s at
+  900 devices, and 3.5 s at 2,000 (seed 7, before these changes).
+- By satellite, joining takes 5 s and slow start loses 4 s more, so a backlog of 77% is on the line: up to 61 s.
+- The overloaded shapes that remain are in [workload-shapes.md](workload-shapes.md).
