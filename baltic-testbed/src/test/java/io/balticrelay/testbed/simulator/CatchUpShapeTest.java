@@ -6,7 +6,9 @@ import static io.balticrelay.testbed.simulator.Simulations.createSimulation;
 import static io.balticrelay.testbed.simulator.Simulations.finishCleanly;
 import static io.balticrelay.testbed.simulator.Simulations.getCounter;
 import static io.balticrelay.testbed.simulator.Simulations.getCrewStatus;
+import static io.balticrelay.testbed.simulator.Simulations.getLinkedDevices;
 import static io.balticrelay.testbed.simulator.Simulations.runUntil;
+import static io.balticrelay.testbed.simulator.Simulations.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -36,9 +38,9 @@ class CatchUpShapeTest {
   /** The first two rows are 77% of what the downlink carries in 60 s. */
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "slow link, 2, 1, 25, 0.1, 11280",
-    "satellite link, 10, 2, 300, 0.5, 56400",
-    "25% loss, 50, 10, 25, 25, 30000"
+    "slow link, 2, 1, 25, 0.1, 11280, 103",
+    "satellite link, 10, 2, 300, 0.5, 56400, 103",
+    "25% loss, 50, 10, 25, 25, 30000, 105"
   })
   void catchesUpWithinSixtySecondsAndFetchesLittleTwice(
       String name,
@@ -46,7 +48,8 @@ class CatchUpShapeTest {
       double upMbit,
       double delayMillis,
       double lossPercent,
-      int messageCount) {
+      int messageCount,
+      long maxFetchedPercent) {
     Scenario scenario = new Scenario(name, 1, 75);
     scenario.addLaptop(NatType.PUBLIC, CREW);
     List<Integer> laptops = addLaptops(scenario, 20, CREW);
@@ -59,7 +62,7 @@ class CatchUpShapeTest {
       finishCleanly(simulation);
 
       assertThat(getCounter(simulation, phone, "fetched_messages"))
-          .isLessThan(messageCount * 105L / 100);
+          .isLessThan(messageCount * maxFetchedPercent / 100);
     }
   }
 
@@ -82,6 +85,9 @@ class CatchUpShapeTest {
     }
     try (Simulation simulation = createSimulation(scenario)) {
       finishCleanly(simulation);
+
+      assertThat(sumCounter(simulation, "gossip_duplicates"))
+          .isLessThan(sumCounter(simulation, "gossip_received") / 4);
     }
   }
 
@@ -96,6 +102,8 @@ class CatchUpShapeTest {
     addZipfHistory(scenario, contacts, 100_000);
     scenario.addOnline(1, phone, Event.Disk.INTACT);
     try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 3);
+      assertThat(getLinkedDevices(simulation, phone)).hasSizeGreaterThan(6);
       runUntil(simulation, 12.5);
 
       assertThat(getCrewStatus(simulation, phone).isCaughtUp()).isTrue();
