@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class PendingHandshakes {
   private static final int SMOOTHING_SAMPLE_COUNT = 4;
 
+  /** Bounds how long a dead broker or target can delay the next attempt. */
+  private static final int MAX_USUAL_MILLIS = 2000;
+
+  private static final int SAMPLE_LIFETIME_MILLIS = 60_000;
+
   private final LocalMember self;
   private final SessionTable sessions;
   private final RelaySelector relays;
@@ -28,6 +33,7 @@ public final class PendingHandshakes {
   private final Map<Long, Handshake> handshakesByNonce = new LinkedHashMap<>();
 
   private long usualMillis;
+  private long sampleMillis;
 
   /** Creates a table that calls {@code linkListener} for each new link, at either end. */
   public PendingHandshakes(
@@ -46,11 +52,13 @@ public final class PendingHandshakes {
   }
 
   /**
-   * Returns the smoothed duration of the handshakes that have succeeded, or 0 before the first.
+   * Returns the smoothed duration of the handshakes that have succeeded, or 0 if none is recent.
    * Unlike a round-trip time, it includes the time for which starved processes did not run.
    */
   public long getUsualMillis() {
-    return usualMillis;
+    return self.getTimeMillis() - sampleMillis < SAMPLE_LIFETIME_MILLIS
+        ? Math.min(MAX_USUAL_MILLIS, usualMillis)
+        : 0;
   }
 
   void addHandshake(Handshake handshake, long timeoutMillis) {
@@ -214,9 +222,13 @@ public final class PendingHandshakes {
 
   private void completeHandshake(Handshake handshake, Session session) {
     if (handshake.broker != null) {
+      long previousMillis = getUsualMillis();
+      sampleMillis = self.getTimeMillis();
       long durationMillis = self.getTimeMillis() - handshake.startMillis;
-      usualMillis +=
-          (durationMillis - usualMillis) / (usualMillis == 0 ? 1 : SMOOTHING_SAMPLE_COUNT);
+      usualMillis =
+          previousMillis
+              + (durationMillis - previousMillis)
+                  / (previousMillis == 0 ? 1 : SMOOTHING_SAMPLE_COUNT);
     }
     if (session.getDescriptor() == null) {
       session.setDescriptor(Objects.requireNonNull(handshake.peer));

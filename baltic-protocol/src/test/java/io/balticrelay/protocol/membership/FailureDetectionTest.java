@@ -48,18 +48,23 @@ class FailureDetectionTest {
 
   @Test
   void peersThatResumeTogetherIndicateCongestion() {
-    assertThat(resumeAfterSilence(/* tickDueMillis= */ 4500).isCongested()).isTrue();
+    assertThat(resumeAfterSilence(12, /* tickDueMillis= */ 4500).isCongested()).isTrue();
+  }
+
+  @Test
+  void fewerThanTwelvePeersThatResumeIndicateNoCongestion() {
+    assertThat(resumeAfterSilence(11, /* tickDueMillis= */ 4500).isCongested()).isFalse();
   }
 
   @Test
   void framesThatWaitedForAStalledProcessIndicateNoCongestion() {
-    assertThat(resumeAfterSilence(/* tickDueMillis= */ 500).isCongested()).isFalse();
+    assertThat(resumeAfterSilence(20, /* tickDueMillis= */ 500).isCongested()).isFalse();
   }
 
-  /** Opens 20 sessions at time 0, and receives a frame on each at 4,000 ms. */
-  private SessionTable resumeAfterSilence(long tickDueMillis) {
+  /** Opens sessions at time 0, and receives a frame on each at 4,000 ms. */
+  private SessionTable resumeAfterSilence(int sessionCount, long tickDueMillis) {
     SessionTable sessions = new SessionTable(self, session -> {});
-    for (int index = 0; index < 20; index++) {
+    for (int index = 0; index < sessionCount; index++) {
       sessions.openSession(
           new SilentConnection(new MemberId(index)), Session.Role.LINK, true, true);
     }
