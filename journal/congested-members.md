@@ -21,8 +21,8 @@ devices that gave 8 isolations over 30 s, of up to 195 s. The figures below are 
 My first guess was that replacing links used up the bandwidth. Fewer offers changed nothing, and the longer lease made it
 worse, because expiry had been the only thing that discarded a neighbor's queue. The trace showed the cause: each of
 about 50 parents had queued pushes, none near its 256 KiB limit, and together they kept the downlink full for about 30 s,
-so that few heartbeats got through. A limit for each link cannot protect a link that they all share. I did not go back
-to measure whether the middle rows are still needed.
+so that few heartbeats got through. A limit for each link cannot protect a link that they all share. The middle rows
+are measured alone below.
 
 The reduction had only cone hubs, and at 20,000 devices the two slowed hubs behind symmetric NATs still never recovered.
 Such a hub dialed carriers for all 50 channels at once, 14.5 dials a second, and each reply listed up to six contacts and
@@ -30,6 +30,29 @@ six members for every channel. With at most 14 dials under way (4 when congested
 uncovered channels served first, its dials fell from 1,961 to 196 and its isolation from 132 s (the rest of the run) to
 14 and 16 s on two seeds. The three changes were measured only together. With them, `hubs` at 20,000 devices has no
 violation (seed 3, commit `4b00397`).
+
+## Each step alone
+
+A new reduction: 300 laptops (100 public) with three of 50 channels each, 200 posts/s, and four hubs (two behind symmetric
+NATs) that drop to 0.5 Mbit/s. Heartbeats are 2 s apart. Each row disables only what it names. Seeds 1 to 3.
+
+| Disabled | Longest isolation, s | Offers |
+| --- | --- | --- |
+| Nothing | 12.0, 2.75, 13.5 | 5,112, 4,801, 4,941 |
+| The detection, and so everything below | 74.0, 73.25, 74.5 (to the end of the run) | 7,857, 7,351, 7,635 |
+| The 12 s lease | 12.5, 10.75, 11.5 | 4,546, 4,348, 4,902 |
+| The 12 s handshakes | 12.0, 2.75, 13.75 | 4,903, 4,366, 4,797 |
+| Fewer offers and dials | 14.75, 0, 11.5 | 4,912, 4,493, 4,337 |
+| Shedding links | 14.5, 15.5, 11.0 | 4,408, 4,060, 4,499 |
+| Not counting a congested neighbor | 16.25, 6.5, 19.5 | 4,532, 4,371, 4,503 |
+| The handshakes and fewer offers | 7.25, 2.75, 12.0 | 5,115, 4,673, 4,640 |
+| Those two and the lease | 16.75, 23.5, 33.0 | 5,168, 4,981, 5,294 |
+
+The long handshakes and the limits on offers are removed. The lease looked just as useless alone, and removing all three
+would have broken promise 4, so it stays. `SlowHubTest` is a smaller copy of this reduction.
+
+Congestion is still detected twice, by `CongestionDetector` and by the data plane's `AccessLinkMonitor`. The first counts
+silences and the second reads round trips. I did not try to let the second one drive the membership.
 
 ## Three contacts for 20,000 devices
 

@@ -36,3 +36,29 @@ is no longer taken as an answer. Even in `steady` at 20,000 devices the floods h
 The leader handles one search per channel every 12 s. Each neighbor forwards at most 300 a second, so I expect the limit
 near 10,000 channels; that was not measured. A dead leader delays merges by its 5 s timeout and a new registration. A
 route at the rendezvous may be up to 12 s old, which is why both sides keep searching.
+
+## After a partition
+
+On real machines, returning phones needed 17 to 19 s after the contacts came back, and I expected slow joins. In the
+simulated run of the same workload (`faults`, 900 devices, seed 31) those phones had a link 0.7 to 1.3 s after the
+contacts' return, and then shared the public uplinks for 12 to 14 s. The membership had two smaller delays of its own.
+
+- **Gaps between dials.** A silent contact was dialed for 6 s and then left alone for up to 9 s, which matters with few
+  contacts. Dials now follow each other, four at a time, which is also fewer: 130,434 to 71,290 in `phases` with 2,000
+  devices, where phones that have lost their network keep dialing.
+- **Channels merged only through the rendezvous**, after the membership had merged, and by a walk. A channel's leader now
+  also probes contacts that carry the channel. With 5,000 devices and 30 channels, the median isolation fell from 2.75 s
+  to 1.0 s, and isolations above 3 s after the heal from 92 to none. It costs 28% more dials in that run (5,724 to
+  7,317). The walks changed in the same build.
+
+## When 95% fail at once
+
+A member knew at most 64 of 100 contacts, and 2.4% of the survivors never found one of the four that were left. A laptop
+on standby now receives up to 128. Replies to joiners stay short, because they are on the critical path. With 10,000 nodes,
+seeds 1 to 4 heal after 22.8, 23.5, 19.5 and 24.0 s. Dialing 100 addresses takes 19 s (calculated). A fleet with far more
+than 128 contacts and only a handful of survivors would still miss the promise.
+
+## Two elections
+
+The broadcast tree elects its own root. One election cannot serve both: the root must step down when it is congested and
+needs path vectors, while a change of the channel's leader starts searches and comparisons.

@@ -51,3 +51,48 @@ assumed process start of 0.5 s.
 - **A contact that moved was lost to members that were not dialing contacts** (seed 746). The move is now gossiped.
 - A review found that a failed invite blocked brokered offers between the same two for ten minutes, that a neighbor on
   the same LAN could make a laptop believe it was public, and that one member could fill a broker's queue to another.
+- **A joiner retried stale proposals forever** (1 of 12 seeds with 400 simultaneous joiners). Its contact's proposals had
+  left, each `NO_ROUTE` was retried within a second, and each retry kept the signaling connection open, so it never joined
+  afresh. The members that were still there had refused offers of low priority, and were avoided for 30 to 60 s although
+  they would have taken one of high priority. Both are fixed; the longest isolation of those seeds is 8.25 s.
+
+## Clustering: the comparison was wrong
+
+After ten turnovers, clustering was five to nine times `degree / members`, the value of an Erdős-Rényi graph. To see what
+the protocol contributes, I shuffled the final links by random swaps, keeping more and more constraints.
+`experiment turnover --devices 3000`, simulated, one run, before phones walked less:
+
+| Graph | Clustering |
+| --- | --- |
+| Erdős-Rényi | 0.0096 |
+| The same degrees | 0.0330 |
+| And each link's device classes and NAT types | 0.0341 |
+| And each link's shared channels | 0.0530 |
+| The real overlay | 0.0539 |
+
+Uneven degrees (contacts have 95 links, phones 9) and channels explain it all, so I changed nothing for it. The
+experiment now prints the last two rows.
+
+## Fewer walks
+
+A walk costs five handshakes. Phones now walk only to replace triangles with other phones, and a full member no longer
+replies to a walk, since it would refuse the link. Measured together, simulated, one run each, without posts:
+
+| Workload | Walks | Offers | Median laptop's new links per minute | Clustering at the end (shuffled) |
+| --- | --- | --- | --- | --- |
+| `steady`, 6,000 devices, 100 channels, 240 s | 8,161 to 4,987 | 30,604 to 22,137 | 3.8 to 3.0 | 0.077 (0.080) to 0.084 (0.079) |
+| 5,000 devices, 30 channels, until 30 s after a partition | 10,683 to 6,122 | 47,772 to 35,472 | 9.3 to 7.4 | 0.068 (0.046) to 0.082 (0.042) |
+
+The price is clustering after a partition, until the phones have turned over. Walking less often in general (an interval of
+4 s instead of 2 s, plus 30 handshake durations) failed the turnover test, at 1.3 times the shuffled graph.
+
+New links grew from 1.0 to 6.5 a minute between 1,000 and 100,000 devices. The first row shows 3.8 at only 6,000 devices
+with 100 channels, so I take the cause to be the channel count and not the fleet size: contacts cover few of the channels,
+the first links come from searches and neighbors, and walks replace them. I did not repeat the run of 100,000.
+
+## The join's round trips: not shortened
+
+A phone has its first link 0.33 s after it starts (simulated, 70 ms round trips): the contact's QUIC handshake, the join,
+the offer and answer through the contact (110 ms), and the link's handshake. Offers without a target, sent with the join
+and addressed by the contact, would save one round trip: 70 ms of a 1.5 s excess. But a ticket would no longer be bound to
+both identities from the start, and a new process does not know its NAT type before the first replies. I did not build it.
