@@ -105,3 +105,4 @@ For those links this is the original bound, so it is no looser than before.
 
 The congestion threshold rose from 6 to 12 resumed connections, and the test's input with it. No promise sets that
 threshold. Verdict: keep the case of 10 sessions, with its new result, so that the threshold is tested from both sides.
+It is now tested at 11 and 12.
