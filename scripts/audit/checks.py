@@ -9,6 +9,7 @@ from .findings import Findings
 from .link_checks import check_brokers, check_half_done_links, check_isolation
 from .posts import Posts
 from .record import Event, select_events
+from .recovery_checks import check_own_loss_status, check_progress, check_sequence_reuse
 from .stream_checks import StreamChecker
 from .timeline import Timeline
 
@@ -16,6 +17,8 @@ from .timeline import Timeline
 def check_processes(events: list[Event], timeline: Timeline, findings: Findings) -> None:
     for event in select_events(events, "exit"):
         findings.add_violation("unexpected_exit", str(event))
+    for event in select_events(events, "client_error"):
+        findings.add_violation("client_error", event["traceback"])
     for event in select_events(events, "command"):
         if event["status"] not in (200, 204):
             findings.add_violation("unexpected_response", str(event))
@@ -56,6 +59,9 @@ def check_record(events: list[Event]) -> Findings:
     check_deliveries(timeline, posts, check_streams(events, timeline, posts, findings), findings)
     check_holder_disks(events, posts, findings)
     count_survivor_posts(events, timeline, posts, findings)
+    check_progress(events, timeline, findings)
+    check_sequence_reuse(events, timeline, posts, findings)
+    check_own_loss_status(events, findings)
     check_isolation(timeline, findings)
     check_half_done_links(timeline, findings)
     check_brokers(events, timeline, findings)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import hashlib
+import io
 import itertools
 import json
 import os
@@ -20,6 +21,10 @@ SAMPLE_INTERVAL_S = 0.5
 MEAN_POST_INTERVAL_S = 0.7
 PAYLOAD_SIZES = [0, 40, 1000, 8000, 65536]
 PAYLOAD_SIZE_WEIGHTS = [2, 60, 35, 2.5, 0.5]
+BATCH_LINE_COUNTS = [2, 10, 40, 200]
+BATCH_LINE_COUNT_WEIGHTS = [4, 4, 3, 1]
+MAX_BODY_SIZE = 65536
+RAW_MEDIA_TYPE = "application/vnd.baltic-relay.raw"
 
 
 def hash_payload(payload: bytes) -> str:
@@ -32,11 +37,20 @@ def parse_message(line: bytes) -> Event:
     return message
 
 
+def parse_raw_messages(body: bytes) -> list[Event]:
+    messages = []
+    stream = io.BytesIO(body)
+    for line in filter(bytes.strip, stream):
+        message = json.loads(line)
+        messages.append(message | {"payload_hash": hash_payload(stream.read(message["size"]))})
+    return messages
+
+
 def send_request(node: Node, method: str, path: str, body: bytes | None = None, key: str | None = None) -> Event:
     """Returns the fields to record. The status is None if there was no complete response."""
     result: Event = {"node": node.index, "start_time": node.recorder.get_time(), "status": None}
     try:
-        with node.open_request(method, path, body, key) as (response, generation):
+        with node.open_request(method, path, body, {"Idempotency-Key": key} if key else None) as (response, generation):
             result |= {"body": json.loads(response.read()), "status": response.status, "generation": generation}
             result["retry_after"] = response.getheader("Retry-After")
     except REQUEST_ERRORS as error:
@@ -44,14 +58,33 @@ def send_request(node: Node, method: str, path: str, body: bytes | None = None, 
     return result
 
 
+def split_batch_result(result: Event, is_first_attempt: bool) -> list[Event]:
+    """Returns a result for each line. The response describes the last line.
+
+    Its holders have the author's earlier messages too. After a retry, those may have been saved with other holders.
+    """
+    body = result["body"].copy()
+    earlier_ids = body.pop("ids")[:-1]
+    earlier_result: Event = result | (
+        {"body": body} if is_first_attempt else {"status": 202, "body": {"state": "stored"}}
+    )
+    earlier_results = [earlier_result | {"body": earlier_result["body"] | {"id": line_id}} for line_id in earlier_ids]
+    return [*earlier_results, result | {"body": body}]
+
+
 def read_snapshot(node: Node, channel: str, purpose: str) -> None:
-    """Records the channel's stream from offset 0, without following it."""
+    """Records the channel's stream from offset 0, without following it. Odd nodes use the raw format."""
     snapshot: Event = {"start_time": node.recorder.get_time(), "complete": False, "generation": None, "ids": []}
+    headers = {"Accept": RAW_MEDIA_TYPE} if node.index % 2 else None
     try:
-        with node.open_request("GET", f"/v1/channels/{channel}/messages") as (response, generation):
+        with node.open_request("GET", f"/v1/channels/{channel}/messages", headers=headers) as (response, generation):
             if response.status == 200:
-                ids = [json.loads(line)["id"] for line in response.read().splitlines() if line]
-                snapshot |= {"complete": True, "generation": generation, "ids": ids}
+                body = response.read()
+                messages = (
+                    parse_raw_messages(body) if headers else [*map(parse_message, filter(None, body.splitlines()))]
+                )
+                snapshot |= {"complete": True, "generation": generation, "ids": [message["id"] for message in messages]}
+                snapshot["payload_hashes"] = [message["payload_hash"] for message in messages]
     except REQUEST_ERRORS as error:
         snapshot["error"] = type(error).__name__
     node.recorder.add_event("snapshot", node=node.index, channel=channel, purpose=purpose, **snapshot)
@@ -71,17 +104,20 @@ class ChannelClient:
         self._last_message: Event | None = None
 
     def post_messages(self) -> None:
-        """Posts one message at a time, so that the author's order is the order of post_index."""
-        for post_index in itertools.count():
-            is_burst = post_index % 50 >= 40
+        """Sends one request at a time, so that the author's order is the order of post_index."""
+        post_index = 0
+        for request_index in itertools.count():
+            is_burst = request_index % 50 >= 40
             if self._stop_event.wait(0 if is_burst else self._generator.expovariate(1 / MEAN_POST_INTERVAL_S)):
                 return
-            payload = self._generator.randbytes(self._generator.choices(PAYLOAD_SIZES, PAYLOAD_SIZE_WEIGHTS)[0])
+            payloads = self._draw_lines() if self._generator.random() < 0.02 else [self._draw_payload()]
             query = "wait=stored" if self._generator.random() < 0.3 else "wait=saved&timeout_ms=1000"
+            attempt_indexes = itertools.count()
             for _ in range(2 if self._generator.random() < 0.1 else 1):
-                while not self._send_post(post_index, payload, query):
+                while not self._send_posts(post_index, payloads, query, next(attempt_indexes)):
                     if self._stop_event.wait(RETRY_DELAY_S):
                         return
+            post_index += len(payloads)
 
     def poll_unsaved_posts(self) -> None:
         while not self._stop_event.wait(1):
@@ -104,14 +140,40 @@ class ChannelClient:
     def _add_event(self, kind: str, **fields: Any) -> None:
         self._node.recorder.add_event(kind, **{"node": self._node.index, "channel": self._channel} | fields)
 
-    def _send_post(self, post_index: int, payload: bytes, query: str) -> bool:
-        result = send_request(self._node, "POST", f"{self._path}?{query}", payload, f"{self._channel}-{post_index}")
-        self._add_event("post", post_index=post_index, payload_hash=hash_payload(payload), **result)
-        if result["status"] == 200:
-            self.last_holders = result["body"]["holders"]
-        elif result["status"] == 202:
-            self._unsaved_ids.append(result["body"]["id"])
-        return result["status"] in (200, 202)
+    def _draw_payload(self) -> bytes:
+        return self._generator.randbytes(self._generator.choices(PAYLOAD_SIZES, PAYLOAD_SIZE_WEIGHTS)[0])
+
+    def _draw_lines(self) -> list[bytes]:
+        line_count = self._generator.choices(BATCH_LINE_COUNTS, BATCH_LINE_COUNT_WEIGHTS)[0]
+        max_size = min(1000, MAX_BODY_SIZE // line_count // 2 - 1)
+        return [
+            self._generator.randbytes(self._generator.randint(1, max_size)).hex().encode() for _ in range(line_count)
+        ]
+
+    def _send_posts(self, first_index: int, payloads: list[bytes], query: str, attempt_index: int) -> bool:
+        """Records one event for each payload. Several payloads are sent as one request to /lines."""
+        if len(payloads) == 1:
+            path, key = f"{self._path}?{query}", f"{self._channel}-{first_index}"
+        else:
+            path, key = f"/v1/channels/{self._channel}/lines?{query}&first_index={first_index}", self._channel
+        result = send_request(self._node, "POST", path, b"\n".join(payloads), key)
+        is_stored = result["status"] in (200, 202)
+        line_results = [result] * len(payloads)
+        if is_stored and len(payloads) > 1:
+            line_results = split_batch_result(result, attempt_index == 0)
+        for post_index, (payload, line_result) in enumerate(zip(payloads, line_results, strict=True), first_index):
+            self._add_event(
+                "post",
+                post_index=post_index,
+                payload_hash=hash_payload(payload),
+                batch_size=len(payloads),
+                **line_result,
+            )
+            if line_result["status"] == 200:
+                self.last_holders = line_result["body"]["holders"]
+            elif line_result["status"] == 202:
+                self._unsaved_ids.append(line_result["body"]["id"])
+        return is_stored
 
     def _follow_stream(self) -> None:
         last_message = self._last_message
@@ -139,7 +201,7 @@ def sample_status(node: Node, stop_event: threading.Event) -> None:
     while not stop_event.wait(SAMPLE_INTERVAL_S):
         result = send_request(node, "GET", "/v1/status")
         if result["status"] == 200:
-            result["body"].pop("counters", None)
+            result["own_feed_losses"] = result["body"].pop("counters").get("own_feed_losses", 0)
             node.recorder.add_event("status", **result)
 
 

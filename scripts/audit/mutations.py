@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .checks import check_record
+from .directed_faults import BACKLOG_CHANNEL, OWN_LOG_CHANNEL
 from .record import Event, select_events
 
 # A follower in the crew of two, and a channel in which it has many peers.
@@ -87,6 +88,47 @@ def reverse_snapshot(events: list[Event]) -> None:
     select_matches(events, "snapshot", purpose="checkpoint")[0]["ids"].reverse()
 
 
+def change_snapshot_payload(events: list[Event]) -> None:
+    select_matches(events, "snapshot", purpose="checkpoint")[0]["payload_hashes"][0] = "0"
+
+
+def swap_batch_lines(events: list[Event]) -> None:
+    requests = [e for e in select_matches(events, "post", status=200, channel=CHANNEL) if e["batch_size"] > 1]
+    first, second = requests[:2]
+    first["post_index"], second["post_index"] = second["post_index"], first["post_index"]
+
+
+def reset_message_count(events: list[Event]) -> None:
+    select_final_statuses(events, 10)[-1]["channels"][CHANNEL]["messageCount"] = 0
+
+
+def report_caught_up_without_sources(events: list[Event]) -> None:
+    fault = select_matches(events, "fault", fault="remove_backlog_sources")[0]
+    start_time = select_matches(events, "partition", fault["time"])[0]["time"]
+    for sample in select_matches(events, "status", start_time + 10, node=fault["node"])[:4]:
+        sample["body"]["channels"][BACKLOG_CHANNEL] |= {"caughtUp": True, "missingCount": 0}
+
+
+def reuse_sequence_after_damage(events: list[Event]) -> None:
+    fault = select_matches(events, "fault", fault="damage_own_log")[0]
+    requests = select_matches(events, "post", node=fault["node"], channel=OWN_LOG_CHANNEL, generation=1, status=202)
+    message_ids = {request["body"]["id"] for request in requests}
+    for delivery in select_matches(events, "delivery", channel=OWN_LOG_CHANNEL):
+        if delivery["id"] in message_ids:
+            delivery["sequence"] = 1
+
+
+def report_caught_up_after_own_loss(events: list[Event]) -> None:
+    fault = select_matches(events, "fault", fault="damage_own_log")[0]
+    for sample in select_matches(events, "status", node=fault["node"], generation=1):
+        sample["body"]["channels"][OWN_LOG_CHANNEL]["caughtUp"] = True
+
+
+def clear_loss_counter(events: list[Event]) -> None:
+    for sample in select_events(events, "status"):
+        sample["own_feed_losses"] = 0
+
+
 def accept_stale_cursor(events: list[Event]) -> None:
     select_matches(events, "resume", get_survivor_time(events), node=NODE, channel=CHANNEL, status=410)[0]["status"] = (
         200
@@ -148,6 +190,13 @@ MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (repeat_message, "duplicate"),
     (change_payload, "corrupt"),
     (reverse_snapshot, "unstable_offset"),
+    (change_snapshot_payload, "corrupt"),
+    (swap_batch_lines, "order"),
+    (reset_message_count, "progress_lost"),
+    (report_caught_up_without_sources, "premature_caught_up"),
+    (reuse_sequence_after_damage, "sequence_reuse"),
+    (report_caught_up_after_own_loss, "caught_up_without_own_messages"),
+    (clear_loss_counter, "unreported_loss"),
     (accept_stale_cursor, "missing_410"),
     (clear_offline_snapshots, "holder_without_copy"),
     (repeat_holder, "invalid_holders"),

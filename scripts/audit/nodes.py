@@ -1,10 +1,11 @@
-"""Node processes, their disks and their network. The caller is in private namespaces."""
+"""Node processes and their disks. The caller is in private namespaces."""
 
 from __future__ import annotations
 
 import contextlib
 import errno
 import http.client
+import os
 import random
 import shutil
 import signal
@@ -134,10 +135,15 @@ class Node:
 
     @contextlib.contextmanager
     def open_request(
-        self, method: str, path: str, body: bytes | None = None, key: str | None = None, timeout_s: float = 10
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        headers: dict[str, str] | None = None,
+        timeout_s: float = 10,
     ) -> Iterator[tuple[http.client.HTTPResponse, int]]:
         """Yields the response and the disk generation of the process that sends it."""
-        headers = {"Authorization": f"Bearer {self._token}"} | ({"Idempotency-Key": key} if key else {})
+        headers = {"Authorization": f"Bearer {self._token}"} | (headers or {})
         connection = http.client.HTTPConnection("127.0.0.1", HTTP_BASE_PORT + self.index, timeout=timeout_s)
         with contextlib.closing(connection):
             generation = self.state.generation
@@ -193,16 +199,29 @@ class Node:
                 length = min(generator.choice([1, 512, 4096]), len(content) - position)
                 content[position : position + length] = generator.randbytes(length)
                 path.write_bytes(content)
-            self.recorder.add_event(
-                "damage",
-                node=self.index,
-                generation=self.state.generation,
-                file=str(path.relative_to(self._store_directory)),
-                damage=damage,
-                position=position,
-                size=len(content),
-            )
+            self._record_damage(path, damage, position)
         self.update_state(generation=self.state.generation + 1)
+
+    def truncate_log(self, channel_id: str, generator: random.Random) -> None:
+        """Cuts the channel's segments and indexes within their first half, and keeps the outbox and the state."""
+        for path in sorted((self._store_directory / f"channel-{channel_id}").iterdir()):
+            self._truncate_file(path, generator.randint(0, path.stat().st_size // 2))
+        self.update_state(generation=self.state.generation + 1)
+
+    def truncate_indexes(self, generator: random.Random) -> None:
+        """Cuts each index, as a power loss can. No message is lost, so the generation stays."""
+        for path in sorted(self._store_directory.rglob("*.index")):
+            self._truncate_file(path, generator.randint(0, path.stat().st_size))
+
+    def _truncate_file(self, path: Path, size: int) -> None:
+        os.truncate(path, size)
+        self._record_damage(path, "truncate", size)
+
+    def _record_damage(self, path: Path, damage: str, position: int) -> None:
+        file = str(path.relative_to(self._store_directory))
+        self.recorder.add_event(
+            "damage", node=self.index, generation=self.state.generation, file=file, damage=damage, position=position
+        )
 
     @contextlib.contextmanager
     def fill_disk(self) -> Iterator[None]:
@@ -218,22 +237,3 @@ class Node:
         yield
         filler_path.unlink()
         self.update_state(disk_full=False)
-
-
-@contextlib.contextmanager
-def partition_network(side: list[int], recorder: Recorder) -> Iterator[None]:
-    """Drops all UDP between the nodes whose indexes are in side and the other nodes."""
-    addresses = "{" + ", ".join(CONFIGS[index].address for index in side) + "}"
-    rules = f"""table ip audit {{
-      chain input {{
-        type filter hook input priority 0;
-        meta l4proto udp ip saddr {addresses} ip daddr != {addresses} drop
-        meta l4proto udp ip daddr {addresses} ip saddr != {addresses} drop
-      }}
-    }}
-    """
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-    recorder.add_event("partition", side=side)
-    yield
-    recorder.add_event("partition", side=[])
-    subprocess.run(["nft", "delete", "table", "ip", "audit"], check=True)

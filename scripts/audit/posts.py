@@ -24,6 +24,7 @@ class Post:
     index: int
     payload_hash: str
     start_time: float
+    batch_size: int
     id: str | None = None
     stored_time: float = math.inf
     saved_time: float = math.inf
@@ -53,13 +54,14 @@ class Posts:
                 self._add_poll(event)
         self._mark_received_posts(events)
         findings.counts["posts_stored"] = len(self.by_id)
+        findings.counts["posts_in_batches"] = sum(post.batch_size > 1 for post in self.by_id.values())
         findings.counts["posts_saved"] = sum(map(len, self.saved_by_channel.values()))
         for checkpoint in select_events(events, "checkpoint"):
             self._check_saved_before(checkpoint["time"])
 
     def _add_request(self, event: Event) -> None:
         key = event["node"], event["channel"], event["post_index"]
-        post = self.by_key.setdefault(key, Post(*key, event["payload_hash"], event["start_time"]))
+        post = self.by_key.setdefault(key, Post(*key, event["payload_hash"], event["start_time"], event["batch_size"]))
         states = self._timeline.get_states(post.node, event["start_time"], event["time"])
         if event.get("error") != "ConnectionRefusedError":
             post.attempt_generations |= {state["generation"] for state in states}

@@ -1,4 +1,4 @@
-"""One run: random faults, a period without faults, then the loss of all disks but one."""
+"""One run: directed and random faults, a period without faults, then the loss of all disks but one."""
 
 from __future__ import annotations
 
@@ -6,6 +6,7 @@ import random
 import subprocess
 import threading
 import time
+import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
@@ -13,11 +14,13 @@ from functools import partial
 from pathlib import Path
 
 from .clients import ChannelClient, read_snapshot, sample_load, sample_status, send_request
-from .nodes import CONFIGS, CONTACTS, Node, partition_network
+from .directed_faults import damage_own_log, remove_backlog_sources
+from .network import drop_random_packets, partition_network
+from .nodes import CONFIGS, CONTACTS, Node
 from .record import Recorder
 
-FAULT_START_S = 10
-FAULT_END_S = 115
+FAULT_START_S = 5
+FAULT_END_S = 110
 # Longer than the 30 s of isolation, and the 60 s of catch-up, that the promises allow.
 OUTAGE_DURATION_S = 38
 RECOVERY_DURATION_S = 64
@@ -26,6 +29,7 @@ HANDOVER_DURATION_S = 45
 NODE_FAULT_KINDS = [
     "kill",
     "kill_and_start_offline",
+    "truncate_indexes",
     "pause",
     "disconnect",
     "empty_disk",
@@ -36,6 +40,8 @@ NODE_FAULT_KINDS = [
     "unfollow",
 ]
 FAULT_COUNT_PER_KIND = 3
+# Applies to all UDP during the random faults, if the seed is divisible by 3.
+LOSS_PERCENT = 3
 
 
 @dataclass(frozen=True)
@@ -64,7 +70,7 @@ def draw_faults(generator: random.Random) -> list[Fault]:
     for kind in NODE_FAULT_KINDS * FAULT_COUNT_PER_KIND:
         while True:
             config = generator.choice(CONFIGS)
-            duration_s = generator.choice([0.5, 3, 6, 12, 20])
+            duration_s = generator.choice([0.5, 3, 4.5, 6, 12, 20])
             fault = Fault(kind, config.index, draw_start_time(generator, duration_s), duration_s)
             if (config.channels or kind != "unfollow") and not any(map(fault.conflicts_with, faults)):
                 faults.append(fault)
@@ -124,8 +130,10 @@ def inject_fault(node: Node, fault: Fault, generator: random.Random) -> None:
                 node.delete_store()
             elif fault.kind == "corrupt_disk":
                 node.corrupt_store(generator)
+            elif fault.kind == "truncate_indexes":
+                node.truncate_indexes(generator)
             wait_for_end()
-            if fault.kind == "kill_and_start_offline":
+            if fault.kind in ("kill_and_start_offline", "truncate_indexes"):
                 start_offline_and_read(node)
             else:
                 node.start_process()
@@ -154,10 +162,14 @@ class Scenario:
         }
 
     def run_scenario(self) -> None:
+        threading.excepthook = self._record_client_error
         try:
             self._start_nodes()
             self._start_clients()
-            self._inject_faults()
+            damage_own_log(self._nodes, self._generator)
+            with drop_random_packets(0 if self._seed % 3 else LOSS_PERCENT):
+                self._inject_faults()
+            remove_backlog_sources(self._nodes, self._generator)
             survivor_delay_s = self._generator.choice([0, 10, 10])
             time.sleep(RECOVERY_DURATION_S - HANDOVER_DURATION_S)
             survivor, channel = self._select_survivor()
@@ -171,6 +183,10 @@ class Scenario:
             self._stop_event.set()
             for node in self._nodes:
                 node.kill_process()
+
+    def _record_client_error(self, arguments: threading.ExceptHookArgs) -> None:
+        """A client that has stopped would otherwise leave its checks without input."""
+        self._recorder.add_event("client_error", traceback="".join(traceback.format_exception(arguments.exc_value)))
 
     def _start_nodes(self) -> None:
         subprocess.run(

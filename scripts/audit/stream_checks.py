@@ -124,6 +124,10 @@ class StreamChecker:
         ids = event["ids"]
         if len(set(ids)) != len(ids):
             self._report("duplicate", event, "a read from offset 0 repeats an id")
+        for message_id, payload_hash in zip(ids, event["payload_hashes"]):
+            post = self._posts.by_id.get((self._channel, message_id))
+            if post and post.payload_hash != payload_hash:
+                self._report("corrupt", event, f"{post} has another payload in a read from offset 0")
         for offset, (message_id, claim_time) in self._offset_claims[event["generation"]].items():
             is_missing = offset > len(ids) and claim_time < event["start_time"]
             if is_missing or (offset <= len(ids) and ids[offset - 1] != message_id):
