@@ -9,6 +9,7 @@ import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.Revocation;
@@ -70,6 +71,47 @@ class OverlayTest {
         member -> member.membership.setCarriedChannels(List.of(ChannelId.fromName("rare"))));
     network.runFor(ISOLATION_LIMIT_MILLIS);
     assertThat(countComponents(crew)).isOne();
+  }
+
+  /** Each half of the channel is large enough to meet its targets, and only one has a contact. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void mergesAChannelThroughItsContactsWhenSearchesAreLost(long seed) {
+    TestNetwork network = new TestNetwork(seed);
+    network.addMembers(20, PUBLIC, LAPTOP);
+    List<TestMember> alpha = new ArrayList<>(network.addMembers(1, PUBLIC, LAPTOP, "alpha"));
+    alpha.addAll(network.addMembers(16, CONE, PHONE, "alpha"));
+    network.runFor(60_000);
+    network.members.forEach(member -> member.partition = member.address.getPort() % 2);
+    network.runFor(120_000);
+    assertThat(countComponents(alpha)).isEqualTo(2);
+
+    network.frameFilter = (sender, frame) -> !(frame instanceof Search);
+    network.members.forEach(member -> member.partition = 0);
+    network.runFor(10_000);
+
+    assertThat(countComponents(alpha)).isOne();
+  }
+
+  /**
+   * The proposed laptops leave while the join is on its way, and offers to the contact are lost.
+   */
+  @Test
+  void stopsOfferingToProposalsThatTheContactCanNoLongerReach() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMember(PUBLIC, LAPTOP);
+    List<TestMember> laptops = network.addMembers(6, CONE, LAPTOP, "alpha");
+    network.runFor(20_000);
+    network.frameFilter =
+        (sender, frame) ->
+            !(frame instanceof Offer offer && offer.target().equals(network.members.get(0).id));
+    TestMember joiner = network.addMember(CONE, PHONE, "alpha");
+    network.runFor(5 * TestNetwork.DELAY_MILLIS / 2);
+    laptops.forEach(laptop -> laptop.membership.disconnect());
+
+    network.runFor(60_000);
+
+    assertThat(joiner.getCounter("handshakes_refused")).isBetween(1L, (long) laptops.size());
   }
 
   @Test
