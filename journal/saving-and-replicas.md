@@ -30,8 +30,8 @@ without such a neighbor does it wake every 25 s.
 
 The sample left a delay of up to 6 minutes when the other holders lost a feed outside it and new posts made up the count.
 A follower that joined meanwhile lacked a saved message whose holder was online, which breaks promise 2. Now each probe has
-a quarter of the heads, so 20 s cover them all. By calculation that is 280 B/s to each carrying neighbor for 400 authors,
-against 25 B/s. Sending the vector once for each link would be cheaper, but the neighbor would have to keep it, to notice
+a quarter of the heads, so four probes, 6 s apart, cover them all. By calculation that is 235 B/s to each carrying neighbor for
+400 authors, against 20 B/s. Sending the vector once for each link would be cheaper, but the neighbor would have to keep it, to notice
 damage of its own. That was not built.
 
 ## When to recruit

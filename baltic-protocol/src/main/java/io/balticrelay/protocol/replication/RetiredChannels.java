@@ -25,7 +25,7 @@ public final class RetiredChannels {
   /** Without a neighbor to probe, only a check can notice in time that the log is needed. */
   private static final int UNPROBED_INTERVAL_MILLIS = 25_000;
 
-  /** The calls of {@link #sendProbes} that cover a log's heads: 20 s, well within promise 2. */
+  /** The calls of {@link #sendProbes} that cover a log's heads: 24 s, well within promise 2. */
   private static final int PROBE_ROUND_COUNT = 4;
 
   private final NodeContext context;
