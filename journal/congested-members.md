@@ -58,9 +58,16 @@ silences and the second reads round trips. I did not try to let the second one d
 
 5,100 joiners redialed every 1.3 s, and each contact refused all of them forever: 187,527 refusals and no admission.
 Refused connections counted against the limit that caused the refusal. Now only admitted ones count, a refused one is
-closed by the contact, the retry delay grows with the backlog, and silent contacts are redialed at growing intervals.
+closed by the contact, the retry delay grows with the backlog, and a silent contact gets one dial at a time.
 A test admits 1,200 simultaneous joiners through one contact within 30 s. Three contacts still cannot carry that fleet's
 members behind symmetric NATs: each has room for 192.
+
+Repeated in full on `3b36c2c` (`steady --devices 20000 --duration-s 120 --public-percent 0.01`): 569 isolations over 30 s,
+565 of them behind symmetric NATs, and about 800 members isolated at any time. 337 returns behind cone NATs finish, with an
+excess of 10.2 s (p50) and 34.3 s (p99), and none behind a symmetric one. All three uplinks are full. The brokers refuse
+642,522 offers, since refused members keep retrying. There are also 4 `incomplete_after_60_s` and one `half_done`: a laptop
+had handshakes pending for 60 s. Each ticket expires within 12 s, so I take them to be overlapping retries, but did not
+trace it.
 
 ## The NAT type after a rebind
 

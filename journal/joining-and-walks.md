@@ -70,8 +70,10 @@ the protocol contributes, I shuffled the final links by random swaps, keeping mo
 | And each link's shared channels | 0.0530 |
 | The real overlay | 0.0539 |
 
-Uneven degrees (contacts have 95 links, phones 9) and channels explain it all, so I changed nothing for it. The
-experiment now prints the last two rows.
+Uneven degrees (contacts have 95 links, phones 9) and channels explain it all in that run, so I changed nothing for it.
+The experiment now prints the last two rows. On the final code (`c47a892`) with 5,000 devices they are 0.0417 and 0.0557,
+so a quarter of the clustering there is the protocol's. The likely cause is the next section; I did not separate it from
+the fleet size. It does not grow over the turnovers.
 
 ## Fewer walks
 
