@@ -28,7 +28,7 @@ final class NatDiscovery {
   private long suspectedUntilMillis;
   private boolean isSuspicionStored;
 
-  /** Whether {@link #natType} is what two peers have seen, and not the last process's guess. */
+  /** Whether {@link #natType} is what all current observers show, and not an earlier guess. */
   private boolean isConfirmed;
 
   NatDiscovery(
@@ -103,12 +103,14 @@ final class NatDiscovery {
     if (portsByPeer.size() < 2) {
       return;
     }
-    isConfirmed = true;
+    // Partial agreement proves nothing: a symmetric NAT may map two destinations to the same port.
+    int distinctPortCount = new HashSet<>(portsByPeer.values()).size();
+    isConfirmed = distinctPortCount == 1 || distinctPortCount == portsByPeer.size();
+    if (!isConfirmed) {
+      return;
+    }
     suspectedUntilMillis = 0;
-    NatType observed =
-        new HashSet<>(portsByPeer.values()).size() < portsByPeer.size()
-            ? NatType.CONE
-            : NatType.SYMMETRIC;
+    NatType observed = distinctPortCount == 1 ? NatType.CONE : NatType.SYMMETRIC;
     if (observed != natType) {
       natType = observed;
       file.writeState(writer -> writer.writeBoolean(observed == NatType.SYMMETRIC));

@@ -8,10 +8,6 @@ import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
-import io.balticrelay.protocol.port.Connection;
-import io.balticrelay.protocol.wire.Frame;
-import io.balticrelay.protocol.wire.Lane;
-import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 
 /** Leases and leader timeouts, with ticks that the test runs itself. */
@@ -72,33 +68,5 @@ class FailureDetectionTest {
     network.runFor(4000);
     sessions.getAll().forEach(sessions::renewLease);
     return sessions;
-  }
-
-  private record SilentConnection(MemberId peer) implements Connection {
-    @Override
-    public MemberId getPeer() {
-      return peer;
-    }
-
-    @Override
-    public InetSocketAddress getRemoteAddress() {
-      throw new AssertionError("a relayed session has no peer address");
-    }
-
-    @Override
-    public void sendFrame(Frame frame) {}
-
-    @Override
-    public long getQueuedBytes(Lane lane) {
-      return 0;
-    }
-
-    @Override
-    public int getRoundTripMillis() {
-      return 0;
-    }
-
-    @Override
-    public void close() {}
   }
 }
