@@ -4,20 +4,24 @@ The testbed's checker was written with the product, and most of its runs are sim
 model that wrote none of the product, from the brief and the docs. It uses only the command line and the HTTP API.
 
 ```sh
-sudo scripts/audit_promises.py run /tmp/audit-5 --seed 5   # about 4.5 minutes; exits with 1 on a violation
+sudo scripts/audit_promises.py run /tmp/audit-5 --seed 5   # about 5.5 minutes; exits with 1 on a violation
 scripts/audit_promises.py check /tmp/audit-5               # checks the record again
-scripts/audit_promises.py mutate /tmp/audit-5              # 16 altered records, each of which must fail
+scripts/audit_promises.py mutate /tmp/audit-5              # 24 altered records, each of which must fail
 ```
 
 ## A run
 
 Fourteen `node run` processes (3 public, 7 cone, 4 symmetric) follow four channels, one of them a crew of two phones.
 Each node has its own loopback address and its own tmpfs, in private namespaces. Each follower of a channel has a client
-that posts 0 to 65,536 bytes with idempotency keys and retries, and a reader that resumes by cursor. The status of each
-node is sampled every 0.5 s. A run has about 8,000 saved posts and 100,000 deliveries.
+that posts 0 to 65,536 bytes, or batches of 2 to 200 lines, with idempotency keys and retries, and a reader that resumes by
+cursor. The status of each node is sampled every 0.5 s. A run has about 15,000 saved posts and 200,000 deliveries.
 
-1. For 105 s: an nftables partition of 38 s, the death of all contacts for 38 s, and three each of kill, kill with an
-   offline start, pause, disconnect, empty disk, old disk, corrupted disk, full disk, start on a full disk and unfollow.
+1. Faults:
+   - For 20 s: an author whose log is cut starts twice, with a link only to a contact with an empty disk.
+   - For 105 s: an nftables partition of 38 s, the death of all contacts for 38 s, and three each of kill, kill with an
+     offline start, cut indexes, pause, disconnect, empty disk, old disk, corrupted disk, full disk, start on a full disk
+     and unfollow. With a seed that is divisible by 3, 3% of all UDP packets are dropped too.
+   - For 23 s: a node with an empty disk and a downlink of 200 KiB/s loses its sources during catch-up, and is restarted.
 2. 64 s without faults, and a full read of every stream.
 3. All disks but that of one listed holder are emptied. With an odd seed the survivor is a replica of the crew. With an
    even seed it has unfollowed the channel 45 s earlier. It returns at once or after 10 s, by when the authors have
@@ -34,7 +38,10 @@ The seed fixes the schedule and the payloads. Keys and thread timing differ betw
 | 1. A holder has the message | After a kill it starts offline, and its stream has every message that lists it | `holder_without_copy` |
 | 1. One holder's disk is enough, also a non-follower's | Each follower delivers a saved message once a copy has been within reach for 60 s | `lost`, `late` |
 | 2. Catch-up in 60 s | A session of 60 s has all earlier saved messages, unless no copy was within reach for 30 s of it | `lost`, `late`, `not_caught_up` |
-| 3. Author order | The post that the same disk stored before a message precedes it | `order` |
+| 2. Progress is kept | A disk's `messageCount` never falls | `progress_lost` |
+| 2. `caughtUp: false` while behind | Not `true` over 128 messages before the end of a backlog that the process has reported, nor while it lacks own saved messages | `premature_caught_up`, `caught_up_without_own_messages` |
+| 3. A damaged author does not fork | While `state` is intact, no sequence number saved over 2 s before the crash is reused, and `own_feed_losses` rises | `sequence_reuse`, `unreported_loss` |
+| 3. Author order, also of batches | The post that the same disk stored before a message precedes it | `order` |
 | 3. No gaps or duplicates | Offsets are consecutive, each sequence number has its predecessor, ids are unique | `gap`, `duplicate` |
 | 3. Both branches of a fork | The same checks; a sequence number may go back only after its author has lost a disk | `lost`, `order` |
 | 3. Stable offsets | An intact disk never gives 410, and a read from 0 after each resume agrees with the reader | `unstable_offset` |
@@ -42,7 +49,7 @@ The seed fixes the schedule and the payloads. Keys and thread timing differ betw
 | 4. No isolation over 30 s | Each pair with a route is in one component, of the membership and of each shared channel | `isolation` |
 | 5. Nothing half done | No link without a working other end for 30 s; no handshake pending for 60 s | `one_sided_link`, `pending_handshake` |
 | Every link has a broker | It is a third member, online and on that side in the ticket's lifetime, or `self` with a public end; both ends agree | `impossible_broker`, `broker_conflict` |
-| Payload and author are the posted ones | By hash | `corrupt` |
+| Payload and author are the posted ones | By hash, also in reads from offset 0 and in the raw format | `corrupt` |
 | A retry posts nothing new | One id for each key, across restarts and restores | `idempotency`, `duplicate` |
 | 202 is durable, and is saved later | The id stays known, and is saved after 60 s without faults | `stored_post_unknown`, `never_saved` |
 | Following is persistent; 409, 507 and `Retry-After` | Restarts pass no `--follow`; an error status needs its cause | `unexpected_response` |
@@ -52,7 +59,8 @@ The audit does not see these:
 
 - **Syncs.** SIGKILL keeps the page cache, so a missing `fsync` passes. [power-loss.md](power-loss.md) covers that.
 - **Overload and slow links.** Fourteen nodes on loopback reach no admission limit, so retry hints, starvation and the
-  capacity exemptions are untested here.
+  capacity exemptions are untested here. This kernel has no `netem`, so links have no delay or jitter.
+- **Long timeouts.** No run reaches the 5 minutes after which an author forks or a node forgets a lost backlog.
 - **Tickets and grafts.** A client sees a link's broker, but not whether a ticket was used twice.
 
 ## Runs
@@ -160,3 +168,28 @@ It passes on 200 seeds. The outbox exemption of the audit script is still wider 
 
 The unchanged script was then run on `238c1ba`, which includes the last membership change, by that change's author. Seeds
 5, 24 and 4242 passed, one run each.
+
+## Third round
+
+A third model, which wrote neither the product nor the earlier audit, compared the script with the docs after the changes
+to heartbeats, index syncs, catch-up windows, batch posts and the recovery of own messages. The script had these gaps:
+
+| Gap | Change |
+| --- | --- |
+| `caughtUp` was only required to become true. A node that always reported `true` passed. | The checks of progress, and the fault that removes a backlog's sources |
+| Any damage allowed an author to fork, so the recovery of own messages could not fail. | `sequence_reuse`, and the fault that cuts an author's log |
+| Reads from offset 0 recorded only ids, so a wrong payload from a damaged disk passed if the reader was past it. | Payload hashes |
+| An exception ended a client's thread silently, and its checks then had no input. | `client_error` |
+| No batch posts, raw reads, packet loss, cut indexes on an otherwise intact disk, or faults that last just under the 5 s lease | Added |
+
+Two of my additions were wrong at first (seed 7002 on af44d21):
+
+- `premature_caught_up` reported 12 samples of a node with a cut segment. Its count equaled that of its peers. After
+  damage, `messageCount` and `missingCount` both include the damaged messages, so their sum overstated the backlog. The
+  check now takes no backlog from a log that the script has just damaged. Nobody else has reviewed that change.
+- The author with the cut log was first separated only from the other followers. Replicas restored its messages within
+  2 s, so the check had no input. It now reaches only a contact with an empty disk.
+
+**Finding 5.** That corrected fault showed an author that knew of its lost saved messages, held its posts back, and still
+reported `caughtUp: true` after about 7 s, with 23 messages in its log (seed 7005 on c47a892). I saw it in the record, and
+then added `caught_up_without_own_messages`. No message was lost.
