@@ -116,3 +116,6 @@ cold JVM stretches beyond 16 ms. It now uses the lowest estimate so far. Twelve 
 | The handshake's round trip | 1.85 | 1.37–2.57 |
 | No longer delay | 1.43 | 1.12–1.55 |
 | The lowest estimate (kept) | 1.52 | 1.37–1.79 |
+
+The separate archive for clients (node-cpu.md) caused another, in the benchmark only: it started `baltic post` with the
+nodes' archive, and one save took 392 to 438 ms. With the archive that the launcher uses, it takes 201 to 282 ms.

@@ -32,7 +32,6 @@ import java.util.stream.Stream;
  */
 public record ApiBenchmark(
     int messageCount, int authorCount, int payloadBytes, int postCount, List<String> jvmOptions) {
-  private static final String CLI_MAIN_CLASS = "io.balticrelay.cli.Main";
   private static final int HOLDER_COUNT = 3;
 
   public ApiBenchmark {
@@ -74,16 +73,8 @@ public record ApiBenchmark(
       long startMillis = System.currentTimeMillis();
       String contact = "127.0.0.1:" + ports.get(0);
       Process node =
-          startCommand(
-              fixture,
-              "node",
-              "run",
-              "--data",
-              data,
-              "--listen",
-              "127.0.0.1:0",
-              "--contact",
-              contact);
+          fixture.startCommand(
+              "node", "run", "--data", data, "--listen", "127.0.0.1:0", "--contact", contact);
       String address = readHttpAddress(node);
       Measurements http =
           new Measurements().addSecondsSinceEpochMillis("startupSeconds", startMillis);
@@ -149,7 +140,7 @@ public record ApiBenchmark(
   private Measurements measureCommands(BenchFixture fixture, Path data) throws IOException {
     Measurements measurements = new Measurements();
     long startNanos = System.nanoTime();
-    Process tail = startCommand(fixture, "tail", "--json", "--data", data, BenchFixture.CHANNEL);
+    Process tail = fixture.startCommand("tail", "--json", "--data", data, BenchFixture.CHANNEL);
     measurements.addRate(
         "readsPerSecond",
         countMessages(tail.getInputStream()),
@@ -163,7 +154,7 @@ public record ApiBenchmark(
       throws IOException {
     byte[] line = ("x".repeat(payloadBytes) + "\n").getBytes(StandardCharsets.US_ASCII);
     long startNanos = System.nanoTime();
-    Process post = startCommand(fixture, "post", "--lines", "--data", data, BenchFixture.CHANNEL);
+    Process post = fixture.startCommand("post", "--lines", "--data", data, BenchFixture.CHANNEL);
     CompletableFuture<List<String>> output =
         CompletableFuture.supplyAsync(
             () -> post.inputReader(StandardCharsets.UTF_8).lines().toList());
@@ -194,11 +185,6 @@ public record ApiBenchmark(
       throw new IOException("expected at least " + messageCount + " messages, got " + lineCount);
     }
     return lineCount;
-  }
-
-  private static Process startCommand(BenchFixture fixture, Object... arguments)
-      throws IOException {
-    return fixture.startProcess(CLI_MAIN_CLASS, true, arguments);
   }
 
   /** Waits for the line in which {@code node run} reports its addresses. */

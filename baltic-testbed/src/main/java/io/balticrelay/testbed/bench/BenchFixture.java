@@ -93,14 +93,23 @@ final class BenchFixture implements AutoCloseable {
 
   /** Starts a JVM with a node's options, whose standard error is this process's. */
   Process startProcess(Class<?> mainClass, Object... arguments) throws IOException {
-    return startProcess(mainClass.getName(), false, arguments);
+    return startJvm(mainClass.getName(), jvmOptions, false, arguments);
   }
 
-  synchronized Process startProcess(String mainClassName, boolean mergesErrors, Object... values)
+  /** Starts a command as the launcher does. Its standard error is merged into its output. */
+  Process startCommand(Object... arguments) throws IOException {
+    List<String> options =
+        new ArrayList<>(arguments[0].equals("node") ? List.of() : NodeJvm.getClientOptions());
+    options.addAll(jvmOptions);
+    return startJvm("io.balticrelay.cli.Main", options, true, arguments);
+  }
+
+  private synchronized Process startJvm(
+      String mainClassName, List<String> options, boolean mergesErrors, Object[] values)
       throws IOException {
     List<String> arguments = Stream.of(values).map(String::valueOf).toList();
     Process process =
-        new ProcessBuilder(NodeJvm.createCommand(mainClassName, jvmOptions, arguments))
+        new ProcessBuilder(NodeJvm.createCommand(mainClassName, options, arguments))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .redirectErrorStream(mergesErrors)
             .start();

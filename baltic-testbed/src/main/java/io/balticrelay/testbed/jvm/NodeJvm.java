@@ -35,6 +35,14 @@ public final class NodeJvm {
     return command;
   }
 
+  /** Returns the extra options that select the launcher's archive for client commands. */
+  public static List<String> getClientOptions() {
+    String classArchive = System.getProperty("baltic.classArchive");
+    return classArchive == null
+        ? List.of()
+        : List.of("-XX:SharedArchiveFile=" + Path.of(classArchive).resolveSibling("client.jsa"));
+  }
+
   private static List<String> readOptions() {
     try (InputStream input =
         Objects.requireNonNull(NodeJvm.class.getResourceAsStream("node-jvm.options"))) {
