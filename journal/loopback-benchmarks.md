@@ -119,3 +119,13 @@ cold JVM stretches beyond 16 ms. It now uses the lowest estimate so far. Twelve 
 
 The separate archive for clients (node-cpu.md) caused another, in the benchmark only: it started `baltic post` with the
 nodes' archive, and one save took 392 to 438 ms. With the archive that the launcher uses, it takes 201 to 282 ms.
+
+## Result of the second round
+
+115,200 messages on an idle 32-core machine, five alternating runs each, with every change between the two commits.
+Seconds: the median and the range.
+
+| Commit | New process | Its CPU time | Warm process | Its CPU time |
+| --- | --- | --- | --- | --- |
+| `729f503` | 1.45 (1.39–1.69) | 2.62 | 1.23 (1.20–1.38) | 1.88 |
+| `66210af` | 1.32 (1.15–1.59) | 2.08 | 1.10 (1.00–1.29) | 1.52 |
