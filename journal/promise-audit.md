@@ -6,7 +6,7 @@ model that wrote none of the product, from the brief and the docs. It uses only 
 ```sh
 sudo scripts/audit_promises.py run /tmp/audit-5 --seed 5   # about 5.5 minutes; exits with 1 on a violation
 scripts/audit_promises.py check /tmp/audit-5               # checks the record again
-scripts/audit_promises.py mutate /tmp/audit-5              # 24 altered records, each of which must fail
+scripts/audit_promises.py mutate /tmp/audit-5              # 25 altered records, each of which must fail
 ```
 
 ## A run

@@ -32,22 +32,15 @@ def check_durations(
 
 
 def check_isolation(timeline: Timeline, findings: Findings) -> None:
-    # A replica's status names a channel by its id.
-    channel_ids = {
-        name: channel["id"]
-        for tick in timeline.ticks
-        for status in tick.statuses.values()
-        for name, channel in status["channels"].items()
-    }
-
     def list_separated_pairs(tick: Tick) -> Iterable[str]:
         for channel in [None, *timeline.followers]:
+            # A replica's status names a channel by its id.
             edges = [
                 (node, peer)
                 for node, peer in tick.working_links
                 if channel is None
                 or all(
-                    {channel, channel_ids[channel]}.intersection(tick.working_links[end]["channels"])
+                    {channel, timeline.channel_ids[channel]}.intersection(tick.working_links[end]["channels"])
                     for end in ((node, peer), (peer, node))
                 )
             ]

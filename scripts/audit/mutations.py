@@ -140,6 +140,11 @@ def clear_offline_snapshots(events: list[Event]) -> None:
         snapshot["ids"] = []
 
 
+def fail_offline_snapshots(events: list[Event]) -> None:
+    for snapshot in select_matches(events, "snapshot", purpose="offline"):
+        snapshot["complete"] = False
+
+
 def repeat_holder(events: list[Event]) -> None:
     body = select_matches(events, "post", status=200)[0]["body"]
     body["holders"] = body["holders"][:2] * 2
@@ -199,6 +204,7 @@ MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (clear_loss_counter, "unreported_loss"),
     (accept_stale_cursor, "missing_410"),
     (clear_offline_snapshots, "holder_without_copy"),
+    (fail_offline_snapshots, "unreadable_stream"),
     (repeat_holder, "invalid_holders"),
     (change_retry_id, "idempotency"),
     (drop_saved_states, "never_saved"),

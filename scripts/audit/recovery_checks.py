@@ -20,12 +20,6 @@ def check_progress(events: list[Event], timeline: Timeline, findings: Findings) 
     """A disk's messageCount never falls, and a process does not report caughtUp before the end of a known backlog."""
     message_counts: dict[tuple[Disk, str], int] = defaultdict(int)
     backlog_ends: dict[int, dict[str, int]] = defaultdict(dict)
-    # After damage, messageCount and missingCount both include the damaged messages, so their sum means nothing.
-    damaged_logs = {
-        (event["node"], event["generation"] + 1, event["file"].partition("/")[0])
-        for event in select_events(events, "damage")
-        if event["file"].endswith(".segment")
-    }
     for event in events:
         if event["kind"] == "state":
             backlog_ends[event["node"]].pop(event["unfollowed_channel"], None)
@@ -49,7 +43,8 @@ def check_progress(events: list[Event], timeline: Timeline, findings: Findings) 
                     findings.add_violation("premature_caught_up", f"{description} of {backlog_end} known messages")
                 elif not status["missingCount"]:
                     findings.counts["statuses_behind_without_source"] += 1
-            if (node, event["generation"], f"channel-{status['id']}") not in damaged_logs:
+            # After damage, messageCount and missingCount both include the damaged messages.
+            if not timeline.is_log_damaged(node, event["generation"], channel):
                 backlog_ends[node][channel] = max(backlog_end, status["messageCount"] + status["missingCount"])
 
 

@@ -115,9 +115,17 @@ class StreamChecker:
         else:
             self._report("order", event, f"{post} arrived without the post that its disk had stored before it")
 
+    def _is_log_unrepairable(self, time: float) -> bool:
+        """Returns whether a segment is damaged, and the node has since had no link over which to repair it."""
+        generation = self._timeline.get_states(self._node, time, time)[0]["generation"]
+        is_damaged = self._timeline.is_log_damaged(self._node, generation, self._channel)
+        return is_damaged and not self._timeline.has_reported_link(self._node, generation, time)
+
     def _check_snapshot(self, event: Event) -> None:
         if not event["complete"]:
-            if event["purpose"] != "resume":
+            if event["purpose"] == "offline" and self._is_log_unrepairable(event["start_time"]):
+                self._findings.counts["reads_exempt_damaged_log_without_link"] += 1
+            elif event["purpose"] != "resume":
                 self._report("unreadable_stream", event, f"the {event['purpose']} read failed: {event.get('error')}")
             return
         self._findings.counts["snapshots"] += 1

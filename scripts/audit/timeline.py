@@ -64,6 +64,16 @@ class Timeline:
             for event in select_events(events, "damage")
             if event["file"] == "outbox" and event["damage"] == "overwrite"
         }
+        self._damaged_logs = {
+            (event["node"], event["generation"] + 1, event["file"].partition("/")[0])
+            for event in select_events(events, "damage")
+            if event["file"].endswith(".segment")
+        }
+        self.channel_ids: dict[str, str] = {
+            name: channel["id"]
+            for sample in select_events(events, "status")
+            for name, channel in sample["body"]["channels"].items()
+        }
         self.end_time: float = select_events(events, "end")[0]["time"]
         self.ticks = [self._build_tick(index * TICK_S) for index in range(int(self.end_time / TICK_S))]
 
@@ -75,6 +85,16 @@ class Timeline:
         history = self._histories["state", node]
         first_index = max(0, bisect.bisect(history, start_time, key=lambda event: event["time"]) - 1)
         return history[first_index : bisect.bisect(history, end_time, key=lambda event: event["time"])]
+
+    def is_log_damaged(self, node: int, generation: int, channel: str) -> bool:
+        """Returns whether the generation began with damage to a segment of the channel."""
+        return (node, generation, f"channel-{self.channel_ids[channel]}") in self._damaged_logs
+
+    def has_reported_link(self, node: int, generation: int, end_time: float) -> bool:
+        return any(
+            sample["generation"] == generation and sample["time"] < end_time and sample["body"]["links"]
+            for sample in self._histories["status", node]
+        )
 
     def _find_latest(self, kind: str, node: int | None, time: float) -> Event | None:
         history = self._histories[kind, node]
