@@ -193,3 +193,31 @@ Two of my additions were wrong at first (seed 7002 on af44d21):
 **Finding 5.** That corrected fault showed an author that knew of its lost saved messages, held its posts back, and still
 reported `caughtUp: true` after about 7 s, with 23 messages in its log (seed 7005 on c47a892). I saw it in the record, and
 then added `caught_up_without_own_messages`. No message was lost.
+
+### Results
+
+Six new seeds ran once each, two at a time on six cores. **All six fail, because of finding 5**, whose fix had not landed.
+None had a lost, late, reordered, duplicate or corrupt message, an isolation over 30 s or a half-done link. 3e719cc and
+684a11d have the same product code; f6c5535 lacks only e22d7c5, a change to NAT detection.
+
+| Commit | Seed | Saved posts | Deliveries | Longest isolation | Exempt: no copy within reach | Samples of finding 5 | Other reports |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| f6c5535 | 8101 | 16,592 | 209,426 | 9.2 s | 10,292 | 23 | 2 `unstable_offset`, 2 `missing_410` |
+| f6c5535 | 8104 | 17,058 | 223,774 | 6.5 s | 12,159 | 22 | |
+| 3e719cc | 8102 | 16,873 | 175,466 | 8.2 s | 38,182 | 22 | 1 `unreadable_stream` |
+| 3e719cc | 8103 | 15,628 | 199,419 | 10.2 s | 5,012 | 22 | |
+| 684a11d | 8105 | 17,166 | 196,377 | 9.2 s | 30,737 | 21 | |
+| 684a11d | 8108 | 16,967 | 219,901 | 8.5 s | 7,947 | 24 | |
+
+The other reports were documented behavior, so I changed the script. Neither change has had a second reading.
+
+- **Seed 8101.** A segment was deleted, and 84 s later its index was cut. Both copies of some headers were then gone, and
+  offsets changed, as docs/storage.md says. The accepted cursor still covered the same set of messages. The fault had taken
+  that disk as intact; it now starts a new generation if a segment was damaged before (2dd9b93). With the generation
+  corrected in the same record, only finding 5 remains.
+- **Seed 8102.** An offline read was aborted at a damaged message. The node had had no link since the damage. That case is
+  now a counted exemption (1bb14e8).
+
+In seed 8102 `statuses_behind_without_source` was 0, so that run is no evidence for `caughtUp` after the loss of sources;
+the others had 10 to 66 such samples. The unchanged earlier script passed seed 7001 on af44d21. `mutate` detected 23
+alterations in the record of seed 7002, and the two later ones in that of seed 8104.
