@@ -48,11 +48,27 @@ NATs) that drop to 0.5 Mbit/s. Heartbeats are 2 s apart. Each row disables only 
 | The handshakes and fewer offers | 7.25, 2.75, 12.0 | 5,115, 4,673, 4,640 |
 | Those two and the lease | 16.75, 23.5, 33.0 | 5,168, 4,981, 5,294 |
 
-The long handshakes and the limits on offers are removed. The lease looked just as useless alone, and removing all three
+The long handshakes and the limits on offers were removed, and later restored (see the next section). The lease looked just as useless alone, and removing all three
 would have broken promise 4, so it stays. `SlowHubTest` is a smaller copy of this reduction.
 
 Congestion is still detected twice, by `CongestionDetector` and by the data plane's `AccessLinkMonitor`. The first counts
 silences and the second reads round trips. I did not try to let the second one drive the membership.
+
+## The reduction misled
+
+`hubs --devices 20000 --seed 3`, simulated, one run each. The slowdown lasts 400 s there.
+
+| Version | Isolations over 30 s | Longest, s | Worst hub's offers | Of which timed out |
+| --- | --- | --- | --- | --- |
+| Heartbeats every second, all measures | 0 | 20.8 | | |
+| Without long handshakes and limits on offers (`66210af`) | 7 | 56.5 | 2,303 | 1,140 |
+| Both restored, and 6 resumptions instead of 12 prolong a congestion period | 1 | 32.75 | 784 | 238 |
+
+The last row's changes were measured only together. I guessed that the remaining violation came from a congestion period
+that had lapsed. The trace shows otherwise: the hub (d11432, symmetric) is congested throughout, loses 5 to 15 links and
+dials about 20 contacts every 10 s. Channel c06 regains a link within 11 s, so the 32.75 s must be a chain of gaps in several
+channels. Why it loses those links in spite of the 12 s lease is open. So is which of the other changes since the first row,
+such as the slower heartbeats or the data plane's pulling, costs the 12 s.
 
 ## Three contacts for 20,000 devices
 

@@ -54,3 +54,20 @@ seeds 1 to 10,000 that failed once the checker counted any reachable second, are
 
 The trace of 24611 also shows time that the product loses: 6 s of failed punches before a member with one contact suspects
 a symmetric NAT, and it drops the suspicion whenever that contact is silent.
+
+## After those fixes
+
+About 44,000 further seeds ran on four builds, between 100,001 and 210,000.
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 103944 | A symmetric holder with one contact forgot its suspicion at a restart, and punched in vain until its disk was emptied. | Fixed: the suspicion is stored. |
+| 105533 | A member that lost its sources in mid catch-up reported `caughtUp`, behind one overloaded contact. | The claim is fixed. |
+| 124502, 134841 | The checker blamed a rebind for a link that a kill ended. | Fixed; see checker.md. |
+| 127181, 128641, 137406 | The only holder was reachable for 1 to 4 s, and then lost its disk. The follower needed longer to find it, or to learn that it is symmetric. | Open. 137406 passes only because timing moved. |
+| 124160 | 27 symmetric members rejoined through one 5 Mbit/s contact after a 40 s outage. Two missed the postponed deadline; the one that I traced by 2 s. The capacity model does not count what members that stayed online missed in the outage. | Open. |
+
+Small fleets cannot show what happens to one device in thousands. In `faults` at 20,000 devices, contacts saw one
+symmetric phone at the same port. Any duplicate port meant a cone NAT, and a confirmed one ignores failed punches: 341 of
+them, 61 s of isolation and two `half_done`. I first wrote a rule on the share of distinct ports, and dropped it when the
+trace showed more than one duplicate. Now only complete agreement or complete difference changes the type.

@@ -10,6 +10,9 @@ final class CongestionDetector {
   /** Starved peers fall silent and resume too, and a false alarm makes neighbors replace links. */
   private static final int MIN_RESUMED_COUNT = 12;
 
+  /** A congested member has shed most of its links, so fewer resumptions prolong the period. */
+  private static final int MIN_RENEWAL_COUNT = 6;
+
   /** The inverse of the share of connections that must resume within one window. */
   private static final int RESUMED_SHARE_DIVISOR = 10;
 
@@ -31,7 +34,8 @@ final class CongestionDetector {
       windowStartMillis = nowMillis;
       resumedCount = 0;
     }
-    if (++resumedCount >= Math.max(MIN_RESUMED_COUNT, connectionCount / RESUMED_SHARE_DIVISOR)) {
+    int minCount = isCongested() ? MIN_RENEWAL_COUNT : MIN_RESUMED_COUNT;
+    if (++resumedCount >= Math.max(minCount, connectionCount / RESUMED_SHARE_DIVISOR)) {
       if (!isCongested()) {
         self.incrementCounter(MembershipCounter.CONGESTION_PERIODS);
       }

@@ -43,13 +43,15 @@ public final class Offerer {
             && !self.getDescriptor().isPublic()
             && relays.shouldOfferRelay(target, purpose);
     int timeoutMillis =
-        (int)
-            Math.min(
-                Offer.MAX_TIMEOUT_MILLIS,
-                BASE_TIMEOUT_MILLIS
-                    + 2 * pending.getUsualMillis()
-                    + (long) TIMEOUT_ROUND_TRIP_COUNT
-                        * broker.getConnection().getRoundTripMillis());
+        sessions.isCongested()
+            ? Offer.MAX_TIMEOUT_MILLIS
+            : (int)
+                Math.min(
+                    Offer.MAX_TIMEOUT_MILLIS,
+                    BASE_TIMEOUT_MILLIS
+                        + 2 * pending.getUsualMillis()
+                        + (long) TIMEOUT_ROUND_TRIP_COUNT
+                            * broker.getConnection().getRoundTripMillis());
     Offer offer =
         new Offer(
             nonce,

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 final class CarrierDialer {
   // A member with many channels would otherwise fill a slow link with handshakes and replies.
   private static final int MAX_CARRIER_DIAL_COUNT = 14;
+  private static final int CONGESTED_CARRIER_DIAL_COUNT = 4;
 
   private static final int SUSPECTED_REDIAL_MILLIS = 30_000;
 
@@ -46,7 +47,9 @@ final class CarrierDialer {
                 || !isEligible.test(entry.descriptor.id())
                 || (entry.isSuspected
                     && self.getTimeMillis() - entry.dialMillis < SUSPECTED_REDIAL_MILLIS));
-    int freeCount = MAX_CARRIER_DIAL_COUNT - dialer.countRecentDials();
+    int freeCount =
+        (sessions.isCongested() ? CONGESTED_CARRIER_DIAL_COUNT : MAX_CARRIER_DIAL_COUNT)
+            - dialer.countRecentDials();
     int startedCount =
         dialer.dialFirst(entries, Math.min(limit - dialCount, freeCount), Join.Purpose.ENTER);
     // A dial that only waits for its turn counts too, so that no relayed link is opened instead.

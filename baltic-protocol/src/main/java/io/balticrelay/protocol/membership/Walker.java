@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Walker {
   private static final int MAX_ATTEMPT_COUNT = 48;
+  private static final int CONGESTED_ATTEMPT_COUNT = 4;
   private static final int MAX_AVOIDED_COUNT = 1024;
   private static final int FAILURE_RETRY_MILLIS = 2000;
   private static final int MAX_RETRY_DOUBLING_COUNT = 5;
@@ -105,6 +106,11 @@ final class Walker {
     return attempts.containsKey(member) || pending.isLinkPending(member);
   }
 
+  private boolean isBusy(Offer.Purpose purpose) {
+    boolean isOptional = sessions.isCongested() && purpose == Offer.Purpose.LOW_PRIORITY;
+    return attempts.size() >= (isOptional ? CONGESTED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT);
+  }
+
   boolean hasAttempts() {
     return !attempts.isEmpty();
   }
@@ -125,7 +131,7 @@ final class Walker {
 
   /** Starts to link to the member of {@code route}. Returns false if it is not eligible. */
   boolean startLink(Route route, Offer.Purpose purpose, ActiveLink.Origin origin) {
-    if (attempts.size() >= MAX_ATTEMPT_COUNT || !isEligible(route.member().id(), purpose)) {
+    if (isBusy(purpose) || !isEligible(route.member().id(), purpose)) {
       return false;
     }
     Attempt attempt = new Attempt(route, purpose, origin);
@@ -187,6 +193,7 @@ final class Walker {
       dueMillis =
           self.getTimeMillis()
               + BASE_STEP_MILLIS
+              + (sessions.isCongested() ? SessionTable.LEASE_MILLIS : 0)
               + Math.max(
                   2 * pending.getUsualMillis(),
                   (long) STEP_ROUND_TRIP_COUNT * broker.getConnection().getRoundTripMillis());
