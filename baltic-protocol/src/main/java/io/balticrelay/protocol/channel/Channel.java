@@ -21,6 +21,7 @@ public final class Channel {
   private final List<ChannelPeer> peers = new ArrayList<>();
   private Role role;
   private SyncState syncState = SyncState.COMPARING;
+  private boolean isOwnFeedIncomplete;
   private boolean isOverQuota;
   private long writeRetryMillis;
   private boolean hasWriteFailed;
@@ -69,6 +70,15 @@ public final class Channel {
 
   public void setSyncState(SyncState syncState) {
     this.syncState = syncState;
+  }
+
+  /** Returns whether the log lacks own messages that it has held and that other members stored. */
+  public boolean isOwnFeedIncomplete() {
+    return isOwnFeedIncomplete;
+  }
+
+  public void setOwnFeedIncomplete(boolean isOwnFeedIncomplete) {
+    this.isOwnFeedIncomplete = isOwnFeedIncomplete;
   }
 
   public boolean isCaughtUp() {

@@ -27,7 +27,6 @@ final class OwnFeedWatermark {
   /** The last saved post, if any. Its branch need not be the longest. */
   private List<FeedPosition> savedPositions = List.of();
 
-  private boolean isLogComplete = true;
   private boolean isWritePending;
   private long nextWriteMillis;
 
@@ -60,12 +59,12 @@ final class OwnFeedWatermark {
       isComplete &= channel.getLog().contains(position);
     }
     long nowMillis = channel.getContext().getTimeMillis();
-    if (isLogComplete && !isComplete) {
+    if (!channel.isOwnFeedIncomplete() && !isComplete) {
       channel.getContext().incrementCounter(Counter.OWN_FEED_LOSSES);
       isWritePending = true;
       nextWriteMillis = nowMillis;
     }
-    isLogComplete = isComplete;
+    channel.setOwnFeedIncomplete(!isComplete);
     if (isWritePending && nowMillis >= nextWriteMillis) {
       nextWriteMillis = nowMillis + WRITE_INTERVAL_MILLIS;
       writeState();

@@ -89,9 +89,10 @@ public final class CatchUpTracker {
   }
 
   public void updateState() {
-
     if (channel.isCaughtUp()) {
-      if (isFarBehind() || (!channel.isWritable() && missingFeeds.getDueCount() > 0)) {
+      if (isFarBehind()
+          || channel.isOwnFeedIncomplete()
+          || (!channel.isWritable() && missingFeeds.getDueCount() > 0)) {
         setState(getIncompleteState());
       }
     } else if (!isComplete()) {
@@ -176,6 +177,7 @@ public final class CatchUpTracker {
     return !missingFeeds.hasBacklog()
         && missingFeeds.getDueCount() <= (channel.isWritable() ? MAX_DUE_COUNT / 4 : 0)
         && !isBacklogLost()
+        && !channel.isOwnFeedIncomplete()
         && hasComparedEnough();
   }
 

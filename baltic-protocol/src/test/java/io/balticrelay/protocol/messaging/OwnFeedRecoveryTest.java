@@ -95,9 +95,11 @@ class OwnFeedRecoveryTest {
     long postId = author.postMessage();
     fleet.advanceTime(60_000);
     assertThat(author.getLog().getMessageCount()).isZero();
+    assertThat(author.getStatus().isCaughtUp()).isFalse();
     fleet.linkToAll(author, laptops);
     fleet.advanceTime(1_000);
 
+    assertThat(author.getStatus().isCaughtUp()).isTrue();
     assertThat(author.getHolders(postId)).hasSize(3);
     assertThat(author.getLog().getHeads())
         .singleElement()

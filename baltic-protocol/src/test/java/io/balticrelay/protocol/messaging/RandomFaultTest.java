@@ -54,7 +54,10 @@ class RandomFaultTest {
       waitingHeads.put(device, device.getLog().getHeads(device.id));
       assertThat(device.getLog().getVectorHash())
           .isEqualTo(fleet.devices.get(0).getLog().getVectorHash());
-      assertThat(device.getStatus().isCaughtUp()).isTrue();
+      if (!device.getStatus().isCaughtUp()) {
+        assertThat(hasLostOwnMessages(device)).isTrue();
+        assertThat(device.getCounter("own_feed_losses")).isPositive();
+      }
       assertThat(device.getStatus().missingCount()).isZero();
       if (!hasLostOwnMessages(device)) {
         assertThat(device.store.getPendingChannels()).isEmpty();
@@ -70,7 +73,8 @@ class RandomFaultTest {
     // An author waits 5 minutes for own messages that a peer has announced and that exist nowhere.
     fleet.advanceTime(300_000);
     for (FakeDevice device : fleet.devices) {
-      if (!getPendingPosts(device).isEmpty()) {
+      if (!getPendingPosts(device).isEmpty() || !device.getStatus().isCaughtUp()) {
+        assertThat(device.getStatus().isCaughtUp()).isFalse();
         assertThat(hasLostOwnMessages(device)).isTrue();
         assertThat(device.getCounter("own_feed_losses")).isPositive();
         assertThat(device.getLog().getHeads(device.id)).isEqualTo(waitingHeads.get(device));
