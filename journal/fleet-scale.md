@@ -1,4 +1,4 @@
-# From 10 to 100 one-core machines
+# From 10 to 300 one-core machines
 
 ## Problem
 
@@ -57,8 +57,7 @@ unconfirmed QUIC connection with an overdue probe timer sent acknowledgements fo
 ## 100 machines
 
 `phases`, 2,000 devices, 720 s, commit 63cd22b. In addition to the workload's scheduled kills, five machines really lost
-power at `t` = 485 s for 20 s, and their shards resumed. All 100 summaries came back, the largest with 19 KB. The merged
-report is `docs/reports/phases-2000-devices-100-machines.json`.
+power at `t` = 485 s for 20 s, and their shards resumed. All 100 summaries came back, the largest with 19 KB.
 
 | Phase | Machines busy (mean) | `catch_up_excess_s` p50 / p99 | Healthy `live_delivery_ms` p50 / p99 | Longest `isolation_s` |
 | --- | --- | --- | --- | --- |
@@ -79,10 +78,67 @@ same: process start takes 2.1 to 2.7 s, against 0.56 s on half-idle eight-core m
 bound by 4.4 to 6.5 s, against 0.7 s. The test network's own round trip is 2 ms. To pass on this hardware, a return has
 to cost about half the CPU time per byte, or live traffic has to leave more of the core.
 
+## Making 10 and 100 machines clean
+
+A profile on the machines themselves was flat (transport-cpu.md), so no single fix existed. An idle machine spent 30 points
+in event loops, 12 in the tunnel, 5 in disk threads and 2 in the hypervisor's memory scanner. A returning process gets only
+what the others leave, and on the slower machines that was 15%.
+
+| Change | Its own gain | Where |
+| --- | --- | --- |
+| No timer at the sender's emulated uplink | A sixth of a source's CPU time | link-emulation.md |
+| Longer acknowledgement delay in a sustained download | A third of a source's, a fifth of the receiver's | transport-cpu.md |
+| Heartbeats every 2 s | 30% of a laptop's packets, simulated | joining-and-walks.md |
+| Fewer syncs and hand-offs | Half of the disk threads' time | node-cpu.md |
+| The balancer weighs a return by its backlog and duration | Below | |
+| Bursts in one datagram | 4 points of CPU | link-emulation.md |
+| Batch scheduling with 8 ms slices | Below | |
+| Observations in batches of 100 ms, not 10 | About 1 point; not measured alone | |
+
+**Placement was the largest lever for eight-hour phones, and it is the testbed's, not the product's.** Two of them on ten
+machines took 72 s and over 80 s. My first weights counted a return for two periods of 5 s, so the balancer put two more
+returns beside one, which then took 67 s while the other took 41 s. With a duration in proportion to the backlog, the
+slowest took 35 and 38 s in two runs. The price is more online devices on the other machines. A contact's weight went from
+6 to 14, since both of the slowest churn returns of a 100-machine run shared a core with one.
+
+**Scheduling.** Under saturation a process needed 10 s for 0.65 s of start-up work. The churn minute, 800 devices on the
+same 40 machines, one run each:
+
+| Policy | Machines busy | Process start p50 / max | Excess p50 / max | Healthy live p99 |
+| --- | --- | --- | --- | --- |
+| Default | 63% | 1.6 / 10.2 s | 5.2 / 31.1 s | 1,237 ms |
+| `SCHED_BATCH`, 8 ms slices | 60% | 1.3 / 6.4 s | 4.4 / 16.5 s | 1,049 ms |
+| `SCHED_BATCH`, 24 ms slices | 61% | 1.5 / 7.5 s | 4.2 / 26.1 s | 983 ms |
+
+I had dismissed `SCHED_BATCH` above because I compared CPU time; its gain is in the tail. The two batch rows show how noisy
+a maximum is. Transparent huge pages again gained nothing.
+
+The 100-machine run on d61c94b had one violation: 3 messages from across the partition, with a deadline 3.9 s after the
+heal. On 16c517a, with the same workload, that phone still finished 0.9 s after its 60 s. It is now a counted
+`partly_reachable_holder`, so that last violation went by a change of the checker (second-readings.md), not of the product.
+
+## 300 machines
+
+Above 256 machines this test network delays the first packet to a new peer, so I rehearsed there, on d75c466 and before
+the last two scheduling and datagram changes. To save budget I compressed `phases` into 400 s, which also put the 30% churn
+into 33 s. The delay did no harm: the steady phase's median return was as fast as on 100 machines. The churn saturated
+half of the machines for 40 s, and the overlay amplified it, with nine times the failed punches and relays per device.
+The checker counted 40 `incomplete_after_60_s`, 3 `lost` (one session that was killed while still fetching) and 6
+isolations of 30.5 to 34.3 s, all of which began as the machines that had lost power restarted. The membership now does
+less while its handshakes are slow; that is measured only in simulation.
+
+I released the machines before I saw that shard 0's output had not been collected: its copy of the workload exceeded the
+share of each machine in one collection. The figures come from a merge with an empty stand-in for that shard, whose 474
+`half_done` I discount because those that I read were links open from the start to a few devices, as a missing shard
+would cause. They are a diagnosis, not a result.
+
 ## 1,000 machines: not run
 
-The 100-machine step still has violations, so the next was not taken. On one core, a shard of the 20,000-device workload
-prepares in 25 s, with 625 MB of disk and a heap of 768 MB. The plan costs about 470 core-hours:
+The run was prepared, but its time slot was lost. The margin is thin: on 100 machines the slowest churn return took 47 s
+and the longest isolation 20 s, and 1,000 machines draw ten times as many samples at a higher mean degree. Rehearse
+uncompressed `phases` on 300 machines first. Collect each shard's output as one compressed archive without the workload
+(25 KB at 2,000 devices). On one core, a shard of the 20,000-device workload prepares in 17 to 29 s, with up to 633 MB of
+disk and a heap of 768 MB. The plan costs about 470 core-hours:
 
 | Minute | Step |
 | --- | --- |
