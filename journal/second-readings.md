@@ -106,3 +106,25 @@ For those links this is the original bound, so it is no looser than before.
 The congestion threshold rose from 6 to 12 resumed connections, and the test's input with it. No promise sets that
 threshold. Verdict: keep the case of 10 sessions, with its new result, so that the threshold is tested from both sides.
 It is now tested at 11 and 12.
+
+## An author without its own saved messages, and four checker changes
+
+A model that wrote none of these changes read them. It ran only the reproduction in the first item.
+
+- **"Stay behind while the log lacks the author's own saved messages": test accepted, product change refused as first
+  written.** `RandomFaultTest` required `caughtUp` of an author that knows it lacks saved messages, which is a wrong answer.
+  It now allows `false` only with a lost head and `own_feed_losses`, and still requires `true` of every device at the end.
+  But `ChannelSession.onProbe` answers only while caught up, so the author ignores a retired holder of its lost messages
+  until that holder's periodic check. With such a holder as its only link (`FakeFleet`, seeds 1 to 5), recovery took 246 to
+  310 s instead of 2 to 8 s, which breaks promise 2. Answering probes also while `isOwnFeedIncomplete()` gave 2 s. Accepted
+  with that fix, a regression test, and the new condition in `docs/messaging.md`.
+- **A cut index after damage to a segment (2dd9b93): refused as written.** `docs/storage.md` lets offsets change only in the
+  log whose header is damaged in both files. The commit starts a new generation for the whole node, so channels with intact
+  segments may also change offsets and lose progress, and nothing counts it. Limit it to the damaged channels, and count it.
+- **A failed offline read of a damaged log (1bb14e8): accepted with a condition.** The docs promise an error there. The
+  exemption is counted, covers one channel, and ends at the first link. But the record has no HTTP status, so a 500 or a
+  timeout passes too. Require 503 `damaged` or an aborted body.
+- **`damaged_logs` in the backlog check: refused as written.** Both counts do include damaged messages, so their sum is no
+  bound during the repair. But the exemption lasts for the whole generation, which disables `premature_caught_up` for that
+  channel at later returns too, and it is not counted. End it when the log is repaired, and count it.
+- **The rebind bound (35d0e72): accepted,** as above. Only links that end with their process get 10 s, the original bound.
