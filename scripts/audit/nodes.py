@@ -80,7 +80,7 @@ class Node:
         self._backup_directory = output_directory / "data" / f"{self.index}-backup"
         self._process: subprocess.Popen[bytes] | None = None
         self._token = ""
-        self._has_damaged_segment = False
+        self._damaged_log_directories: set[Path] = set()
 
     def enroll_device(self, authority_directory: Path) -> None:
         self._data_directory.mkdir(parents=True)
@@ -180,13 +180,13 @@ class Node:
     def delete_store(self) -> None:
         self.update_state(generation=self.state.generation + 1)
         shutil.rmtree(self._store_directory, ignore_errors=True)
-        self._has_damaged_segment = False
+        self._damaged_log_directories = set()
 
     def restore_store(self) -> None:
-        has_damaged_segment = self._has_damaged_segment
+        damaged_log_directories = self._damaged_log_directories
         self.delete_store()
         shutil.copytree(self._backup_directory, self._store_directory)
-        self._has_damaged_segment = has_damaged_segment
+        self._damaged_log_directories = damaged_log_directories
 
     def corrupt_store(self, generator: random.Random) -> None:
         """Overwrites, truncates or deletes up to three files."""
@@ -215,19 +215,21 @@ class Node:
     def truncate_indexes(self, generator: random.Random) -> None:
         """Cuts each index, as a power loss can.
 
-        The generation stays, unless a segment was damaged before: an index then has the only copy of some headers.
+        No message is lost, so the generation stays. A log with a damaged segment is left out, because its index has
+        the only copy of some headers.
         """
         for path in sorted(self._store_directory.rglob("*.index")):
-            self._truncate_file(path, generator.randint(0, path.stat().st_size))
-        if self._has_damaged_segment:
-            self.update_state(generation=self.state.generation + 1)
+            size = generator.randint(0, path.stat().st_size)
+            if path.parent not in self._damaged_log_directories:
+                self._truncate_file(path, size)
 
     def _truncate_file(self, path: Path, size: int) -> None:
         os.truncate(path, size)
         self._record_damage(path, "truncate", size)
 
     def _record_damage(self, path: Path, damage: str, position: int) -> None:
-        self._has_damaged_segment |= path.suffix == ".segment"
+        if path.suffix == ".segment":
+            self._damaged_log_directories.add(path.parent)
         file = str(path.relative_to(self._store_directory))
         self.recorder.add_event(
             "damage", node=self.index, generation=self.state.generation, file=file, damage=damage, position=position

@@ -20,6 +20,7 @@ def check_progress(events: list[Event], timeline: Timeline, findings: Findings) 
     """A disk's messageCount never falls, and a process does not report caughtUp before the end of a known backlog."""
     message_counts: dict[tuple[Disk, str], int] = defaultdict(int)
     backlog_ends: dict[int, dict[str, int]] = defaultdict(dict)
+    repaired_logs: set[tuple[Disk, str]] = set()
     for event in events:
         if event["kind"] == "state":
             backlog_ends[event["node"]].pop(event["unfollowed_channel"], None)
@@ -43,8 +44,12 @@ def check_progress(events: list[Event], timeline: Timeline, findings: Findings) 
                     findings.add_violation("premature_caught_up", f"{description} of {backlog_end} known messages")
                 elif not status["missingCount"]:
                     findings.counts["statuses_behind_without_source"] += 1
-            # After damage, messageCount and missingCount both include the damaged messages.
-            if not timeline.is_log_damaged(node, event["generation"], channel):
+            if status["caughtUp"] and not status["missingCount"]:
+                repaired_logs.add(key)
+            # Until the repair, messageCount and missingCount both include the damaged messages.
+            if key not in repaired_logs and timeline.is_log_damaged(node, event["generation"], channel):
+                findings.counts["statuses_exempt_log_under_repair"] += 1
+            else:
                 backlog_ends[node][channel] = max(backlog_end, status["messageCount"] + status["missingCount"])
 
 

@@ -212,7 +212,8 @@ final class ChannelSession implements Publisher.Host {
   }
 
   void onProbe(Link link, ProbeFrame probe) {
-    if (channel.isCaughtUp()
+    // An author without its own messages is behind, and a retired holder may have their only copy.
+    if ((channel.isCaughtUp() || channel.isOwnFeedIncomplete())
         && channel.isWritable()
         && !probe.isCoveredBy(channel.getLog())
         && !link.isLiveLaneFull()) {

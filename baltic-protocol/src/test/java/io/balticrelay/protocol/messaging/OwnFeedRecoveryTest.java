@@ -38,6 +38,27 @@ class OwnFeedRecoveryTest {
   }
 
   @Test
+  void fetchesDamagedOwnMessagesFromRetiredHolder() {
+    FakeDevice holder = fleet.addFollower(DeviceClass.PHONE);
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    fleet.linkToAll(author, laptops);
+    fleet.linkToAll(holder, laptops);
+    fleet.linkDevices(author, holder);
+    author.postMessage();
+    fleet.advanceTime(2_000);
+    holder.service.unfollowChannel(CHANNEL);
+    fleet.advanceTime(60_000);
+    assertThat(holder.getDescriptor().channels()).isEmpty();
+
+    laptops.forEach(FakeDevice::disconnect);
+    author.getLog().truncateRanges(0);
+    author.store.damageListener.accept(CHANNEL);
+    fleet.advanceTime(30_000);
+
+    assertThat(author.getLog().getMessageCount()).isOne();
+  }
+
+  @Test
   void publishesRepeatedPostIdOnce() {
     List<FakeDevice> laptops = fleet.addMesh(3);
     Post post = fleet.createPost(10);
