@@ -78,6 +78,7 @@ def read_snapshot(node: Node, channel: str, purpose: str) -> None:
     headers = {"Accept": RAW_MEDIA_TYPE} if node.index % 2 else None
     try:
         with node.open_request("GET", f"/v1/channels/{channel}/messages", headers=headers) as (response, generation):
+            snapshot["status"] = response.status
             if response.status == 200:
                 body = response.read()
                 messages = (

@@ -123,8 +123,8 @@ class StreamChecker:
 
     def _check_snapshot(self, event: Event) -> None:
         if not event["complete"]:
-            is_aborted = event.get("error") == "IncompleteRead"
-            if event["purpose"] == "offline" and is_aborted and self._is_log_unrepairable(event["start_time"]):
+            is_refused = event.get("error") == "IncompleteRead" or event.get("status") == 503
+            if event["purpose"] == "offline" and is_refused and self._is_log_unrepairable(event["start_time"]):
                 self._findings.counts["reads_exempt_damaged_log_without_link"] += 1
             elif event["purpose"] != "resume":
                 self._report("unreadable_stream", event, f"the {event['purpose']} read failed: {event.get('error')}")
