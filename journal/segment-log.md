@@ -49,6 +49,22 @@ second search on format 2 found nothing either: about 24,000 inputs for each fil
 I also filled a real 8 MiB file system under one of four node processes, once. Its own post got 507, and it acknowledged
 no other. After space was freed, posts were saved again and it had every message, without a restart.
 
+### The same mistake in the outbox
+
+Fault 2 was fixed only for segments. A later reading by another model found that the outbox still skipped any invalid
+block and kept what followed, against the store port's promise of a prefix. With one zeroed page among ten unsynced
+posts, the later posts survived without the earlier ones, so a retry of the batch would have published them out of order.
+
+| Option | Verdict |
+| --- | --- |
+| Stop at the first invalid block | One flipped bit would destroy every later post that was confirmed as stored. |
+| Treat zeros as torn, and anything else as damage | A zeroed sector in synced data would do the same. |
+| The synced size in every block, as in a record's header | Nothing follows the last round's blocks, so they would never be proven synced. |
+| A marker block with the synced size after each sync | Built. One more write of 10 to 13 bytes for each sync, and no further sync. |
+
+What remains needs two faults: if a block of the last round is damaged and its marker is lost too, the round's later
+blocks are cut with it. Files without markers are still read, so the format stays at version 2.
+
 ## Sharing history between test devices
 
 Phones start at many different points of a history, and a test machine has 8 GiB of disk. Linking whole segments and

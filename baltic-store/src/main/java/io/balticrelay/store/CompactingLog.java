@@ -1,5 +1,6 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.Closeable;
@@ -7,15 +8,22 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of updates to an in-memory state, which is rewritten from that state when most of the file
- * is obsolete, or after a failed sync.
+ * is obsolete, or after a failed sync. Each sync is followed by a sync marker, a block with the
+ * synced size, by which a replay tells a damaged block from one that a power loss has torn.
  */
 final class CompactingLog implements Syncable, Closeable {
   static final int MIN_OBSOLETE_BYTES = 2 << 20;
+
+  /** The first byte of a sync marker. No update starts with it. */
+  private static final int SYNC_MARKER = 0;
 
   private final StoreContext context;
   private final Path path;
@@ -24,6 +32,12 @@ final class CompactingLog implements Syncable, Closeable {
 
   /** Whether a rewrite has failed, so that {@link #file} may no longer be the one at the path. */
   private boolean isRewriteRequired;
+
+  /** The end of the last update in {@link #file}. */
+  private long updateEnd;
+
+  /** The synced size in the last sync marker of {@link #file}. */
+  private long markedBytes;
 
   /** Replays the file into {@code state}, without damaged blocks and without a torn tail. */
   CompactingLog(StoreContext context, String fileName, State state) throws IOException {
@@ -44,6 +58,7 @@ final class CompactingLog implements Syncable, Closeable {
       }
       context.committer().markModified(this);
       file.appendBytes(block);
+      updateEnd = file.getSize();
     } catch (IOException e) {
       throw Disk.createFailure("write " + path.getFileName(), getDirectory(), e);
     }
@@ -62,7 +77,17 @@ final class CompactingLog implements Syncable, Closeable {
     }
     AppendFile current = file;
     long size = current.getSize();
-    return () -> current.syncPrefix(size);
+    return new Commit() {
+      @Override
+      public void syncWrites() throws IOException {
+        current.syncPrefix(size);
+      }
+
+      @Override
+      public void finishCommit(boolean isDurable) {
+        appendSyncMarker();
+      }
+    };
   }
 
   @Override
@@ -75,24 +100,73 @@ final class CompactingLog implements Syncable, Closeable {
     file.close();
   }
 
+  /**
+   * Returns the end of the last block that is kept. Invalid bytes are damage if a sync marker
+   * covers them. Otherwise they start the torn tail, even if intact updates follow: a power loss
+   * can keep any subset of the unsynced pages, and an update must not overtake a lost one.
+   */
   private long replayUpdates() throws IOException {
     try (BlockScanner scanner = new BlockScanner(context.disk(), path, false)) {
+      Queue<ScannedBlock> undecidedBlocks = new ArrayDeque<>();
+      long keptEnd = 0;
       long validEnd = 0;
       long position = 0;
       while (position < scanner.getFileBytes()) {
         int blockBytes = scanner.readBlockBytes(position);
         Runnable update = scanner.readBlock(position, blockBytes, state::readUpdate);
-        if (update != null) {
-          update.run();
-          position += blockBytes;
-          validEnd = position;
-        } else if (position == validEnd && blockBytes > 0) {
-          position += blockBytes; // A torn or damaged block, whose content is not searched.
-        } else {
-          position++;
+        Long syncedBytes =
+            update == null
+                ? scanner.readBlock(position, blockBytes, CompactingLog::readSyncMarker)
+                : null;
+        if (update == null && syncedBytes == null) {
+          // The content of an invalid block with a valid size is not searched.
+          position += position == validEnd && blockBytes > 0 ? blockBytes : 1;
+          continue;
+        }
+        validEnd = position + blockBytes;
+        undecidedBlocks.add(new ScannedBlock(position, validEnd, update));
+        position = validEnd;
+        markedBytes = syncedBytes == null ? markedBytes : syncedBytes;
+        while (!undecidedBlocks.isEmpty()
+            && undecidedBlocks.element().start() <= Math.max(keptEnd, markedBytes)) {
+          ScannedBlock block = undecidedBlocks.remove();
+          keptEnd = block.end();
+          if (block.update() != null) {
+            block.update().run();
+            updateEnd = keptEnd;
+          }
         }
       }
-      return validEnd;
+      markedBytes = Math.min(markedBytes, keptEnd);
+      return keptEnd;
+    }
+  }
+
+  private static long readSyncMarker(WireReader reader) {
+    int type = reader.readByte();
+    if (type != SYNC_MARKER) {
+      throw new MalformedDataException("unknown block type " + type);
+    }
+    return reader.readVarint();
+  }
+
+  /** The marker needs no sync of its own: it matters only if the bytes before it get damaged. */
+  private void appendSyncMarker() {
+    long syncedBytes = file.getSyncedSize();
+    if (isUnusable() || markedBytes >= Math.min(syncedBytes, updateEnd)) {
+      return;
+    }
+    try {
+      file.appendBytes(
+          ByteBuffer.wrap(
+              Blocks.encodeBlock(
+                  writer -> {
+                    writer.writeByte(SYNC_MARKER);
+                    writer.writeVarint(syncedBytes);
+                  })));
+      markedBytes = syncedBytes;
+    } catch (IOException expected) {
+      // On a full disk, the marker of a later sync covers these bytes too.
     }
   }
 
@@ -110,11 +184,17 @@ final class CompactingLog implements Syncable, Closeable {
     long size = context.disk().replaceFile(path, state::emitSnapshot);
     file = createFile(size, size);
     isRewriteRequired = false;
+    updateEnd = size;
+    markedBytes = 0;
+    appendSyncMarker();
   }
 
   private AppendFile createFile(long size, long syncedSize) {
     return new AppendFile(context.disk(), path, List.of(context.directory()), size, syncedSize);
   }
+
+  /** A valid block: an update, or else a sync marker. */
+  private record ScannedBlock(long start, long end, @Nullable Runnable update) {}
 
   /** The state that a file's updates build. */
   interface State {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DiskOutboxTest {
   private static final ChannelId CHANNEL = TestStore.CHANNEL;
+  private static final int PAGE_BYTES = 4096;
   private static final List<MemberId> HOLDERS =
       List.of(new MemberId(4), new MemberId(5), new MemberId(6));
 
@@ -79,13 +80,58 @@ class DiskOutboxTest {
   void losesOnlyDamagedPost() throws IOException {
     List<Post> posts = addPosts();
     int size = (int) Files.size(file);
-    for (int position = 0; position < size; position++) {
+    store.syncStore();
+    for (int position = 0; position < Files.size(file); position++) {
       TestStore.flipByte(file, position);
       store.restartStore();
       List<Post> expected = new ArrayList<>(posts);
-      expected.remove(position * posts.size() / size);
+      if (position < size) {
+        expected.remove(position * posts.size() / size);
+      }
       assertThat(getOutbox().getPendingPosts(CHANNEL)).isEqualTo(expected);
       TestStore.flipByte(file, position);
+    }
+  }
+
+  @Test
+  void losesOnlyDamagedPostOfRewrittenFile() throws IOException {
+    List<Post> posts = addPosts();
+    store.disk.isSyncFailing = true;
+    store.syncStore();
+    store.disk.isSyncFailing = false;
+    assertThat(store.syncStore()).isNull();
+    TestStore.flipByte(file, Blocks.FRAME_BYTES);
+    store.restartStore();
+    assertThat(getOutbox().getPendingPosts(CHANNEL)).isEqualTo(posts.subList(1, posts.size()));
+  }
+
+  @Test
+  void cutsUnsyncedPostsBehindLostPageSoThatRetryKeepsTheirOrder() throws IOException {
+    List<Post> posts = new ArrayList<>(addPosts());
+    store.syncStore();
+    int syncedCount = posts.size();
+    for (int id = 4; id < 14; id++) {
+      posts.add(createPost(id, 2_000));
+      getOutbox().addPost(CHANNEL, posts.get(posts.size() - 1));
+    }
+    store.close();
+    byte[] bytes = Files.readAllBytes(file);
+    int syncedSize = Math.toIntExact(store.disk.syncedSizes.get(file));
+    for (int pageStart = 0; pageStart + PAGE_BYTES < bytes.length; pageStart += PAGE_BYTES) {
+      byte[] tornBytes = bytes.clone();
+      Arrays.fill(tornBytes, Math.max(pageStart, syncedSize), pageStart + PAGE_BYTES, (byte) 0);
+      Files.write(file, tornBytes);
+      store.openStore();
+      List<Post> keptPosts = getOutbox().getPendingPosts(CHANNEL);
+      assertThat(keptPosts)
+          .hasSizeGreaterThanOrEqualTo(syncedCount)
+          .isEqualTo(posts.subList(0, keptPosts.size()));
+      posts
+          .subList(keptPosts.size(), posts.size())
+          .forEach(post -> getOutbox().addPost(CHANNEL, post));
+      store.restartStore();
+      assertThat(getOutbox().getPendingPosts(CHANNEL)).isEqualTo(posts);
+      store.close();
     }
   }
 
@@ -119,8 +165,9 @@ class DiskOutboxTest {
   void syncsPostsThatWereUnsyncedAtCrash() throws IOException {
     addPosts();
     store.restartStore();
+    long size = Files.size(file);
     store.syncStore();
-    assertThat(store.disk.syncedSizes).containsEntry(file, Files.size(file));
+    assertThat(store.disk.syncedSizes).containsEntry(file, size);
   }
 
   @Test
