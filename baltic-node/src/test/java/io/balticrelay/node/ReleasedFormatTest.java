@@ -1,0 +1,190 @@
+package io.balticrelay.node;
+
+import static io.balticrelay.node.ReleaseFixtureWriter.FORMER_CHANNEL;
+import static io.balticrelay.node.ReleaseFixtureWriter.describeMessages;
+import static io.balticrelay.node.TestDeployment.CHANNEL;
+import static io.balticrelay.node.TestDeployment.awaitResult;
+import static io.balticrelay.node.TestDeployment.encodeText;
+import static io.balticrelay.node.TestDeployment.readMessages;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.DatagramPacket;
+import java.io.IOException;
+import java.io.Reader;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs a node on a data directory that release 0.1.0 wrote. A failure means that a change breaks
+ * existing devices: never regenerate the fixture.
+ */
+class ReleasedFormatTest {
+  private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures/release-0.1.0");
+  private static final String DEVICE = "released";
+
+  private final Properties expected = new Properties();
+  private TestDeployment deployment;
+  private Path dataDirectory;
+
+  @BeforeEach
+  void copyFixture(@TempDir Path directory) throws IOException {
+    deployment = new TestDeployment(directory);
+    dataDirectory = deployment.getDataDirectory(DEVICE);
+    try (Stream<Path> paths = Files.walk(FIXTURE_DIRECTORY)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, dataDirectory.resolve(FIXTURE_DIRECTORY.relativize(path)));
+      }
+    }
+    try (Reader reader = Files.newBufferedReader(dataDirectory.resolve("expected.properties"))) {
+      expected.load(reader);
+    }
+  }
+
+  @AfterEach
+  void closeDeployment() {
+    deployment.close();
+  }
+
+  @Test
+  void keepsIdentityChannelsAndLearnedContacts() throws IOException {
+    NodeStatus status = awaitResult(startOfflineNode().getStatus());
+
+    assertThat(status.id()).hasToString(expected.getProperty("id"));
+    assertThat(status.deviceClass()).isEqualTo(DeviceClass.LAPTOP);
+    assertThat(status.channels()).containsOnlyKeys(CHANNEL);
+    assertThat(status.contacts()).containsExactly(Addresses.parse(expected.getProperty("contact")));
+    assertThat(DeviceIdentity.readApiToken(dataDirectory)).hasSize(64);
+  }
+
+  @Test
+  void keepsMessagesAndCursors() throws IOException {
+    assertStoredMessages(startOfflineNode());
+  }
+
+  @Test
+  void rebuildsIndexFromSegment() throws IOException {
+    Files.delete(getLogFile("index"));
+    assertStoredMessages(startOfflineNode());
+  }
+
+  @Test
+  void keepsIdempotencyKeysHoldersAndUnsavedPosts() throws IOException {
+    BalticNode node = startOfflineNode();
+
+    assertThat(awaitResult(node.postMessage(CHANNEL, encodeText("saved"), "key-1").saved()))
+        .hasToString(expected.getProperty("holders"));
+    assertThatThrownBy(() -> awaitResult(node.postMessage(CHANNEL, new byte[0], "key-2").stored()))
+        .hasMessageContaining("different payload");
+    assertThat(awaitResult(node.getStatus()).channels().get(CHANNEL).unsavedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void noticesLossOfOwnSavedMessages() throws IOException {
+    Files.delete(getLogFile("index"));
+    Files.delete(getLogFile("segment"));
+    BalticNode node = startOfflineNode();
+    awaitResult(node.postMessage(CHANNEL, new byte[0]).stored());
+
+    assertThat(awaitResult(node.getStatus()).counters()).containsEntry("own_feed_losses", 1L);
+  }
+
+  @Test
+  void servesFollowedAndCarriedChannelsToNewDeviceAndExtendsOwnFeed() throws IOException {
+    BalticNode node = deployment.startNode(createBuilder().setReachability(Reachability.PUBLIC));
+    InetSocketAddress address = awaitResult(node.getStatus()).addresses().get(0);
+    BalticNode reader =
+        deployment.startNode(
+            deployment
+                .createBuilder("reader")
+                .setPacketHandler(new StoredPeerFilter())
+                .addContact(address)
+                .addChannel(CHANNEL)
+                .addChannel(FORMER_CHANNEL));
+
+    List<Message> messages = readMessages(reader.subscribe(CHANNEL, Cursor.START), 5);
+    assertThat(decodePayloads(messages))
+        .containsExactlyInAnyOrder("first", "", "third", "saved", "unsaved");
+    assertThat(messages)
+        .filteredOn(message -> message.id().author().equals(node.getId()))
+        .extracting(Message::sequence)
+        .containsExactly(1L, 2L);
+    assertThat(decodePayloads(readMessages(reader.subscribe(FORMER_CHANNEL, Cursor.START), 1)))
+        .containsExactly("former");
+  }
+
+  @Test
+  void readsInvitesAndRevocations() throws IOException {
+    BalticNode node = deployment.startNode(createBuilder());
+
+    assertThatThrownBy(() -> awaitResult(node.acceptInvite(expected.getProperty("revokedOffer"))))
+        .hasMessageContaining("is revoked");
+    assertThat(awaitResult(node.acceptInvite(expected.getProperty("offer"))))
+        .startsWith("baltic-answer-1:");
+    assertThatThrownBy(() -> awaitResult(node.completeInvite(expected.getProperty("answer"))))
+        .hasMessageContaining("matches no open offer");
+    assertThat(
+            DeviceIdentity.loadIdentity(dataDirectory)
+                .isAuthentic(Revocations.parse(expected.getProperty("revocation"))))
+        .isTrue();
+  }
+
+  private void assertStoredMessages(BalticNode node) {
+    List<Message> messages = awaitResult(node.subscribe(CHANNEL, Cursor.START).readAvailable());
+    assertThat(describeMessages(messages)).isEqualTo(expected.getProperty("messages"));
+    assertThat(decodePayloads(messages)).containsExactly("first", "", "third", "saved");
+    Cursor cursor = Cursor.parse(expected.getProperty("secondCursor"));
+    assertThat(awaitResult(node.subscribe(CHANNEL, cursor).readAvailable()))
+        .isEqualTo(messages.subList(2, messages.size()));
+  }
+
+  private static List<String> decodePayloads(List<Message> messages) {
+    return messages.stream()
+        .map(message -> new String(message.copyPayload(), StandardCharsets.UTF_8))
+        .toList();
+  }
+
+  private Path getLogFile(String extension) {
+    return dataDirectory.resolve(
+        "store/channel-" + ChannelId.fromName(CHANNEL) + "/0000000000000000." + extension);
+  }
+
+  private BalticNode startOfflineNode() throws IOException {
+    return deployment.startNode(createBuilder().setOffline(true));
+  }
+
+  private NodeBuilder createBuilder() throws IOException {
+    return deployment.createBuilder(DEVICE).setPacketHandler(new StoredPeerFilter());
+  }
+
+  /** Drops the packets to the addresses in the fixture, whose ports may have other owners now. */
+  private static final class StoredPeerFilter extends ChannelOutboundHandlerAdapter {
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The promise reports the result.
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      if (message instanceof DatagramPacket packet
+          && packet.recipient().getAddress().getHostAddress().equals(ReleaseFixtureWriter.HOST)) {
+        packet.release();
+        promise.trySuccess();
+      } else {
+        context.write(message, promise);
+      }
+    }
+  }
+}
