@@ -128,3 +128,10 @@ A model that wrote none of these changes read them. It ran only the reproduction
   bound during the repair. But the exemption lasts for the whole generation, which disables `premature_caught_up` for that
   channel at later returns too, and it is not counted. End it when the log is repaired, and count it.
 - **The rebind bound (35d0e72): accepted,** as above. Only links that end with their process get 10 s, the original bound.
+
+## `DiskOutboxTest` with sync markers: accepted
+
+The model that ran the audit read this change, which the author of the other readings here had written.
+`losesOnlyDamagedPost` required unsynced posts to survive behind a gap, which contradicts promise 3. It now syncs first,
+is as strict for confirmed posts, and also flips the marker's bytes. `syncsPostsThatWereUnsyncedAtCrash` reads the size
+before the sync, which is equivalent. One condition, met: read the loop's bound once, so that a cut file cannot end it early.

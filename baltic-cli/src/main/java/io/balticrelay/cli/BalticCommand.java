@@ -75,6 +75,16 @@ final class BalticCommand {
             .toList();
     (namedSubcommands.isEmpty() ? subcommands : namedSubcommands)
         .forEach(commandLine::addSubcommand);
+    // Set after the subcommands are added, so that they do not inherit it.
+    commandLine
+        .getCommandSpec()
+        .usageMessage()
+        .footer(
+            "",
+            "Examples:",
+            "  baltic demo",
+            "  baltic deployment create authority",
+            "  baltic device enroll --help");
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

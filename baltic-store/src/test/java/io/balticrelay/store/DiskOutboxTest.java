@@ -81,7 +81,8 @@ class DiskOutboxTest {
     List<Post> posts = addPosts();
     int size = (int) Files.size(file);
     store.syncStore();
-    for (int position = 0; position < Files.size(file); position++) {
+    long sizeWithMarker = Files.size(file);
+    for (int position = 0; position < sizeWithMarker; position++) {
       TestStore.flipByte(file, position);
       store.restartStore();
       List<Post> expected = new ArrayList<>(posts);

@@ -15,7 +15,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description = {
-      "Runs 20 devices as processes behind simulated firewalls. A phone returns after eight hours"
+      "Run 20 devices as processes behind simulated firewalls. A phone returns after eight hours"
           + " and catches up; then devices are killed and the overlay heals."
     },
     footer = {"%nExample:", "  baltic demo --duration-s 600"})
@@ -38,7 +38,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "DIR",
-      description = "Keeps the report and the logs. Default: nothing is kept.")
+      description = "The directory for the report and the logs. Default: nothing is kept.")
   private @Nullable Path outputDirectory;
 
   @Override

@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 /** {@code baltic fleet}: workloads on real processes. */
 @Command(
     name = "fleet",
-    description = "Runs a workload on real processes, on one machine or many.",
+    description = "Run a workload on real processes, on one machine or many.",
     subcommands = {FleetCommand.RunCommand.class, FleetCommand.ReportCommand.class})
 public final class FleetCommand {
   private static int writeReport(List<Path> directories, Path outputDirectory, CommandSpec spec)
@@ -37,8 +37,7 @@ public final class FleetCommand {
 
   @Command(
       name = "run",
-      description =
-          "Runs a workload with real QUIC and files, behind emulated firewalls and links.",
+      description = "Run a workload with real QUIC and files, behind emulated firewalls and links.",
       sortOptions = false,
       footer = {
         "%nExamples:",
@@ -176,7 +175,7 @@ public final class FleetCommand {
 
   @Command(
       name = "report",
-      description = "Merges the shards' summaries into report.json and report.html.",
+      description = "Merge the shards' summaries into report.json and report.html.",
       footer = {"%nExample:", "  baltic fleet report results/* --out merged"})
   @SuppressWarnings("NullAway.Init") // picocli sets the fields.
   static final class ReportCommand implements Callable<Integer> {

@@ -97,7 +97,10 @@ public final class WorkloadCommand {
     }
   }
 
-  @Command(name = "validate", description = "Check a workload file and print its size.")
+  @Command(
+      name = "validate",
+      description = "Check a workload file and print its size.",
+      footer = "%nExample: baltic workload validate churn30.jsonl.gz")
   static final class Validate implements Callable<Integer> {
     @Spec CommandSpec spec;
 

@@ -43,8 +43,8 @@ public record GeneratorOptions(
         deviceCount, seed, OptionalDouble.of(seconds), publicPercent, symmetricPercent);
   }
 
-  private static void requireRange(String name, double value, int minimum, int maximum) {
-    if (!(value >= minimum && value <= maximum)) {
+  private static void requireRange(String name, Number value, int minimum, int maximum) {
+    if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
       throw new IllegalArgumentException(
           name + " must be from " + minimum + " to " + maximum + ", got " + value);
     }
