@@ -42,6 +42,12 @@
       <artifactId>slf4j-simple</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-commons</artifactId>
+      <version>9.9.1</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>
@@ -81,6 +87,7 @@
                     <exclude>META-INF/versions/**</exclude>
                     <exclude>META-INF/native/*.so</exclude>
                     <exclude>module-info.class</exclude>
+                    <exclude>io/balticrelay/cli/packaging/**</exclude>
                   </excludes>
                 </filter>
               </filters>
@@ -93,6 +100,30 @@
                   </manifestEntries>
                 </transformer>
               </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <executions>
+          <execution>
+            <id>desugar-lambdas</id>
+            <phase>package</phase>
+            <goals>
+              <goal>java</goal>
+            </goals>
+            <configuration>
+              <mainClass>io.balticrelay.cli.packaging.LambdaDesugarer</mainClass>
+              <classpathScope>compile</classpathScope>
+              <arguments>
+                <argument>${project.build.directory}/baltic/lib/baltic.jar</argument>
+                <argument>io/balticrelay</argument>
+                <argument>io/netty</argument>
+                <argument>org/conscrypt</argument>
+              </arguments>
             </configuration>
           </execution>
         </executions>
