@@ -16,6 +16,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from audit.cases import CASES, run_cases
 from audit.checks import check_record
 from audit.mutations import check_mutations
 from audit.record import Recorder, read_record
@@ -28,41 +29,53 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
     run_parser = commands.add_parser("run", help="run the nodes, then check the record")
-    run_parser.add_argument("--seed", type=int, default=1)
-    run_parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parent.parent / "baltic")
-    run_parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
+    cases_parser = commands.add_parser("cases", help="test single statements of the docs, each on a fleet of its own")
+    cases_parser.add_argument("--case", action="append", choices=CASES, metavar="NAME", help="repeatable; default: all")
+    for command_parser in (run_parser, cases_parser):
+        command_parser.add_argument("--seed", type=int, default=1)
+        command_parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parent.parent / "baltic")
+        command_parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     commands.add_parser("check", help="check the record of an earlier run")
     commands.add_parser("mutate", help="alter a record in memory, and require each alteration to be detected")
     for command_parser in commands.choices.values():
         command_parser.add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
-    if arguments.command == "run" and arguments.output_directory.exists():
+    starts_nodes = arguments.command in ("run", "cases")
+    if starts_nodes and arguments.output_directory.exists():
         parser.error(f"output_directory {arguments.output_directory} exists already")
-    if arguments.command != "run" and not (arguments.output_directory / RECORD_NAME).is_file():
+    if not starts_nodes and not (arguments.output_directory / RECORD_NAME).is_file():
         parser.error(f"output_directory {arguments.output_directory} has no {RECORD_NAME}")
     return arguments
 
 
-def run_scenario(arguments: argparse.Namespace) -> None:
-    launcher = arguments.launcher.resolve()
+def enter_namespaces(arguments: argparse.Namespace) -> None:
+    """Executes this script again in new network and mount namespaces, and returns only there."""
     if not arguments.in_namespaces:
         # The launcher may have to build, which needs the host's network.
-        subprocess.run([launcher, "--version"], check=True)
+        subprocess.run([arguments.launcher.resolve(), "--version"], check=True)
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv, "--in-namespaces"])
     for signal_number in (signal.SIGHUP, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)  # So that the scenario kills its nodes.
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def run_scenario(arguments: argparse.Namespace) -> None:
+    enter_namespaces(arguments)
     output_directory = arguments.output_directory.resolve()
     output_directory.mkdir(parents=True)
     recorder = Recorder(output_directory / RECORD_NAME)
     try:
-        Scenario(arguments.seed, launcher, output_directory, recorder).run_scenario()
+        Scenario(arguments.seed, arguments.launcher.resolve(), output_directory, recorder).run_scenario()
     finally:
         recorder.close()
 
 
 def main() -> int:
     arguments = parse_arguments()
+    if arguments.command == "cases":
+        enter_namespaces(arguments)
+        launcher, output_directory = arguments.launcher.resolve(), arguments.output_directory.resolve()
+        return 0 if run_cases(arguments.case or list(CASES), arguments.seed, launcher, output_directory) else 1
     if arguments.command == "run":
         run_scenario(arguments)
     events = read_record(arguments.output_directory / RECORD_NAME)

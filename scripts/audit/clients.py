@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import hashlib
+import http.client
 import io
 import itertools
 import json
@@ -72,22 +73,37 @@ def split_batch_result(result: Event, is_first_attempt: bool) -> list[Event]:
     return [*earlier_results, result | {"body": body}]
 
 
-def read_snapshot(node: Node, channel: str, purpose: str) -> None:
-    """Records the channel's stream from offset 0, without following it. Odd nodes use the raw format."""
-    snapshot: Event = {"start_time": node.recorder.get_time(), "complete": False, "generation": None, "ids": []}
+def parse_body(body: bytes, is_raw: bool) -> list[Event]:
+    return parse_raw_messages(body) if is_raw else [*map(parse_message, filter(None, body.splitlines()))]
+
+
+def read_stream(node: Node, channel: str, query: str = "") -> Event:
+    """Reads without following. The result has the messages before an abort too. Odd nodes use the raw format."""
+    result: Event = {"start_time": node.recorder.get_time(), "complete": False, "generation": None}
     headers = {"Accept": RAW_MEDIA_TYPE} if node.index % 2 else None
+    path = f"/v1/channels/{channel}/messages?{query}"
+    body = b""
     try:
-        with node.open_request("GET", f"/v1/channels/{channel}/messages", headers=headers) as (response, generation):
-            snapshot["status"] = response.status
+        with node.open_request("GET", path, headers=headers) as (response, generation):
+            result["generation"] = generation
             if response.status == 200:
                 body = response.read()
-                messages = (
-                    parse_raw_messages(body) if headers else [*map(parse_message, filter(None, body.splitlines()))]
-                )
-                snapshot |= {"complete": True, "generation": generation, "ids": [message["id"] for message in messages]}
-                snapshot["payload_hashes"] = [message["payload_hash"] for message in messages]
+                result["complete"] = True
+            else:
+                result["error"] = f"{response.status} {json.loads(response.read())['code']}"
     except REQUEST_ERRORS as error:
-        snapshot["error"] = type(error).__name__
+        result["error"] = type(error).__name__
+        if isinstance(error, http.client.IncompleteRead):
+            body = error.partial
+    return result | {"messages": parse_body(body, bool(headers))}
+
+
+def read_snapshot(node: Node, channel: str, purpose: str) -> None:
+    """Records the channel's stream from offset 0."""
+    snapshot = read_stream(node, channel)
+    messages = snapshot.pop("messages")
+    snapshot["ids"] = [message["id"] for message in messages]
+    snapshot["payload_hashes"] = [message["payload_hash"] for message in messages]
     node.recorder.add_event("snapshot", node=node.index, channel=channel, purpose=purpose, **snapshot)
 
 

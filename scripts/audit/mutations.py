@@ -68,7 +68,8 @@ def skip_unsaved_post_of_damaged_outbox(events: list[Event]) -> None:
         if request["status"] in (200, 202) and request["body"]["id"] == message_id:
             request["status"] = 202
             request["body"]["state"] = "stored"
-            events.append(request | {"kind": "damage", "file": "outbox", "damage": "overwrite"})
+            damage = {"kind": "damage", "file": "outbox", "damage": "overwrite", "keeps_generation": True}
+            events.append(request | damage)
 
 
 def skip_sequence(events: list[Event]) -> None:
@@ -100,6 +101,10 @@ def swap_batch_lines(events: list[Event]) -> None:
 
 def reset_message_count(events: list[Event]) -> None:
     select_final_statuses(events, 10)[-1]["channels"][CHANNEL]["messageCount"] = 0
+
+
+def report_caught_up_with_backlog(events: list[Event]) -> None:
+    select_final_statuses(events, 10)[-1]["channels"][CHANNEL] |= {"caughtUp": True, "missingCount": 129}
 
 
 def report_caught_up_without_sources(events: list[Event]) -> None:
@@ -142,7 +147,30 @@ def clear_offline_snapshots(events: list[Event]) -> None:
 
 def fail_offline_snapshots(events: list[Event]) -> None:
     for snapshot in select_matches(events, "snapshot", purpose="offline"):
-        snapshot["complete"] = False
+        snapshot |= {"complete": False, "error": "503 damaged"}
+
+
+def add_read_of_damaged_log(events: list[Event], **fields: Any) -> None:
+    """Adds a failed offline read at a time at which the exemption for a damaged log applies."""
+    fault = select_matches(events, "fault", fault="damage_own_log")[0]
+    start_time = select_events(events, "partition")[0]["time"]
+    snapshot = {"kind": "snapshot", "time": start_time, "start_time": start_time, "purpose": "offline", "generation": 1}
+    snapshot |= {"node": fault["node"], "channel": OWN_LOG_CHANNEL, "complete": False, "ids": [], "payload_hashes": []}
+    events.append(snapshot | fields)
+
+
+def refuse_damaged_log_with_other_code(events: list[Event]) -> None:
+    add_read_of_damaged_log(events, error="503 closed")
+
+
+def change_payload_before_abort(events: list[Event]) -> None:
+    message_id = select_matches(events, "delivery", channel=OWN_LOG_CHANNEL)[0]["id"]
+    add_read_of_damaged_log(events, error="IncompleteRead", ids=[message_id], payload_hashes=["0"])
+
+
+def refuse_damaged_log_after_link(events: list[Event]) -> None:
+    start_time = select_matches(events, "partition", side=[])[0]["time"]
+    add_read_of_damaged_log(events, error="503 damaged", time=start_time, start_time=start_time)
 
 
 def repeat_holder(events: list[Event]) -> None:
@@ -198,6 +226,7 @@ MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (change_snapshot_payload, "corrupt"),
     (swap_batch_lines, "order"),
     (reset_message_count, "progress_lost"),
+    (report_caught_up_with_backlog, "caught_up_with_backlog"),
     (report_caught_up_without_sources, "premature_caught_up"),
     (reuse_sequence_after_damage, "sequence_reuse"),
     (report_caught_up_after_own_loss, "caught_up_without_own_messages"),
@@ -205,6 +234,9 @@ MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (accept_stale_cursor, "missing_410"),
     (clear_offline_snapshots, "holder_without_copy"),
     (fail_offline_snapshots, "unreadable_stream"),
+    (refuse_damaged_log_with_other_code, "unreadable_stream"),
+    (refuse_damaged_log_after_link, "unreadable_stream"),
+    (change_payload_before_abort, "corrupt"),
     (repeat_holder, "invalid_holders"),
     (change_retry_id, "idempotency"),
     (drop_saved_states, "never_saved"),

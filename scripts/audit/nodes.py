@@ -73,6 +73,8 @@ class Node:
         self.index = config.index
         self.state = NodeState()
         self.recorder = recorder
+        self.contacts = CONTACTS
+        self.udp_port = UDP_PORT
         self._launcher = launcher
         self._output_directory = output_directory
         self._data_directory = output_directory / "data" / str(self.index)
@@ -84,12 +86,15 @@ class Node:
 
     def enroll_device(self, authority_directory: Path) -> None:
         self._data_directory.mkdir(parents=True)
-        mount_options = f"size={DISK_SIZE},mode=700"
-        subprocess.run(["mount", "-n", "-t", "tmpfs", "-o", mount_options, "tmpfs", self._data_directory], check=True)
+        self._mount_disk()
         command = [str(self._launcher), "device", "enroll", "--deployment", str(authority_directory)]
         command += ["--data", str(self._data_directory), "--class", self.config.device_class]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         self._token = (self._data_directory / "identity" / "api-token").read_text().strip()
+
+    def _mount_disk(self) -> None:
+        mount_options = f"size={DISK_SIZE},mode=700"
+        subprocess.run(["mount", "-n", "-t", "tmpfs", "-o", mount_options, "tmpfs", self._data_directory], check=True)
 
     def update_state(self, **changes: Any) -> None:
         self.state = NodeState(**asdict(self.state) | changes)
@@ -98,9 +103,9 @@ class Node:
     def start_process(self, offline: bool = False) -> None:
         """Only the first start passes --follow, so later ones test that following is persistent."""
         command = [str(self._launcher), "node", "run", "--data", str(self._data_directory)]
-        command += ["--listen", f"{self.config.address}:{UDP_PORT}", "--firewall", self.config.firewall]
+        command += ["--listen", f"{self.config.address}:{self.udp_port}", "--firewall", self.config.firewall]
         command += ["--http", f"127.0.0.1:{HTTP_BASE_PORT + self.index}"]
-        for contact in CONTACTS:
+        for contact in self.contacts:
             if contact != self.config:
                 command += ["--contact", f"{contact.address}:{UDP_PORT}"]
         if self._process is None:
@@ -180,13 +185,14 @@ class Node:
     def delete_store(self) -> None:
         self.update_state(generation=self.state.generation + 1)
         shutil.rmtree(self._store_directory, ignore_errors=True)
-        self._damaged_log_directories = set()
+        self._damaged_log_directories.clear()
+        self.recorder.add_event("store_deletion", node=self.index)
 
     def restore_store(self) -> None:
-        damaged_log_directories = self._damaged_log_directories
-        self.delete_store()
+        """The backup is from the same fault, so it has the store's earlier damage."""
+        self.update_state(generation=self.state.generation + 1)
+        shutil.rmtree(self._store_directory, ignore_errors=True)
         shutil.copytree(self._backup_directory, self._store_directory)
-        self._damaged_log_directories = damaged_log_directories
 
     def corrupt_store(self, generator: random.Random) -> None:
         """Overwrites, truncates or deletes up to three files."""
@@ -212,27 +218,37 @@ class Node:
             self._truncate_file(path, generator.randint(0, path.stat().st_size // 2))
         self.update_state(generation=self.state.generation + 1)
 
-    def truncate_indexes(self, generator: random.Random) -> None:
-        """Cuts each index, as a power loss can.
+    def has_damaged_log(self) -> bool:
+        return bool(self._damaged_log_directories)
 
-        No message is lost, so the generation stays. A log with a damaged segment is left out, because its index has
-        the only copy of some headers.
-        """
+    def truncate_intact_log_indexes(self, generator: random.Random) -> None:
+        """Cuts the indexes of the logs without segment damage. No header is lost, so the generation stays."""
         for path in sorted(self._store_directory.rglob("*.index")):
-            size = generator.randint(0, path.stat().st_size)
             if path.parent not in self._damaged_log_directories:
-                self._truncate_file(path, size)
+                self._truncate_file(path, generator.randint(0, path.stat().st_size), keeps_generation=True)
 
-    def _truncate_file(self, path: Path, size: int) -> None:
+    def truncate_damaged_log_indexes(self, generator: random.Random) -> None:
+        """Cuts the indexes of the logs with segment damage. They have the only copy of some headers."""
+        for path in sorted(self._store_directory.rglob("*.index")):
+            if path.parent in self._damaged_log_directories:
+                self._truncate_file(path, generator.randint(0, path.stat().st_size))
+        self.update_state(generation=self.state.generation + 1)
+
+    def _truncate_file(self, path: Path, size: int, keeps_generation: bool = False) -> None:
         os.truncate(path, size)
-        self._record_damage(path, "truncate", size)
+        self._record_damage(path, "truncate", size, keeps_generation)
 
-    def _record_damage(self, path: Path, damage: str, position: int) -> None:
+    def _record_damage(self, path: Path, damage: str, position: int, keeps_generation: bool = False) -> None:
         if path.suffix == ".segment":
             self._damaged_log_directories.add(path.parent)
-        file = str(path.relative_to(self._store_directory))
         self.recorder.add_event(
-            "damage", node=self.index, generation=self.state.generation, file=file, damage=damage, position=position
+            "damage",
+            node=self.index,
+            generation=self.state.generation,
+            keeps_generation=keeps_generation,
+            file=str(path.relative_to(self._store_directory)),
+            damage=damage,
+            position=position,
         )
 
     @contextlib.contextmanager

@@ -20,7 +20,7 @@ def check_progress(events: list[Event], timeline: Timeline, findings: Findings) 
     """A disk's messageCount never falls, and a process does not report caughtUp before the end of a known backlog."""
     message_counts: dict[tuple[Disk, str], int] = defaultdict(int)
     backlog_ends: dict[int, dict[str, int]] = defaultdict(dict)
-    repaired_logs: set[tuple[Disk, str]] = set()
+    last_complete_times: dict[tuple[int, str], float] = defaultdict(float)
     for event in events:
         if event["kind"] == "state":
             backlog_ends[event["node"]].pop(event["unfollowed_channel"], None)
@@ -39,18 +39,22 @@ def check_progress(events: list[Event], timeline: Timeline, findings: Findings) 
                 findings.add_violation("progress_lost", f"{description} after {message_counts[key]}")
             message_counts[key] = status["messageCount"]
             backlog_end = backlog_ends[node].get(channel, 0)
+            if status["caughtUp"] and status["missingCount"] > MAX_CAUGHT_UP_MISSING_COUNT:
+                findings.add_violation("caught_up_with_backlog", f"{description}, {status['missingCount']} missing")
             if backlog_end - status["messageCount"] > MAX_CAUGHT_UP_MISSING_COUNT:
                 if status["caughtUp"]:
                     findings.add_violation("premature_caught_up", f"{description} of {backlog_end} known messages")
                 elif not status["missingCount"]:
                     findings.counts["statuses_behind_without_source"] += 1
             if status["caughtUp"] and not status["missingCount"]:
-                repaired_logs.add(key)
-            # Until the repair, messageCount and missingCount both include the damaged messages.
-            if key not in repaired_logs and timeline.is_log_damaged(node, event["generation"], channel):
+                last_complete_times[node, channel] = event["start_time"]
+            known_count = status["messageCount"] + status["missingCount"]
+            damage_time = timeline.find_segment_damage_time(node, channel, event["time"])
+            if damage_time is not None and last_complete_times[node, channel] < damage_time:
+                # Until the repair, messageCount and missingCount both include the damaged messages.
                 findings.counts["statuses_exempt_log_under_repair"] += 1
-            else:
-                backlog_ends[node][channel] = max(backlog_end, status["messageCount"] + status["missingCount"])
+                known_count = max(status["messageCount"], status["missingCount"])
+            backlog_ends[node][channel] = max(backlog_end, known_count)
 
 
 def is_save_recorded(post: Post, generation: int, timeline: Timeline) -> bool:
@@ -67,7 +71,7 @@ def check_sequence_reuse(events: list[Event], timeline: Timeline, posts: Posts, 
     sequences = {(event["channel"], event["id"]): event["sequence"] for event in select_events(events, "delivery")}
     damaged_files: dict[Disk, set[str]] = defaultdict(set)
     for event in select_events(events, "damage"):
-        if not event["file"].endswith(".index"):
+        if not event["keeps_generation"]:
             damaged_files[event["node"], event["generation"]].add(event["file"])
     for (node, generation), files in damaged_files.items():
         if "state" in files:

@@ -89,8 +89,23 @@ def start_offline_and_read(node: Node) -> None:
     node.start_process(offline=True)
     node.send_command("GET", "/healthz")
     read_snapshots(node, "offline")
+
+
+def connect_node(node: Node) -> None:
     node.update_state(connected=True)
     node.send_command("POST", "/v1/connect")
+
+
+def truncate_indexes(node: Node, generator: random.Random) -> None:
+    """Cuts every index of a stopped node, as a power loss can.
+
+    The intact logs are cut and read first, because a new generation would allow their offsets to change too.
+    """
+    node.truncate_intact_log_indexes(generator)
+    if node.has_damaged_log():
+        start_offline_and_read(node)
+        node.kill_process()
+        node.truncate_damaged_log_indexes(generator)
 
 
 def inject_fault(node: Node, fault: Fault, generator: random.Random) -> None:
@@ -126,15 +141,17 @@ def inject_fault(node: Node, fault: Fault, generator: random.Random) -> None:
             node.start_process()
         case _:
             node.kill_process()
+            end_time = node.recorder.get_time() + fault.duration_s
             if fault.kind == "empty_disk":
                 node.delete_store()
             elif fault.kind == "corrupt_disk":
                 node.corrupt_store(generator)
             elif fault.kind == "truncate_indexes":
-                node.truncate_indexes(generator)
-            wait_for_end()
+                truncate_indexes(node, generator)
+            node.recorder.sleep_until(end_time)
             if fault.kind in ("kill_and_start_offline", "truncate_indexes"):
                 start_offline_and_read(node)
+                connect_node(node)
             else:
                 node.start_process()
 
@@ -266,3 +283,4 @@ class Scenario:
             # With a delay, the authors reuse sequence numbers before the survivor returns.
             time.sleep(survivor_delay_s)
             start_offline_and_read(survivor)
+            connect_node(survivor)

@@ -10,6 +10,9 @@ from .posts import Post, Posts
 from .record import Event
 from .timeline import Timeline
 
+# A read without follow gets 503 if its first message is damaged, and is aborted at a later one.
+DAMAGE_ERRORS = ("503 damaged", "IncompleteRead")
+
 
 class StreamChecker:
     """Replays the events of one reader: one node and one channel."""
@@ -117,19 +120,22 @@ class StreamChecker:
 
     def _is_log_unrepairable(self, time: float) -> bool:
         """Returns whether a segment is damaged, and the node has since had no link over which to repair it."""
-        generation = self._timeline.get_states(self._node, time, time)[0]["generation"]
-        is_damaged = self._timeline.is_log_damaged(self._node, generation, self._channel)
-        return is_damaged and not self._timeline.has_reported_link(self._node, generation, time)
+        damage_time = self._timeline.find_segment_damage_time(self._node, self._channel, time)
+        return damage_time is not None and not self._timeline.has_reported_link(self._node, damage_time, time)
 
     def _check_snapshot(self, event: Event) -> None:
-        if not event["complete"]:
-            is_refused = event.get("error") == "IncompleteRead" or event.get("status") == 503
-            if event["purpose"] == "offline" and is_refused and self._is_log_unrepairable(event["start_time"]):
-                self._findings.counts["reads_exempt_damaged_log_without_link"] += 1
-            elif event["purpose"] != "resume":
-                self._report("unreadable_stream", event, f"the {event['purpose']} read failed: {event.get('error')}")
+        if event["complete"]:
+            self._findings.counts["snapshots"] += 1
+        elif event["purpose"] == "resume":
             return
-        self._findings.counts["snapshots"] += 1
+        elif (
+            event["purpose"] == "offline"
+            and event.get("error") in DAMAGE_ERRORS
+            and self._is_log_unrepairable(event["start_time"])
+        ):
+            self._findings.counts["reads_exempt_damaged_log_without_link"] += 1
+        else:
+            self._report("unreadable_stream", event, f"the {event['purpose']} read failed: {event.get('error')}")
         ids = event["ids"]
         if len(set(ids)) != len(ids):
             self._report("duplicate", event, "a read from offset 0 repeats an id")
@@ -138,10 +144,11 @@ class StreamChecker:
             if post and post.payload_hash != payload_hash:
                 self._report("corrupt", event, f"{post} has another payload in a read from offset 0")
         for offset, (message_id, claim_time) in self._offset_claims[event["generation"]].items():
-            is_missing = offset > len(ids) and claim_time < event["start_time"]
+            is_missing = event["complete"] and offset > len(ids) and claim_time < event["start_time"]
             if is_missing or (offset <= len(ids) and ids[offset - 1] != message_id):
                 self._report("unstable_offset", event, f"offset {offset} of {len(ids)} is no longer {message_id}")
                 break
         prefix_ids, claim_time = self._prefix_claims.get(event["generation"], (set(), 0))
-        if claim_time < event["start_time"] and set(ids[: len(prefix_ids)]) != prefix_ids:
+        has_prefix = event["complete"] or len(ids) >= len(prefix_ids)
+        if has_prefix and claim_time < event["start_time"] and set(ids[: len(prefix_ids)]) != prefix_ids:
             self._report("missing_410", event, f"a cursor at offset {len(prefix_ids)} was accepted for other messages")

@@ -56,18 +56,13 @@ class Timeline:
                 self.followers[channel].append(index)
         self._histories: dict[tuple[str, int | None], list[Event]] = defaultdict(list)
         for event in events:
-            if event["kind"] in ("state", "status", "partition"):
+            if event["kind"] in ("state", "status", "partition", "damage", "store_deletion"):
                 self._histories[event["kind"], event.get("node")].append(event)
         # Only an overwrite can destroy a post and keep the next: a truncation or deletion destroys both.
         self.overwritten_outboxes = {
             (event["node"], event["generation"])
             for event in select_events(events, "damage")
             if event["file"] == "outbox" and event["damage"] == "overwrite"
-        }
-        self._damaged_logs = {
-            (event["node"], event["generation"] + 1, event["file"].partition("/")[0])
-            for event in select_events(events, "damage")
-            if event["file"].endswith(".segment")
         }
         self.channel_ids: dict[str, str] = {
             name: channel["id"]
@@ -86,13 +81,21 @@ class Timeline:
         first_index = max(0, bisect.bisect(history, start_time, key=lambda event: event["time"]) - 1)
         return history[first_index : bisect.bisect(history, end_time, key=lambda event: event["time"])]
 
-    def is_log_damaged(self, node: int, generation: int, channel: str) -> bool:
-        """Returns whether the generation began with damage to a segment of the channel."""
-        return (node, generation, f"channel-{self.channel_ids[channel]}") in self._damaged_logs
+    def find_segment_damage_time(self, node: int, channel: str, end_time: float) -> float | None:
+        """Returns the time of the last damage to a segment of channel, or None if the store was deleted since."""
+        deletion = self._find_latest("store_deletion", node, end_time)
+        damage_times = [
+            float(event["time"])
+            for event in self._histories["damage", node]
+            if (deletion["time"] if deletion else 0) < event["time"] <= end_time
+            and event["file"].startswith(f"channel-{self.channel_ids[channel]}/")
+            and event["file"].endswith(".segment")
+        ]
+        return max(damage_times, default=None)
 
-    def has_reported_link(self, node: int, generation: int, end_time: float) -> bool:
+    def has_reported_link(self, node: int, start_time: float, end_time: float) -> bool:
         return any(
-            sample["generation"] == generation and sample["time"] < end_time and sample["body"]["links"]
+            start_time < sample["start_time"] and sample["time"] < end_time and sample["body"]["links"]
             for sample in self._histories["status", node]
         )
 
