@@ -106,6 +106,15 @@ final class RootedTree implements TreePolicy {
     return own.path().size() + other.path().size() - 2 * commonCount <= NEARBY_HOP_COUNT;
   }
 
+  /**
+   * A member that pulls has no parent. It still pushes towards the root, because otherwise each of
+   * its neighbors would fetch the messages of its subtree from it.
+   */
+  @Override
+  public boolean isPushTarget(ChannelPeer peer) {
+    return peer.isEager() || (parent == null && nextHop != null && nextHop.peer == peer);
+  }
+
   @Override
   public void onPeerAdded(ChannelPeer peer) {
     if (advertisedRoute == null) {

@@ -35,4 +35,9 @@ public interface TreePolicy {
 
   /** Reconsiders the links. Called once a second, and when the channel's state changes. */
   default void updateTree() {}
+
+  /** Returns whether live messages are pushed to {@code peer}. */
+  default boolean isPushTarget(ChannelPeer peer) {
+    return peer.isEager();
+  }
 }

@@ -76,11 +76,13 @@ public final class AccessLinkMonitor {
 
   private boolean isQueueing(Collection<Link> links) {
     int[] roundTripMillis = new int[links.size()];
+    int[] baseMillis = new int[links.size()];
     int index = 0;
     int backloggedCount = 0;
 
     for (Link link : links) {
       link.sampleRoundTrip();
+      baseMillis[index] = link.getBaseRoundTripMillis();
       roundTripMillis[index++] = link.getNeighbor().getRoundTripMillis();
       backloggedCount +=
           link.getNeighbor().getQueuedBytes(Lane.LIVE) > CONGESTED_QUEUE_BYTES ? 1 : 0;
@@ -88,12 +90,20 @@ public final class AccessLinkMonitor {
     if (links.size() < 2) {
       return false;
     }
-    Arrays.sort(roundTripMillis);
-    int quartileMillis = roundTripMillis[links.size() / 4];
+    int quartileMillis = findLowerQuartile(roundTripMillis);
+    if (consecutiveCount == 0 && !isSaturated() && !wasCongestedWithin(RECOVERY_MILLIS)) {
+      // New links to distant neighbors raise the quartile although nothing queues.
+      referenceMillis = Math.max(referenceMillis, findLowerQuartile(baseMillis));
+    }
     referenceMillis = Math.min(referenceMillis, quartileMillis);
     referenceMillis += (quartileMillis - referenceMillis) / DRIFT_SAMPLE_COUNT;
     return quartileMillis - referenceMillis > CONGESTED_DELAY_MILLIS
         || 2 * backloggedCount > links.size();
+  }
+
+  private static int findLowerQuartile(int[] values) {
+    Arrays.sort(values);
+    return values[values.length / 4];
   }
 
   public boolean isCongested() {

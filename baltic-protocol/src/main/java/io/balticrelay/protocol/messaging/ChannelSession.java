@@ -118,7 +118,7 @@ final class ChannelSession implements Publisher.Host {
     return new Messaging.ChannelStatus(
         channel.getLog().getMessageCount(),
         missingFeeds.getMissingCount(),
-        channel.isCaughtUp(),
+        tracker.isReportedCaughtUp(),
         eagerPeers,
         lazyPeers);
   }
@@ -267,7 +267,7 @@ final class ChannelSession implements Publisher.Host {
         incoming.getHopCount(),
         isLive,
         peer -> peer == sender || missingFeeds.isOfferedBy(peer, end),
-        ChannelPeer::isEager);
+        tree::isPushTarget);
     holdResponder.onAppended(end);
     if (incoming.getOrigin() == IncomingRange.Origin.REPAIR && sender.isOpen()) {
       tree.onRepaired(sender);
@@ -286,7 +286,7 @@ final class ChannelSession implements Publisher.Host {
         0,
         true,
         peer -> false,
-        peer -> peer.isEager() || (holders.contains(peer) && !tree.isNearby(peer)));
+        peer -> tree.isPushTarget(peer) || (holders.contains(peer) && !tree.isNearby(peer)));
   }
 
   @Override

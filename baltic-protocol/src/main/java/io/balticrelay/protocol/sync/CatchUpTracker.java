@@ -103,6 +103,14 @@ public final class CatchUpTracker {
     }
   }
 
+  /**
+   * Returns the state that an application sees. A large announcement counts at once, whereas the
+   * channel's own state waits for the pushes that may follow it.
+   */
+  public boolean isReportedCaughtUp() {
+    return channel.isCaughtUp() && missingFeeds.getMissingCount() <= MAX_DUE_COUNT;
+  }
+
   /** Peers wait for a member that is fetching, so one that cannot write must not say that it is. */
   private SyncState getIncompleteState() {
     return channel.hasRoom() && (isFarBehind() || missingFeeds.hasBacklog())

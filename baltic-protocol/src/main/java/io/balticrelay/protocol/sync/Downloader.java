@@ -94,10 +94,9 @@ public final class Downloader {
         }
       }
     }
-    dueDownloads.sort(Downloader::comparePriority);
+    dueDownloads.sort(this::comparePriority);
     for (Download download : dueDownloads) {
-      List<ChannelPeer> peers = new ArrayList<>(download.channel().getPeers());
-      peers.sort((left, right) -> Integer.compare(getSourceCost(left), getSourceCost(right)));
+      List<ChannelPeer> peers = sortSources(download);
       while (!peers.isEmpty()) {
         peers.removeIf(peer -> !sendRequest(download, peer));
       }
@@ -108,20 +107,49 @@ public final class Downloader {
   }
 
   /**
-   * Small backlogs go first, and the others by age. Among equals the largest has the fewest sources
-   * per byte.
+   * Small backlogs go first, and the others by age. Among equals, the one that would finish last
+   * goes first.
    */
-  private static int comparePriority(Download left, Download right) {
+  private int comparePriority(Download left, Download right) {
     int order = Long.compare(getRank(left.missingFeeds()), getRank(right.missingFeeds()));
     return order != 0
         ? order
-        : Long.compare(right.missingFeeds().getDueBytes(), left.missingFeeds().getDueBytes());
+        : Double.compare(estimateFetchMillis(right), estimateFetchMillis(left));
+  }
+
+  /** Returns how long the backlog would take if its direct sources served nothing else. */
+  private double estimateFetchMillis(Download download) {
+    MissingFeeds missingFeeds = download.missingFeeds();
+    double bytesPerMilli = 1;
+    for (ChannelPeer peer : download.channel().getPeers()) {
+      if (!peer.getLink().getNeighbor().isRelayed() && missingFeeds.hasOffers(peer)) {
+        bytesPerMilli += tracker.getSource(peer.getLink()).window.getBytesPerMilli();
+      }
+    }
+    return missingFeeds.getDueBytes() / bytesPerMilli;
   }
 
   private static long getRank(MissingFeeds missingFeeds) {
     return missingFeeds.getDueBytes() <= SMALL_BACKLOG_BYTES
         ? Long.MIN_VALUE
         : missingFeeds.getDueFeeds().getNextDueSecond();
+  }
+
+  /**
+   * Returns the peers in the order in which they get requests. A large backlog goes to the one with
+   * the fewest open requests first, or else the nearest ones would take the whole device window.
+   */
+  private List<ChannelPeer> sortSources(Download download) {
+    List<ChannelPeer> peers = new ArrayList<>(download.channel().getPeers());
+    peers.sort((left, right) -> Integer.compare(getSourceCost(left), getSourceCost(right)));
+    if (download.missingFeeds().getDueBytes() > SMALL_BACKLOG_BYTES) {
+      peers.sort((left, right) -> Integer.compare(countRequests(left), countRequests(right)));
+    }
+    return peers;
+  }
+
+  private int countRequests(ChannelPeer peer) {
+    return tracker.getSource(peer.getLink()).requests.size();
   }
 
   private static int getSourceCost(ChannelPeer peer) {

@@ -52,6 +52,11 @@ final class SourceWindow {
     return (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, unscaledBytes * getScale()));
   }
 
+  /** Returns the delivery rate that the window stands for. */
+  double getBytesPerMilli() {
+    return unscaledBytes / getTargetLatencyMillis();
+  }
+
   boolean hasRoom() {
     return requestedBytes < getWindowBytes();
   }

@@ -83,6 +83,38 @@ class CatchUpTest {
   }
 
   @Test
+  void neverReportsCaughtUpWithLargeMissingCount() {
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(5_000, 1024));
+    FakeDevice laptop = laptops.get(0);
+
+    fleet.linkDevices(phone, laptop);
+    for (int step = 0; step < 500; step++) {
+      fleet.advanceTime(10);
+      Messaging.ChannelStatus status = laptop.getStatus();
+      assertThat(status.isCaughtUp() && status.missingCount() > 128).isFalse();
+    }
+
+    assertCaughtUp(laptop, phone);
+  }
+
+  @Test
+  void doesNotTakeDistantNeighborsForCongestion() {
+    storeHistory(20, 100, 1024);
+    FakeDevice source = laptops.get(0);
+    for (FakeDevice distant : fleet.addBystanders(20, DeviceClass.PHONE)) {
+      fleet.linkDevices(source, distant, 600);
+    }
+    fleet.advanceTime(5_000);
+
+    fleet.linkDevices(phone, source);
+    fleet.linkDevices(fleet.addFollower(DeviceClass.PHONE), source);
+    fleet.advanceTime(3_000);
+
+    assertCaughtUp(phone, source);
+    assertThat(source.getCounter("requests_refused")).isZero();
+  }
+
+  @Test
   void finishesWithoutWaitingForSourceThatTrickles() {
     for (int index = 0; index < 400; index++) {
       FakeFleet.storeRanges(laptops, fleet.createFeed(10, 1024));

@@ -66,11 +66,18 @@ final class FakeFleet {
   }
 
   void linkDevices(FakeDevice left, FakeDevice right) {
+    linkDevices(left, right, FakeLink.ROUND_TRIP_MILLIS);
+  }
+
+  /** Takes the {@code roundTripMillis} that the link reports, which does not delay its frames. */
+  void linkDevices(FakeDevice left, FakeDevice right, int roundTripMillis) {
     if (left == right || left.findLink(right) != null) {
       return;
     }
     FakeLink forward = new FakeLink(right, scheduler);
     FakeLink backward = new FakeLink(left, scheduler);
+    forward.roundTripMillis = roundTripMillis;
+    backward.roundTripMillis = roundTripMillis;
     forward.reverse = backward;
     backward.reverse = forward;
     left.links.add(forward);

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 /** One direction of a link with a fixed delay and rate. Frames pass through their wire format. */
 final class FakeLink implements Neighbor {
   private static final int DELAY_MILLIS = 10;
+  static final int ROUND_TRIP_MILLIS = 2 * DELAY_MILLIS;
 
   final FakeDevice target;
   FakeLink reverse;
@@ -24,7 +25,7 @@ final class FakeLink implements Neighbor {
   /** Replaces each frame before it is sent; null drops it. */
   UnaryOperator<Frame> filter = frame -> frame;
 
-  int roundTripMillis = 2 * DELAY_MILLIS;
+  int roundTripMillis = ROUND_TRIP_MILLIS;
   int bulkBytesPerMilli = 2_500;
   long queuedLiveBytes;
   final List<Frame> sentFrames = new ArrayList<>();

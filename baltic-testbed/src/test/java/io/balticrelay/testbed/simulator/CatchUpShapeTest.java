@@ -91,6 +91,28 @@ class CatchUpShapeTest {
     }
   }
 
+  /** The backlog fills three public uplinks for 5.4 s, and only one has its smaller channel. */
+  @Test
+  void fetchesChannelWithFewestSourcesFirst() {
+    Scenario scenario = new Scenario("scarce channel", 1, 30);
+    int carrier = scenario.addLaptop(NatType.PUBLIC, CREW, "common");
+    List<Integer> contacts =
+        IntStream.range(0, 2)
+            .mapToObj(index -> scenario.addLaptop(NatType.PUBLIC, "common"))
+            .toList();
+    AccessLink link = new AccessLink(100, 10, 25, 0.1);
+    int phone =
+        scenario.addDevice(DeviceClass.PHONE, NatType.SYMMETRIC, link, false, CREW, "common");
+    scenario.addHistory(CREW, List.of(carrier), 12_000);
+    scenario.addHistory("common", contacts, 12_000);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 8);
+      assertThat(getCounter(simulation, phone, "stored_messages")).isEqualTo(36_000);
+      finishCleanly(simulation);
+    }
+  }
+
   /** Three public uplinks alone would need 14 s for the backlog. */
   @Test
   void phoneBehindSymmetricNatFillsItsDownlinkFromManyPublicMembers() {
