@@ -209,6 +209,8 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
       session.openPeer(link);
     } else if (hasRoom && tryCarryChannel(recruit.channel(), Channel.Role.REPLICA)) {
       context.incrementCounter(Counter.REPLICAS_ACCEPTED);
+      // Peers count this copy from now on, so a restart must not leave its log unopened.
+      shared.carriedChannels().writeState();
       Objects.requireNonNull(sessions.get(recruit.channel())).openPeer(link);
     } else {
       shared.carriedChannels().getRetiredChannels().requestCheck(recruit.channel());

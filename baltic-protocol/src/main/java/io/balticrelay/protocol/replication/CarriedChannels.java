@@ -88,13 +88,14 @@ public final class CarriedChannels {
     isStored = false;
   }
 
-  /** Writes the set if it has changed. Returns whether the next sync makes it durable. */
+  /** Writes and syncs the set if it has changed. Returns whether the next sync makes it durable. */
   public boolean writeState() {
     if (!isStored) {
       byte[] state = encodeState();
       try {
         if (!Arrays.equals(state, storedState)) {
           context.getStore().writeState(STATE_KEY, state);
+          context.getStore().syncWrites(this::onSynced);
         }
         storedState = state;
         isStored = true;
@@ -116,6 +117,12 @@ public final class CarriedChannels {
                   id.writeTo(writer);
                   writer.writeByte(Math.max(0, Arrays.asList(STORED_ROLES).indexOf(role)));
                 }));
+  }
+
+  private void onSynced(@Nullable StoreException failure) {
+    if (failure != null) {
+      invalidateState();
+    }
   }
 
   /** Makes the next {@link #writeState} write again, after a sync has failed. */

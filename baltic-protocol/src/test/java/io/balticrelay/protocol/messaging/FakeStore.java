@@ -26,6 +26,7 @@ final class FakeStore implements MessageStore, Outbox {
   private final Scheduler scheduler;
   private final Map<ChannelId, FakeLog> logs = new HashMap<>();
   final Map<String, byte[]> states = new HashMap<>();
+  private Map<String, byte[]> syncedStates = Map.of();
   private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
   private final Map<Long, List<MemberId>> holdersByPostId = new HashMap<>();
 
@@ -60,7 +61,13 @@ final class FakeStore implements MessageStore, Outbox {
   @Override
   public void syncWrites(SyncCallback callback) {
     StoreException failure = isSyncFailing ? new StoreException("sync failed", false, null) : null;
+    syncedStates = isSyncFailing ? syncedStates : Map.copyOf(states);
     scheduler.schedule(SYNC_MILLIS, () -> callback.onResult(failure));
+  }
+
+  void dropUnsyncedStates() {
+    states.clear();
+    states.putAll(syncedStates);
   }
 
   @Override

@@ -166,6 +166,26 @@ class ReplicaTest {
     assertThat(follower.getLog().getPostIds()).containsExactly(postId);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 900, 3_000})
+  void replicaServesItsCopyAfterPowerLossAlthoughItAcknowledgedNothing(int powerLossMillis) {
+    FakeFleet.storeRanges(List.of(author), fleet.createFeed(20, 100));
+    FakeDevice replica = fleet.addDevice(DeviceClass.LAPTOP);
+    fleet.linkDevices(author, replica);
+    fleet.advanceTime(2_000);
+    author.findLink(replica).sendFrame(new RecruitFrame(CHANNEL, 2_000));
+    fleet.advanceTime(powerLossMillis);
+    author.disconnect();
+
+    replica.store.dropUnsyncedStates();
+    replica.restartProcess();
+    FakeDevice follower = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(replica, follower);
+    fleet.advanceTime(1_000);
+
+    assertThat(follower.getLog().getMessageCount()).isEqualTo(20);
+  }
+
   @Test
   void refusesToReplicateBeyondQuota() {
     FakeDevice bystander = fleet.addDevice(DeviceClass.PHONE);

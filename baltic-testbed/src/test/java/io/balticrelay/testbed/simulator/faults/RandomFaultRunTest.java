@@ -25,6 +25,7 @@ class RandomFaultRunTest {
     "17234, an author forked after damage soon after a restart",
     "42985, a forked author changed branches after damage",
     "51751, an author that restarted after damage forgot the loss and forked",
+    "127181, a replica forgot at a kill that it carried the channel",
     "33440, injected damage and an emptied disk destroyed both copies of a history",
     "39075, an offline contact kept relaying",
     "24611, a route in pieces of under 30 s did not postpone the catch-up deadline",
