@@ -135,3 +135,15 @@ The model that ran the audit read this change, which the author of the other rea
 `losesOnlyDamagedPost` required unsynced posts to survive behind a gap, which contradicts promise 3. It now syncs first,
 is as strict for confirmed posts, and also flips the marker's bytes. `syncsPostsThatWereUnsyncedAtCrash` reads the size
 before the sync, which is equivalent. One condition, met: read the loop's bound once, so that a cut file cannot end it early.
+
+## The audit's exemptions by time of damage, its recorder, and segmentation offload (fb99189): accepted
+
+Read, not run.
+
+- **Exemptions for a damaged log.** They ended with the disk generation, which a cut index increments, so they missed the
+  documented error. They now start at the damage, stay limited to one node and channel, and are counted. They are also
+  narrower: the code must be `damaged`, a partial body is checked, and the larger of the two counts is still expected.
+- **A writer thread in the recorder.** No check changes. Condition: a failure of that thread must fail the run, because a
+  truncated record can pass.
+- **No segmentation offload in `policed_downlink`.** A real policer sees single datagrams, not loopback's aggregates of
+  26 KB. The limit and the workload are unchanged, and the case still fails at times.

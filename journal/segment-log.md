@@ -46,6 +46,10 @@ served. The search itself then found nothing (one minute each, format 1): 14,816
 outboxes; 3.6 million frames for the codec, 2.3 million for a linked node (three minutes), and 39,710 invites. A
 second search on format 2 found nothing either: about 24,000 inputs for each file, and 2.5 million frames.
 
+Those seeds were only the frames that two linked nodes exchange. With one frame of each of the 33 types, Jazzer found in
+20 s that a head with sequence number 0 made the receiver send a malformed request. The decoder now refuses such a head,
+and 1.1 million further inputs found nothing.
+
 I also filled a real 8 MiB file system under one of four node processes, once. Its own post got 507, and it acknowledged
 no other. After space was freed, posts were saved again and it had every message, without a restart.
 

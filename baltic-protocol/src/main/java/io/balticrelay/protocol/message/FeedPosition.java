@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.message;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 
@@ -10,7 +11,12 @@ import io.balticrelay.protocol.wire.WireWriter;
  */
 public record FeedPosition(MemberId author, long sequence, int shortHash) {
   public static FeedPosition readFrom(WireReader reader) {
-    return new FeedPosition(MemberId.readFrom(reader), reader.readVarint(), reader.readInt());
+    FeedPosition position =
+        new FeedPosition(MemberId.readFrom(reader), reader.readVarint(), reader.readInt());
+    if (position.sequence == 0) {
+      throw new MalformedDataException("sequence must be positive, got 0");
+    }
+    return position;
   }
 
   public void writeTo(WireWriter writer) {

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.balticrelay.protocol.FrameCodec;
+import io.balticrelay.protocol.broadcast.IHaveFrame;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.membership.ControlFrames;
 import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.MalformedDataException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -22,8 +27,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Fuzzes what peers and users can send. With JAZZER_FUZZ=1, a test searches for new inputs. */
 class PeerInputFuzzTest {
-  static Stream<byte[]> createFrames() {
-    return addMutations(new LinkedPair().local.receivedFrames);
+  static Stream<byte[]> createFrames() throws IOException {
+    List<byte[]> frames = new ArrayList<>(new LinkedPair().local.receivedFrames);
+    for (byte[] bytes : ReleasedFramesTest.readFrames().values()) {
+      if (bytes[0] >= ControlFrames.TYPE_LIMIT) {
+        // A node ignores the frames of a channel that it does not carry.
+        ByteBuffer.wrap(bytes).putLong(1, FakeFleet.CHANNEL.value());
+      }
+      frames.add(bytes);
+    }
+    return addMutations(frames);
   }
 
   static Stream<byte[]> createInvites() {
@@ -40,6 +53,13 @@ class PeerInputFuzzTest {
   void pairExchangesMessages() {
     Messaging messaging = new LinkedPair().local.node.getMessaging();
     assertThat(messaging.getChannelStatus(FakeFleet.CHANNEL).messageCount()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesHeadWithSequenceZero() {
+    FeedPosition head = new FeedPosition(new MemberId(1), 0, 0);
+    Frame frame = new IHaveFrame(FakeFleet.CHANNEL, List.of(head), 0);
+    assertThat(decodeFrame(LinkedPair.encodeFrame(frame))).isNull();
   }
 
   @MethodSource("createFrames")
