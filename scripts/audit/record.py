@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import json
 import queue
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -16,10 +16,9 @@ class Recorder:
     """One thread writes the file. With a lock for all clients, busy cores limited the readers to 2,000 events/s."""
 
     def __init__(self, path: Path) -> None:
-        self._events: queue.SimpleQueue[Event | None] = queue.SimpleQueue()
+        self._lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         self._start_time = time.monotonic()
-        self._writer = threading.Thread(target=self._write_events, args=(path,), daemon=True)
-        self._writer.start()
+        self._writer = ThreadPoolExecutor(1).submit(self._write_lines, path)
 
     def get_time(self) -> float:
         return round(time.monotonic() - self._start_time, 4)
@@ -28,16 +27,17 @@ class Recorder:
         time.sleep(max(0.0, target_time - self.get_time()))
 
     def add_event(self, kind: str, **fields: Any) -> None:
-        self._events.put({"kind": kind, "time": self.get_time(), **fields})
+        self._lines.put(json.dumps({"kind": kind, "time": self.get_time(), **fields}))
 
     def close(self) -> None:
-        self._events.put(None)
-        self._writer.join()
+        """Raises the exception of a failed write."""
+        self._lines.put(None)
+        self._writer.result()
 
-    def _write_events(self, path: Path) -> None:
+    def _write_lines(self, path: Path) -> None:
         with path.open("w", encoding="utf-8") as file:
-            while event := self._events.get():
-                print(json.dumps(event), file=file)
+            while line := self._lines.get():
+                print(line, file=file)
 
 
 def read_record(path: Path) -> list[Event]:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager
 
 from ..network import disable_segmentation_offload, limit_downlink, read_loopback_bytes, shape_downlink
-from .fleet import CATCH_UP_LIMIT_S, LINK_LIMIT_S, Fleet, require_condition, wait_until
+from .fleet import CATCH_UP_LIMIT_S, CHANNEL, LINK_LIMIT_S, Fleet, require_condition, wait_until
 
 # Long enough for several rounds of requests to holders.
 UNSAVED_OBSERVATION_S = 10
@@ -15,6 +15,7 @@ DOWNLINK_KIB_S = 500
 # Promise 2 applies up to 80%.
 DOWNLINK_SHARE = 0.75
 POST_SIZE = 8000
+MAX_CHANNEL_COUNT = 512
 # A lease ends 5 s after a kill, and a carrier then recruits another replica.
 REPLACEMENT_DELAY_S = 30
 
@@ -127,3 +128,58 @@ def check_key_reuse_after_store_loss(fleet: Fleet) -> str:
     result = fleet.try_post(author, 1000, key="retried")
     require_condition(result["status"] == 422, f"a known key with another payload gave {result}")
     return "both payloads were delivered"
+
+
+def check_only_holder_with_full_disk(fleet: Fleet) -> str:
+    """A replica that starts on a full disk still supplies its messages."""
+    contact, holder, other_holder = fleet.add_laptops(3, follows=False)
+    author = fleet.add_node("phone")
+    fleet.save_posts(author, 50)
+    for node in fleet.nodes:
+        node.kill_process()
+    for node in (contact, other_holder, author):
+        node.delete_store()
+        node.restart_process()
+    with holder.fill_disk():
+        holder.restart_process()
+        return f"complete in {fleet.wait_until_complete([author]):.1f} s"
+
+
+def check_unfollow_with_unsaved_posts(fleet: Fleet) -> str:
+    """Posts made offline are still saved after an unfollow and a kill, or after an edit of identity/channels."""
+    nodes = fleet.add_laptops(4)
+    api_author, file_author = phones = [fleet.add_node("phone") for _ in range(2)]
+    for phone in phones:
+        phone.restart_process(offline=True)
+        for _ in range(10):
+            fleet.store_post(phone)
+    api_author.unfollow_channel(CHANNEL)
+    file_author.stop_process()
+    (file_author.data_directory / "identity" / "channels").write_text("")
+    for phone in phones:
+        phone.restart_process()
+    return f"complete in {fleet.wait_until_complete(nodes):.1f} s"
+
+
+def check_channel_limit(fleet: Fleet) -> str:
+    """A phone follows 512 channels, and no more. With an empty disk it gets its saved post of each back in 60 s."""
+    laptops = fleet.add_laptops(3, follows=False)
+    phone = fleet.add_node("phone", follows=False)
+    paths = [f"/v1/channels/channel-{index}" for index in range(MAX_CHANNEL_COUNT)]
+    for node in (*laptops, phone):
+        for path in paths:
+            require_condition(node.send_request("PUT", path)["status"] == 200, f"PUT {path} failed")
+    require_condition(phone.send_request("PUT", "/v1/channels/extra")["status"] == 409, "channel 513 was accepted")
+    for path in paths:
+        phone.send_request("POST", f"{path}/messages?wait=stored", b"post")
+
+    def is_complete() -> bool:
+        channels = phone.get_status()["channels"].values()
+        return [(c["messageCount"], c["unsavedCount"], c["caughtUp"]) for c in channels] == [(1, 0, True)] * len(paths)
+
+    save_s = wait_until(is_complete, CATCH_UP_LIMIT_S, "every post is saved")
+    phone.kill_process()
+    phone.delete_store()
+    phone.restart_process()
+    catch_up_s = wait_until(is_complete, CATCH_UP_LIMIT_S, "every channel is complete")
+    return f"saved in {save_s:.1f} s, complete in {catch_up_s:.1f} s"

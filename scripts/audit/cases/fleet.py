@@ -147,14 +147,20 @@ class Fleet:
         self._recorder = Recorder(output_directory / "record.jsonl")
 
     def close(self) -> None:
-        for node in self.nodes:
-            node.kill_process()
-            node.unmount_disk()
-        self._recorder.close()
+        with contextlib.closing(self._recorder):
+            for node in self.nodes:
+                node.kill_process()
+            for node in self.nodes:
+                node.unmount_disk()
 
     def record_statuses(self) -> None:
         for node in self.nodes:
             self._recorder.add_event("status", node=node.index, body=node.get_status())
+
+    def get_library_directory(self) -> Path:
+        """The launcher is in a checkout, or in bin/ of a release."""
+        checkout_directory = self._launcher.parent / "baltic-cli" / "target" / "baltic" / "lib"
+        return checkout_directory if checkout_directory.exists() else self._launcher.parent.parent / "lib"
 
     def run_command(self, *arguments: str | Path, check: bool = True) -> subprocess.CompletedProcess[str]:
         return subprocess.run([self._launcher, *arguments], check=check, capture_output=True, text=True, timeout=120)
