@@ -90,6 +90,16 @@
                     <exclude>io/balticrelay/cli/packaging/**</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <!-- Only Ed25519 is used, and each start reads the jar's whole directory. -->
+                  <artifact>org.bouncycastle:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/services/**</exclude>
+                    <exclude>org/bouncycastle/jcajce/**</exclude>
+                    <exclude>org/bouncycastle/jce/**</exclude>
+                    <exclude>org/bouncycastle/pqc/**</exclude>
+                  </excludes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

@@ -44,6 +44,8 @@ final class DeviceClient {
   /** Starts the node, on {@code runtime} or else on threads of its own. */
   DeviceClient(Command.Start start, @Nullable NodeRuntime runtime, DeviceReporter reporter)
       throws IOException {
+    // First, as in `node run`, because the builder starts loading the libraries.
+    NodeBuilder builder = BalticNode.builder(start.dataDirectory());
     this.reporter = reporter;
     InetSocketAddress address = start.ports().firstAddress();
     firewall =
@@ -58,19 +60,17 @@ final class DeviceClient {
     sampler = new NodeSampler(firewall, reporter);
     MemberId self = DeviceIdentity.loadIdentity(start.dataDirectory()).getMemberId();
     LongConsumer ticketGate = firewall.requireTickets();
-    NodeBuilder builder =
-        BalticNode.builder(start.dataDirectory())
-            .setListenAddress(address)
-            .setReachability(
-                start.natType() == NatType.PUBLIC ? Reachability.PUBLIC : Reachability.FIREWALLED)
-            .setOffline(true)
-            .setPacketHandler(firewall.createHandler())
-            .setTransportDecorator(
-                transport ->
-                    sampler.attachAuditor(
-                        new TicketAuditor(
-                            transport, self, reporter::reportUnticketedLink, ticketGate)))
-            .addListener(new EventReporter(reporter));
+    builder
+        .setListenAddress(address)
+        .setReachability(
+            start.natType() == NatType.PUBLIC ? Reachability.PUBLIC : Reachability.FIREWALLED)
+        .setOffline(true)
+        .setPacketHandler(firewall.createHandler())
+        .setTransportDecorator(
+            transport ->
+                sampler.attachAuditor(
+                    new TicketAuditor(transport, self, reporter::reportUnticketedLink, ticketGate)))
+        .addListener(new EventReporter(reporter));
     start.contacts().forEach(builder::addContact);
     for (Command.Follow follow : start.channels()) {
       builder.addChannel(follow.name());
