@@ -96,7 +96,12 @@ public final class Broadcaster {
 
   public void flushAnnouncements() {
     if (!unannouncedHeads.isEmpty()) {
-      channel.getPeers().forEach(this::flushAnnouncements);
+      for (ChannelPeer peer : channel.getPeers()) {
+        // A congested hub gets its announcements with the statuses, in fewer and shorter batches.
+        if (!peer.getLink().isCongestedHub()) {
+          flushAnnouncements(peer);
+        }
+      }
     }
   }
 

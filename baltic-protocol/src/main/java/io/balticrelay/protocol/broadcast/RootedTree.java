@@ -221,6 +221,7 @@ final class RootedTree implements TreePolicy {
       RouteFrame route = edge.route;
       if (route == null
           || nowMillis < edge.retryMillis
+          || edge.peer.getLink().getNeighbor().isDormant()
           || route.path().size() >= RouteFrame.MAX_PATH_LENGTH
           || !lengthBound.isAcceptable(route, nowMillis)
           || route.path().contains(shortId)) {

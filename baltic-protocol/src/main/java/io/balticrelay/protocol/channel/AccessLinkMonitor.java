@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.channel;
 
+import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,7 +28,6 @@ public final class AccessLinkMonitor {
   /** About 32 KB/s. With few channels, less live traffic than that does not explain the delay. */
   private static final int SATURATING_SURPLUS_BYTES = 128 * 1024;
 
-  private static final int MANY_CHANNEL_COUNT = 8;
   private static final int MIN_LOST_LINK_COUNT = 8;
   private static final int RECOVERY_MILLIS = 20_000;
 
@@ -51,7 +51,7 @@ public final class AccessLinkMonitor {
   /** Called once a second, with the messages that are announced and missing in all channels. */
   public void sampleLinks(
       Collection<Link> links, int channelCount, long missingCount, long nowMillis) {
-    hasManyChannels = channelCount >= MANY_CHANNEL_COUNT;
+    hasManyChannels = channelCount >= PeerDescriptor.HUB_CHANNEL_COUNT;
     consecutiveCount = isQueueing(links) ? consecutiveCount + 1 : 0;
     lastSampleMillis = nowMillis;
     if (isCongested()) {
@@ -63,9 +63,10 @@ public final class AccessLinkMonitor {
         hasManyChannels
             ? liveSurplusBytes > 0
             : isBehind && liveSurplusBytes > SATURATING_SURPLUS_BYTES;
-    // When most packets are lost, no round trip is measured, and links expire instead.
+    // When most packets are lost, no round trip is measured, and links fall silent instead.
+    long healthyCount = links.stream().filter(link -> !link.getNeighbor().isCongested()).count();
     boolean isLosingLinks =
-        hasManyChannels && usualLinkCount - links.size() > MIN_LOST_LINK_COUNT + usualLinkCount / 8;
+        hasManyChannels && usualLinkCount - healthyCount > MIN_LOST_LINK_COUNT + usualLinkCount / 8;
     usualLinkCount += (links.size() - usualLinkCount) / 4;
     if ((isSaturated() && isBehind)
         || ((consecutiveCount >= SATURATION_SAMPLE_COUNT || isLosingLinks) && isCausedByPushes)) {

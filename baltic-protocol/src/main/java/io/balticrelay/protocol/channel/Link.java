@@ -56,6 +56,11 @@ public final class Link {
     return supplier.isPublic() && !client.isSymmetric();
   }
 
+  /** Returns whether the neighbor is a hub that is congested or unresponsive. */
+  public boolean isCongestedHub() {
+    return neighbor.getDescriptor().isHub() && neighbor.isCongested();
+  }
+
   public void sendFrame(Frame frame) {
     neighbor.sendFrame(frame);
   }

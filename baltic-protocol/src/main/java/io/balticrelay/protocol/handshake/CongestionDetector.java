@@ -36,11 +36,16 @@ final class CongestionDetector {
     }
     int minCount = isCongested() ? MIN_RENEWAL_COUNT : MIN_RESUMED_COUNT;
     if (++resumedCount >= Math.max(minCount, connectionCount / RESUMED_SHARE_DIVISOR)) {
-      if (!isCongested()) {
-        self.incrementCounter(MembershipCounter.CONGESTION_PERIODS);
-      }
-      congestedUntilMillis = nowMillis + HOLD_MILLIS;
+      recordCongestion();
     }
+  }
+
+  /** Starts or prolongs a period of congestion. */
+  void recordCongestion() {
+    if (!isCongested()) {
+      self.incrementCounter(MembershipCounter.CONGESTION_PERIODS);
+    }
+    congestedUntilMillis = self.getTimeMillis() + HOLD_MILLIS;
   }
 
   boolean isCongested() {

@@ -94,6 +94,8 @@ public final class Offerer {
       return;
     }
     existing.sendFrame(new LinkOpen(answer.nonce()));
+    // If that frame is held up, the heartbeats of the peer's auxiliary connection renew the lease.
+    existing.awaitConfirmation(self.getTimeMillis() + Offer.MAX_TIMEOUT_MILLIS);
     pending.promoteSession(handshake, existing);
   }
 

@@ -44,6 +44,7 @@ public final class Session {
   private @Nullable PeerDescriptor descriptor;
   private long receiveMillis;
   private long expiryMillis;
+  private long confirmationDeadlineMillis = Long.MAX_VALUE;
   private @Nullable InetSocketAddress observedAddress;
   private @Nullable InetSocketAddress reportedAddress;
   private boolean isPeerCongested;
@@ -190,6 +191,20 @@ public final class Session {
 
   public long getExpiryMillis() {
     return expiryMillis;
+  }
+
+  /** Returns when the link ends unless the peer has confirmed it. */
+  long getConfirmationDeadlineMillis() {
+    return confirmationDeadlineMillis;
+  }
+
+  void awaitConfirmation(long deadlineMillis) {
+    confirmationDeadlineMillis = deadlineMillis;
+  }
+
+  /** Records that the peer has sent its view, as it does on every new link and nowhere else. */
+  public void confirmLink() {
+    confirmationDeadlineMillis = Long.MAX_VALUE;
   }
 
   public boolean isClosed() {

@@ -32,6 +32,12 @@ public final class SessionTable {
   /** The lease while either end is congested: a new link would cost it more than waiting does. */
   private static final int CONGESTED_LEASE_MILLIS = 12_000;
 
+  /**
+   * The lease of a hub's links. When its access link collapses, retransmissions back off for this
+   * long, and its neighbors cannot be told in time.
+   */
+  private static final int HUB_LEASE_MILLIS = 20_000;
+
   private static final int MAX_LEASE_EXTENSION_MILLIS = 4000;
   private static final int MAX_CONTROL_QUEUE_BYTES = 1 << 20;
   private static final int INITIATOR_IDLE_MILLIS = 1500;
@@ -151,15 +157,54 @@ public final class SessionTable {
     session.setReceiveMillis(self.getTimeMillis());
   }
 
+  /** Records that the data plane has found the access link overloaded. */
+  public void recordCongestion() {
+    congestion.recordCongestion();
+  }
+
   /** Returns whether this member's own access link has lately been overloaded. */
   public boolean isCongested() {
     return congestion.isCongested();
   }
 
+  /** Returns whether this member is a hub and is congested. */
+  public boolean isCongestedHub() {
+    return isCongested() && self.getDescriptor().isHub();
+  }
+
+  /** Returns whether {@code session} stays open only because of the long lease of a hub's links. */
+  public boolean isDormant(Session session) {
+    return getSilenceMillis(session) > getOrdinaryLeaseMillis(session) && isHubLink(session);
+  }
+
   /** Returns whether {@code session} has no overdue heartbeat. */
   public boolean isResponsive(Session session) {
-    return Math.min(self.getTimeMillis(), tickDueMillis) - session.getReceiveMillis()
-        < RESPONSIVE_MILLIS;
+    return getSilenceMillis(session) < RESPONSIVE_MILLIS;
+  }
+
+  private long getSilenceMillis(Session session) {
+    return Math.min(self.getTimeMillis(), tickDueMillis) - session.getReceiveMillis();
+  }
+
+  /** Returns whether {@code session} counts towards a target of links, or needs a replacement. */
+  public boolean isDependable(Session session) {
+    // A congested peer may itself be cut off.
+    return !session.isPeerCongested()
+        && (isCongested() ? !isDormant(session) : isResponsive(session));
+  }
+
+  private boolean isHubLink(Session session) {
+    PeerDescriptor peer = session.getDescriptor();
+    return session.getRole() == Session.Role.LINK
+        && (self.getDescriptor().isHub() || (peer != null && peer.isHub()));
+  }
+
+  private int getLeaseMillis(Session session) {
+    return isHubLink(session) ? HUB_LEASE_MILLIS : getOrdinaryLeaseMillis(session);
+  }
+
+  private int getOrdinaryLeaseMillis(Session session) {
+    return isCongested() || session.isPeerCongested() ? CONGESTED_LEASE_MILLIS : LEASE_MILLIS;
   }
 
   /**
@@ -175,15 +220,11 @@ public final class SessionTable {
       if (stallMillis < LEASE_MILLIS) {
         session.setReceiveMillis(Math.min(nowMillis, session.getReceiveMillis() + stallMillis));
       }
-      long overdueMillis =
-          nowMillis
-              - session.getReceiveMillis()
-              - (isCongested() || session.isPeerCongested()
-                  ? CONGESTED_LEASE_MILLIS
-                  : LEASE_MILLIS);
+      long overdueMillis = nowMillis - session.getReceiveMillis() - getLeaseMillis(session);
       if ((overdueMillis > 0
               && overdueMillis
                   > Math.min(MAX_LEASE_EXTENSION_MILLIS, connection.getRoundTripMillis()))
+          || nowMillis > session.getConfirmationDeadlineMillis()
           || connection.getQueuedBytes(Lane.CONTROL) > MAX_CONTROL_QUEUE_BYTES) {
         self.incrementCounter(MembershipCounter.LEASES_EXPIRED);
         closeSession(session);

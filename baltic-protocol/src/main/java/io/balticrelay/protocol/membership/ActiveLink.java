@@ -81,6 +81,11 @@ final class ActiveLink implements Neighbor {
   }
 
   @Override
+  public boolean isDormant() {
+    return sessions.isDormant(session);
+  }
+
+  @Override
   public boolean isRelayed() {
     return session.isRelayed();
   }

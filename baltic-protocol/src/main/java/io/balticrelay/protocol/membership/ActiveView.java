@@ -67,13 +67,19 @@ final class ActiveView {
     return links.get(peer);
   }
 
+  /** Returns whether {@code peer} has a link. A dormant one may be replaced, and does not count. */
+  boolean isLinked(MemberId peer) {
+    ActiveLink link = links.get(peer);
+    return link != null && !link.isDormant();
+  }
+
   boolean isEmpty() {
     return links.isEmpty();
   }
 
   boolean hasLink(ChannelId scope) {
     for (ActiveLink link : links.values()) {
-      if (Scopes.includesPeer(link.getDescriptor(), scope)) {
+      if (Scopes.includesPeer(link.getDescriptor(), scope) && !link.isDormant()) {
         return true;
       }
     }
@@ -235,7 +241,7 @@ final class ActiveView {
     Map<ChannelId, Integer> linkCounts = new HashMap<>();
     for (ActiveLink link : candidates) {
       Scopes.getSharedChannels(own, link.getDescriptor())
-          .forEach(channel -> linkCounts.merge(channel, 1, Integer::sum));
+          .forEach(channel -> linkCounts.merge(channel, getWeight(link), Integer::sum));
     }
     candidates.sort(
         Comparator.comparingInt(
@@ -251,13 +257,20 @@ final class ActiveView {
           && link.pinnedUntilMillis <= self.getTimeMillis()
           && shared.stream()
               .allMatch(
-                  channel -> linkCounts.getOrDefault(channel, 0) > LinkTargets.MINIMUM_TARGET)) {
+                  channel ->
+                      linkCounts.getOrDefault(channel, 0) - getWeight(link)
+                          >= LinkTargets.MINIMUM_TARGET)) {
         excessCount--;
-        shared.forEach(channel -> linkCounts.merge(channel, -1, Integer::sum));
+        shared.forEach(channel -> linkCounts.merge(channel, -getWeight(link), Integer::sum));
         self.incrementCounter(MembershipCounter.LINKS_RELEASED);
         disconnectPeer(link, self.addJitter(FULL_RETRY_MILLIS));
       }
     }
+  }
+
+  /** Returns what {@code link} counts towards a channel's minimum. */
+  private int getWeight(ActiveLink link) {
+    return sessions.isDependable(link.session) ? 1 : 0;
   }
 
   /** Returns whether the link is not pinned, and its peer has two others in every shared scope. */

@@ -51,7 +51,10 @@ final class CarrierDialer {
         (sessions.isCongested() ? CONGESTED_CARRIER_DIAL_COUNT : MAX_CARRIER_DIAL_COUNT)
             - dialer.countRecentDials();
     int startedCount =
-        dialer.dialFirst(entries, Math.min(limit - dialCount, freeCount), Join.Purpose.ENTER);
+        dialer.dialFirst(
+            entries,
+            Math.min(limit - dialCount, freeCount),
+            sessions.isCongestedHub() ? Join.Purpose.LINK : Join.Purpose.ENTER);
     // A dial that only waits for its turn counts too, so that no relayed link is opened instead.
     return dialCount + Math.max(startedCount, Math.min(limit - dialCount, entries.size()));
   }

@@ -39,14 +39,21 @@ final class ChannelSearch {
   private final LocalMember self;
   private final ActiveView activeView;
   private final Walker walker;
+  private final ContactDialer dialer;
   private final LeaderElection election;
   private final Rendezvous rendezvous;
   private final Map<ChannelId, Progress> progressByChannel = new HashMap<>();
 
-  ChannelSearch(LocalMember self, ActiveView activeView, Walker walker, LeaderElection election) {
+  ChannelSearch(
+      LocalMember self,
+      ActiveView activeView,
+      Walker walker,
+      ContactDialer dialer,
+      LeaderElection election) {
     this.self = self;
     this.activeView = activeView;
     this.walker = walker;
+    this.dialer = dialer;
     this.election = election;
     this.rendezvous = new Rendezvous(self, activeView, election);
   }
@@ -112,8 +119,9 @@ final class ChannelSearch {
 
   private boolean isLinkExpected(ChannelId channel) {
     return LinkTargets.Coverage.countLinks(self.getDescriptor(), channel, walker.getExpectedPeers())
-            .totalCount()
-        > 0;
+                .totalCount()
+            > 0
+        || (self.getDescriptor().isSymmetric() && dialer.countCarrierDials(channel) > 0);
   }
 
   private void sendSearch(ChannelId channel, Search.Purpose purpose) {

@@ -77,7 +77,10 @@ final class ContactService {
       session.keepOpenUntil(self.getTimeMillis() + MAX_STANDBY_MILLIS);
     }
     session.sendFrame(
-        new JoinReply(0, selectCandidates(joiner), directory.selectFor(joiner, join.purpose())));
+        join.purpose() == Join.Purpose.LINK
+            ? new JoinReply(0, List.of(), List.of())
+            : new JoinReply(
+                0, selectCandidates(joiner), directory.selectFor(joiner, join.purpose())));
   }
 
   /**

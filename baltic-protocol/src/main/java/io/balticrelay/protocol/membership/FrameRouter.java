@@ -172,6 +172,7 @@ final class FrameRouter implements Transport.Listener {
 
   private void routeLinkFrame(Session session, Frame frame) {
     if (frame instanceof ViewUpdate update) {
+      session.confirmLink();
       session.updateView(update.added(), update.removed());
       parts.maintenance.onCandidatesChanged();
     } else if (frame instanceof Disconnect disconnect) {

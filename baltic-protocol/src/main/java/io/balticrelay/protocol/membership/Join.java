@@ -21,7 +21,9 @@ record Join(Purpose purpose, int seniority) implements ControlFrame {
     /** It is a laptop that stays connected for a while, so that the contact can broker it. */
     STANDBY,
     /** It compares leaders, to detect islands, and refreshes its contacts. */
-    PROBE
+    PROBE,
+    /** It is congested, and needs a link to this contact but no proposals. */
+    LINK
   }
 
   static Join readFrom(WireReader reader) {

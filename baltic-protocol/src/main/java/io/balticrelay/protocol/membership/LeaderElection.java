@@ -28,6 +28,9 @@ final class LeaderElection {
    */
   private static final int CONFIRMED_TIMEOUT_MILLIS = SessionTable.HEARTBEAT_MILLIS + 500;
 
+  /** A congested hub receives counters late, and would start a merge in each of its channels. */
+  private static final int CONGESTED_TIMEOUT_MILLIS = 15_000;
+
   private static final int MAX_EXPIRED_COUNT = 8;
   private static final int RANK_CLASS_SHIFT = 28;
 
@@ -52,10 +55,12 @@ final class LeaderElection {
   }
 
   private final LocalMember self;
+  private final SessionTable sessions;
   private final Consumer<ChannelId> changeListener;
   private final Map<ChannelId, State> states = new LinkedHashMap<>();
 
-  LeaderElection(LocalMember self, Consumer<ChannelId> changeListener) {
+  LeaderElection(LocalMember self, SessionTable sessions, Consumer<ChannelId> changeListener) {
+    this.sessions = sessions;
     this.self = self;
     this.changeListener = changeListener;
     onDescriptorChanged();
@@ -88,6 +93,7 @@ final class LeaderElection {
 
   /** Advances this member's counters, and replaces the leaders that have fallen silent. */
   void onTick(long stallMillis) {
+    int timeoutMillis = sessions.isCongestedHub() ? CONGESTED_TIMEOUT_MILLIS : TIMEOUT_MILLIS;
     long nowMillis = self.getTimeMillis();
     for (State state : new ArrayList<>(states.values())) {
       Beacon own = state.own;
@@ -95,7 +101,7 @@ final class LeaderElection {
       state.advanceMillis += stallMillis < TIMEOUT_MILLIS ? stallMillis : 0;
       if (state.isLeader()) {
         state.current = state.own;
-      } else if (nowMillis - state.advanceMillis > TIMEOUT_MILLIS) {
+      } else if (nowMillis - state.advanceMillis > timeoutMillis) {
         expireLeader(state);
       }
     }
@@ -115,6 +121,7 @@ final class LeaderElection {
       return;
     }
     if (!state.isLeader()
+        && !sessions.isCongestedHub()
         && beacon.comparePrecedence(state.current) > 0
         && self.getTimeMillis() - state.advanceMillis > CONFIRMED_TIMEOUT_MILLIS) {
       expireLeader(state);

@@ -59,6 +59,7 @@ final class LinkPlanner {
   private final PassiveView passiveView;
   private final Walker walker;
   private final CarrierDialer dialer;
+  private final RepairPacer pacer;
   private final Map<ChannelId, Deficit> deficits = new HashMap<>();
   private final Map<ChannelId, Request> requests = new HashMap<>();
   private final Map<ChannelId, Long> sourceRequestExpiryMillis = new HashMap<>();
@@ -76,6 +77,7 @@ final class LinkPlanner {
     this.passiveView = passiveView;
     this.walker = walker;
     this.dialer = dialer;
+    this.pacer = new RepairPacer(self, sessions, activeView);
   }
 
   /** Raises the target of {@code channel} to one above its present links, for a few seconds. */
@@ -106,6 +108,9 @@ final class LinkPlanner {
     peers.addAll(walker.getExpectedPeers());
     boolean isWaiting = false;
     List<ChannelId> scopes = Scopes.listScopes(self.getDescriptor());
+    if (sessions.isCongestedHub()) {
+      pacer.advanceTurn(peers);
+    }
     if (sessions.isCongested()) {
       // Attempts are scarce, so the channels without any link get them first.
       scopes.sort(
@@ -121,8 +126,7 @@ final class LinkPlanner {
   /** Returns whether the scope is still waiting for preferred peers. */
   private boolean fillScope(ChannelId scope, List<PeerDescriptor> peers) {
     PeerDescriptor own = self.getDescriptor();
-    int target =
-        sessions.isCongested() ? LinkTargets.MINIMUM_TARGET : LinkTargets.getTarget(own, scope);
+    int target = getTarget(scope);
     LinkTargets.Coverage coverage = LinkTargets.Coverage.countLinks(own, scope, peers);
     if (!sessions.isCongested()
         && self.getTimeMillis() < sourceRequestExpiryMillis.getOrDefault(scope, 0L)) {
@@ -152,7 +156,8 @@ final class LinkPlanner {
             .selectLinks(
                 link ->
                     Scopes.includesPeer(link.getDescriptor(), scope)
-                        && !link.session.isPeerCongested())
+                        && !link.session.isPeerCongested()
+                        && !link.isDormant())
             .isEmpty();
     List<Route> candidates = findCandidates(scope);
     // The public carriers of a busy channel are shared by all its members behind symmetric NATs, so
@@ -173,7 +178,10 @@ final class LinkPlanner {
                   totalCount < totalTarget || (own.isLaptop() && coverage.backboneCount() < target);
               case PHONE -> totalCount < totalTarget;
               case RELAYED_LAPTOP, RELAYED_PHONE ->
-                  totalCount < Math.max(LinkTargets.MINIMUM_TARGET, getRequestedCount(scope));
+                  totalCount
+                      < Math.min(
+                          totalTarget,
+                          Math.max(LinkTargets.MINIMUM_TARGET, getRequestedCount(scope)));
             };
         if (!isUseful || (tier != Tier.PREFERRED && isWaiting && totalCount > 0 && !prefersRelay)) {
           break;
@@ -205,6 +213,15 @@ final class LinkPlanner {
     return isWaiting || dialCount > 0;
   }
 
+  private int getTarget(ChannelId scope) {
+    if (sessions.isCongestedHub()) {
+      return pacer.getTarget(scope);
+    }
+    return sessions.isCongested()
+        ? LinkTargets.MINIMUM_TARGET
+        : LinkTargets.getTarget(self.getDescriptor(), scope);
+  }
+
   private boolean startLink(Route route, boolean isHighPriority) {
     if (!isHighPriority && activeView.countFreeSlots(route.member()) <= 0) {
       return false;
@@ -219,7 +236,9 @@ final class LinkPlanner {
 
   private int getRequestedCount(ChannelId scope) {
     Request request = requests.get(scope);
-    return request == null || request.expiryMillis() < self.getTimeMillis()
+    return request == null
+            || sessions.isCongestedHub()
+            || request.expiryMillis() < self.getTimeMillis()
         ? 0
         : request.linkCount();
   }
@@ -275,7 +294,7 @@ final class LinkPlanner {
 
   private boolean isCandidate(PeerDescriptor member, ChannelId scope) {
     return Scopes.includesPeer(member, scope)
-        && activeView.findLink(member.id()) == null
+        && !activeView.isLinked(member.id())
         && !member.id().equals(self.getId());
   }
 
@@ -315,9 +334,7 @@ final class LinkPlanner {
   private List<PeerDescriptor> getLinkedPeers() {
     List<PeerDescriptor> peers = new ArrayList<>();
     for (ActiveLink link : activeView.getLinks()) {
-      // A congested peer may itself be cut off, so it does not count towards a target.
-      if ((sessions.isResponsive(link.session) || sessions.isCongested())
-          && !link.session.isPeerCongested()) {
+      if (sessions.isDependable(link.session)) {
         peers.add(link.getDescriptor());
       }
     }

@@ -119,6 +119,11 @@ final class Maintenance {
     if (parts.linkEvents.getState() == Membership.State.OFFLINE) {
       return;
     }
+    if (parts.natDiscovery.isAwaitingSecondObserver() && parts.dialer.countRecentDials() > 0) {
+      // Behind a symmetric NAT, every direct offer would make its target punch in vain.
+      scheduleMaintenance(FOLLOW_UP_MILLIS);
+      return;
+    }
     boolean isFilling = parts.planner.fillView();
     boolean isEntering =
         parts.entryDialer.enterIfIsolated(!parts.walker.getExpectedPeers().isEmpty());

@@ -87,8 +87,8 @@ final class MembershipParts {
             walker,
             new CarrierDialer(self, sessions, directory, dialer));
     randomWalks = new RandomWalks(self, activeView, passiveView, walker, dialer, natDiscovery);
-    election = new LeaderElection(self, this::onLeaderChanged);
-    search = new ChannelSearch(self, activeView, walker, election);
+    election = new LeaderElection(self, sessions, this::onLeaderChanged);
+    search = new ChannelSearch(self, activeView, walker, dialer, election);
   }
 
   private void onLeaderChanged(ChannelId scope) {

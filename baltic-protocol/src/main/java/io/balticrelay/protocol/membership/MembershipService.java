@@ -92,6 +92,11 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
+  public void reportCongestion() {
+    parts.sessions.recordCongestion();
+  }
+
+  @Override
   public void retainLink(Neighbor neighbor) {
     ((ActiveLink) neighbor).retainedUntilMillis = scheduler.getTimeMillis() + RETAIN_MILLIS;
   }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Infers this member's NAT type from the addresses at which its peers see it. */
 final class NatDiscovery {
+  private static final int SECOND_OBSERVER_MILLIS = 100;
+
   /** How long failed punches are taken as a symmetric NAT, before punching is tried again. */
   private static final int SUSPICION_MILLIS = 300_000;
 
@@ -26,6 +28,7 @@ final class NatDiscovery {
   private NatType natType;
   private @Nullable InetSocketAddress lastAddress;
   private long suspectedUntilMillis;
+  private long secondObserverDeadlineMillis = Long.MIN_VALUE;
   private boolean isSuspicionStored;
 
   /** Whether {@link #natType} is what all current observers show, and not an earlier guess. */
@@ -59,6 +62,13 @@ final class NatDiscovery {
         : natType;
   }
 
+  /** Returns whether the type is a guess that one more observer could refute within moments. */
+  boolean isAwaitingSecondObserver() {
+    return natType == NatType.CONE
+        && !isConfirmed
+        && self.getTimeMillis() < secondObserverDeadlineMillis;
+  }
+
   /** Records where the peer of {@code observer} sees this member. */
   void onObservation(Session observer, InetSocketAddress address) {
     // A peer on the same private network sees nothing of the NAT.
@@ -76,6 +86,9 @@ final class NatDiscovery {
         && !isLocal(address)) {
       // The device has moved behind a NAT, or only its private network has reached it.
       natType = NatType.CONE;
+    }
+    if (lastAddress == null) {
+      secondObserverDeadlineMillis = self.getTimeMillis() + SECOND_OBSERVER_MILLIS;
     }
     observer.setObservedAddress(address);
     self.setExternalAddress(address);

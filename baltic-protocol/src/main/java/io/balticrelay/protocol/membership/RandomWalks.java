@@ -17,13 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class RandomWalks {
   private static final int LAPTOP_RANDOM_LINK_TARGET = 2;
 
-  // The paper's ARWL, PRWL (counted here from the start of the walk), ka and kp.
-  private static final int ACTIVE_WALK_LENGTH = 5;
-  private static final int PASSIVE_WALK_LENGTH = 3;
+  // The paper's ARWL, ka and kp. Each hop costs a handshake, and three close no triangle.
+  private static final int WALK_LENGTH = 3;
   private static final int SHUFFLE_ACTIVE_COUNT = 3;
   private static final int SHUFFLE_PASSIVE_COUNT = 4;
 
-  private static final int SHUFFLE_WALK_LENGTH = 3;
   private static final int SHUFFLE_INTERVAL_MILLIS = 20_000;
 
   /** Leaves a returning device's first seconds to catch-up. */
@@ -147,12 +145,12 @@ final class RandomWalks {
   }
 
   void onForwardJoin(ForwardJoin request) {
-    if (request.path().size() == PASSIVE_WALK_LENGTH) {
+    if (request.path().size() == WALK_LENGTH) {
       passiveView.addRoute(new Route(request.joiner(), List.of()).prependReversed(request.path()));
     }
     List<MemberId> path = Route.extendPath(request.path(), self.getId());
     ActiveLink next =
-        request.path().size() < ACTIVE_WALK_LENGTH ? pickNextHop(request.scope(), path) : null;
+        request.path().size() < WALK_LENGTH ? pickNextHop(request.scope(), path) : null;
     if (next != null) {
       next.sendFrame(new ForwardJoin(request.scope(), request.joiner(), path));
     } else if (activeView.countFreeSlots(request.joiner()) > 0) {
@@ -186,7 +184,7 @@ final class RandomWalks {
   void onShuffle(Shuffle request) {
     List<MemberId> path = Route.extendPath(request.path(), self.getId());
     ActiveLink next =
-        request.path().size() < SHUFFLE_WALK_LENGTH ? pickNextHop(Scopes.MEMBERSHIP, path) : null;
+        request.path().size() < WALK_LENGTH ? pickNextHop(Scopes.MEMBERSHIP, path) : null;
     if (next != null) {
       next.sendFrame(new Shuffle(path, request.entries(), request.probeAddress()));
       return;
@@ -224,6 +222,7 @@ final class RandomWalks {
             link ->
                 Scopes.includesPeer(link.getDescriptor(), scope)
                     && !link.getDescriptor().isSymmetric()
+                    && !link.isCongested()
                     && !path.contains(link.getPeer()));
     List<ActiveLink> laptops = new ArrayList<>(hops);
     laptops.removeIf(link -> !link.getDescriptor().isLaptop());

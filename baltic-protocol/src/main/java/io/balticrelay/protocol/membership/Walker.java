@@ -71,7 +71,7 @@ final class Walker {
   /** Returns whether {@code member} is neither linked, nor being linked, nor to be left alone. */
   boolean isEligible(MemberId member, Offer.Purpose purpose) {
     return !member.equals(self.getId())
-        && activeView.findLink(member) == null
+        && !activeView.isLinked(member)
         && !avoidedMembers.contains(member)
         && !(purpose == Offer.Purpose.LOW_PRIORITY && fullMembers.contains(member))
         && !blocklist.isBlocked(member)
@@ -122,7 +122,7 @@ final class Walker {
   List<PeerDescriptor> getExpectedPeers() {
     List<PeerDescriptor> peers = new ArrayList<>();
     for (Attempt attempt : attempts.values()) {
-      if (attempt.dueMillis > self.getTimeMillis()) {
+      if (attempt.isOnSchedule()) {
         peers.add(attempt.route.member());
       }
     }
@@ -146,6 +146,7 @@ final class Walker {
     private final ActiveLink.Origin origin;
     private long dueMillis;
     private int brokerIndex = -1;
+    private @Nullable Session currentBroker;
 
     Attempt(Route route, Offer.Purpose purpose, ActiveLink.Origin origin) {
       this.route = route;
@@ -153,10 +154,17 @@ final class Walker {
       this.origin = origin;
     }
 
+    /** A stall can inflate a round trip, and so the due time, far beyond a dead broker's lease. */
+    boolean isOnSchedule() {
+      return dueMillis > self.getTimeMillis()
+          && currentBroker != null
+          && (sessions.isCongested() || sessions.isResponsive(currentBroker));
+    }
+
     /** Sends the next offer, through the last broker of the route that is connected. */
     void advance() {
       List<MemberId> brokers = route.brokers();
-      if (activeView.findLink(getTarget()) != null || pending.isLinkPending(getTarget())) {
+      if (activeView.isLinked(getTarget()) || pending.isLinkPending(getTarget())) {
         attempts.remove(getTarget());
         return;
       }
@@ -190,6 +198,7 @@ final class Walker {
     }
 
     private void sendOffer(Session broker, @Nullable MemberId nextHop) {
+      currentBroker = broker;
       dueMillis =
           self.getTimeMillis()
               + BASE_STEP_MILLIS

@@ -281,6 +281,9 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
             sessions.size(),
             sessions.values().stream().mapToLong(ChannelSession::getMissingCount).sum(),
             context.getTimeMillis());
+    if (context.getAccessLink().isThrottled()) {
+      context.getOverlay().reportCongestion();
+    }
     shared.childBudget().updateLimit();
     shared.carriedChannels().enforceQuota();
     for (ChannelSession session : new ArrayList<>(sessions.values())) {

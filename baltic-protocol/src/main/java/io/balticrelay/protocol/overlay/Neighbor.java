@@ -23,6 +23,9 @@ public interface Neighbor {
   /** Returns whether the peer has missed heartbeats, or says that its access link is overloaded. */
   boolean isCongested();
 
+  /** Returns whether the peer is probably gone, although the link stays open in case it is not. */
+  boolean isDormant();
+
   /** Receives the active view's events, never from within a call to {@link Overlay}. */
   interface Listener {
     /** Reports a new link, before any of its frames. The peer's end may come up slightly later. */

@@ -18,6 +18,9 @@ public record PeerDescriptor(
     MemberId id, DeviceClass deviceClass, NatType natType, List<ChannelId> channels) {
   public static final int MAX_CHANNEL_COUNT = 1024;
 
+  /** The channels from which a member is a hub. */
+  public static final int HUB_CHANNEL_COUNT = 8;
+
   public static PeerDescriptor readFrom(WireReader reader) {
     MemberId id = MemberId.readFrom(reader);
     DeviceClass deviceClass = reader.readEnum(DeviceClass.values());
@@ -40,6 +43,11 @@ public record PeerDescriptor(
 
   public boolean carriesChannel(ChannelId channel) {
     return Collections.binarySearch(channels, channel) >= 0;
+  }
+
+  /** Returns whether the member carries so many channels that they can overload a slow link. */
+  public boolean isHub() {
+    return channels.size() >= HUB_CHANNEL_COUNT;
   }
 
   public boolean isLaptop() {

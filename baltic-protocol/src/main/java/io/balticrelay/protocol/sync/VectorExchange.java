@@ -22,6 +22,9 @@ public final class VectorExchange {
   private static final int HEADS_PER_BUCKET = 16;
   private static final int RETRY_MILLIS = 5_000;
 
+  /** On a congested hub the answer is late, not lost, and each repetition adds a whole vector. */
+  private static final int CONGESTED_RETRY_MILLIS = 60_000;
+
   /** Small enough that requests can start before a large vector has arrived in full. */
   private static final int HEADS_PER_FRAME = 512;
 
@@ -161,11 +164,17 @@ public final class VectorExchange {
     scanCounts.clear();
     for (ChannelPeer peer : channel.getPeers()) {
       long nowMillis = channel.getContext().getTimeMillis();
-      if (nowMillis - openSinceMillis.getOrDefault(peer, nowMillis) > RETRY_MILLIS
+      if (nowMillis - openSinceMillis.getOrDefault(peer, nowMillis) > getRetryMillis(peer)
           && !peer.getLink().isLiveLaneFull()) {
         sendSummary(peer);
       }
     }
+  }
+
+  private int getRetryMillis(ChannelPeer peer) {
+    return channel.getContext().getAccessLink().isThrottled() || peer.getLink().isCongestedHub()
+        ? CONGESTED_RETRY_MILLIS
+        : RETRY_MILLIS;
   }
 
   public void removePeer(ChannelPeer peer) {

@@ -18,10 +18,11 @@ class FailureDetectionTest {
   private final TestNetwork network = new TestNetwork(1);
   private final TestMember member = network.addMember(NatType.CONE, DeviceClass.PHONE);
   private final LocalMember self = new LocalMember(member.ports, DeviceClass.PHONE);
+  private final SessionTable sessions = new SessionTable(self, session -> {});
 
   @Test
   void leaderThatAdvancesIsKeptWhenANeighborNamesAWorseOne() {
-    LeaderElection election = new LeaderElection(self, scope -> {});
+    LeaderElection election = new LeaderElection(self, sessions, scope -> {});
     election.onBeacon(LEADER);
     network.runFor(SessionTable.HEARTBEAT_MILLIS);
 
@@ -32,7 +33,7 @@ class FailureDetectionTest {
 
   @Test
   void silentLeaderIsReplacedAsSoonAsANeighborHasReplacedIt() {
-    LeaderElection election = new LeaderElection(self, scope -> {});
+    LeaderElection election = new LeaderElection(self, sessions, scope -> {});
     election.onBeacon(LEADER);
     network.runFor(3000);
 
@@ -59,7 +60,6 @@ class FailureDetectionTest {
 
   /** Opens sessions at time 0, and receives a frame on each at 4,000 ms. */
   private SessionTable resumeAfterSilence(int sessionCount, long tickDueMillis) {
-    SessionTable sessions = new SessionTable(self, session -> {});
     for (int index = 0; index < sessionCount; index++) {
       sessions.openSession(
           new SilentConnection(new MemberId(index)), Session.Role.LINK, true, true);

@@ -146,6 +146,9 @@ final class FakeDevice implements Overlay {
   public void requestPublicSources(ChannelId channel) {}
 
   @Override
+  public void reportCongestion() {}
+
+  @Override
   public void retainLink(Neighbor neighbor) {}
 
   @Override

@@ -85,6 +85,11 @@ final class FakeLink implements Neighbor {
   }
 
   @Override
+  public boolean isDormant() {
+    return false;
+  }
+
+  @Override
   public boolean isRelayed() {
     return isRelayed;
   }

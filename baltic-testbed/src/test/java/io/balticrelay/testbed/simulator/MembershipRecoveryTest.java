@@ -4,10 +4,13 @@ import static io.balticrelay.testbed.simulator.Simulations.CREW;
 import static io.balticrelay.testbed.simulator.Simulations.addLaptops;
 import static io.balticrelay.testbed.simulator.Simulations.addOfflinePhone;
 import static io.balticrelay.testbed.simulator.Simulations.createSimulation;
+import static io.balticrelay.testbed.simulator.Simulations.getCounter;
 import static io.balticrelay.testbed.simulator.Simulations.getLinkedDevices;
 import static io.balticrelay.testbed.simulator.Simulations.runUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.handshake.LinkOpen;
+import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.Event;
 import java.util.List;
@@ -30,6 +33,41 @@ class MembershipRecoveryTest {
 
         assertThat(getLinkedDevices(simulation, phone)).containsExactly(contact);
       }
+    }
+  }
+
+  /** The contact's signaling connection keeps sending heartbeats, which renew the lease. */
+  @Test
+  void linkEndsSoonIfTheContactNeverReceivesItsOpening() {
+    Scenario scenario = new Scenario("lost-link-open", 1, 20);
+    scenario.addLaptop(NatType.PUBLIC);
+    int phone = addOfflinePhone(scenario);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      simulation.setInterceptor(
+          (sender, receiver, frame) -> frame instanceof LinkOpen ? FrameInterceptor.DROP : 0);
+      runUntil(simulation, 3);
+      assertThat(getLinkedDevices(simulation, phone)).hasSize(1);
+
+      runUntil(simulation, 16);
+
+      assertThat(getLinkedDevices(simulation, phone)).isEmpty();
+    }
+  }
+
+  @Test
+  void newPhoneBehindASymmetricNatSendsNoOfferThatItDoesNotNeed() {
+    Scenario scenario = new Scenario("symmetric-join", 1, 10);
+    IntStream.range(0, 8).forEach(index -> scenario.addLaptop(NatType.PUBLIC, CREW));
+    addLaptops(scenario, 20, CREW);
+    int phone =
+        scenario.addDevice(DeviceClass.PHONE, NatType.SYMMETRIC, Scenario.PHONE_LINK, false, CREW);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 10);
+
+      assertThat(getLinkedDevices(simulation, phone)).hasSize(3);
+      assertThat(getCounter(simulation, phone, "offers_sent")).isEqualTo(3);
     }
   }
 

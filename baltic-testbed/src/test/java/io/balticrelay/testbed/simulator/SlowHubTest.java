@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator;
 
+import static io.balticrelay.testbed.simulator.Simulations.addLaptops;
 import static io.balticrelay.testbed.simulator.Simulations.createSimulation;
 import static io.balticrelay.testbed.simulator.Simulations.getCounter;
 import static io.balticrelay.testbed.simulator.Simulations.runUntil;
@@ -10,6 +11,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,11 +29,12 @@ class SlowHubTest {
   private static final AccessLink FAST_LINK = new AccessLink(1000, 1000, 10, 0);
   private static final AccessLink SLOW_LINK = new AccessLink(0.5, 0.5, 10, 0);
 
+  private final String[] channels =
+      IntStream.range(0, CHANNEL_COUNT).mapToObj(index -> "c" + index).toArray(String[]::new);
+
   @Test
   void hubsStayConnectedInEveryChannelWithoutADialOrOfferStorm() {
     Scenario scenario = new Scenario("slow-hubs", 1, DURATION_SECONDS);
-    String[] channels =
-        IntStream.range(0, CHANNEL_COUNT).mapToObj(index -> "c" + index).toArray(String[]::new);
     addPostingLaptops(scenario, channels);
     List<Integer> hubs = new ArrayList<>();
     for (NatType natType : List.of(NatType.CONE, NatType.SYMMETRIC)) {
@@ -47,8 +50,40 @@ class SlowHubTest {
 
       assertThat(Problems.describeViolations(result)).isEmpty();
       assertThat(hubs).allMatch(hub -> getCounter(simulation, hub, "congestion_periods") > 0);
-      assertThat(countRequests(simulation, hubs) - requestCount).isLessThan(500);
+      assertThat(countRequests(simulation, hubs) - requestCount).isLessThan(200);
+      assertThat(getLongestIsolationSeconds(result)).isLessThan(10);
     }
+  }
+
+  /** Most links fall silent at once, as under congestion, but they do not resume. */
+  @Test
+  void hubInTheMinorityOfAPartitionDoesNotWaitForItsLongLeases() {
+    Scenario scenario = new Scenario("partitioned-hub", 1, DURATION_SECONDS);
+    addPostingLaptops(scenario, channels);
+    List<Integer> group = new ArrayList<>(IntStream.range(0, LAPTOP_COUNT / 3).boxed().toList());
+    group.add(scenario.addDevice(DeviceClass.LAPTOP, NatType.CONE, FAST_LINK, true, channels));
+    group.add(scenario.addDevice(DeviceClass.LAPTOP, NatType.SYMMETRIC, FAST_LINK, true, channels));
+    scenario.addPartition(2, DURATION_SECONDS - 10, group);
+    try (Simulation simulation = createSimulation(scenario)) {
+      assertThat(getLongestIsolationSeconds(simulation.finishRun())).isLessThan(15);
+    }
+  }
+
+  @Test
+  void hubThatRebindsReplacesItsLinksBeforeTheirLeasesEnd() {
+    Scenario scenario = new Scenario("rebinding-hub", 1, DURATION_SECONDS);
+    scenario.addLaptop(NatType.PUBLIC);
+    addLaptops(scenario, 2, channels[0]);
+    int hub = scenario.addLaptop(NatType.CONE, channels);
+    scenario.addEvent(new Event.Rebind(2 * Micros.SECOND, hub));
+    try (Simulation simulation = createSimulation(scenario)) {
+      assertThat(getLongestIsolationSeconds(simulation.finishRun())).isLessThan(10);
+    }
+  }
+
+  private static double getLongestIsolationSeconds(RunResult result) {
+    return Micros.toSeconds(
+        result.faultIsolations().stream().mapToLong(Interval::getLengthMicros).max().orElse(0));
   }
 
   /** Adds laptops, half of them public, that post 200 messages a second in all. */
