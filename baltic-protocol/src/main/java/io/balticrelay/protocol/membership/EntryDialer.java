@@ -46,7 +46,9 @@ final class EntryDialer {
       return false;
     }
     boolean isEager = nowMillis - isolationStartMillis < EAGER_ENTRY_MILLIS;
-    if (nowMillis >= nextEntryMillis && !isLinkExpected) {
+    // With one observer the NAT type is a guess, and the expected punches may be impossible.
+    if (nowMillis >= nextEntryMillis
+        && (!isLinkExpected || sessions.getPublicSessions().size() < 2)) {
       nextEntryMillis = nowMillis + ENTRY_INTERVAL_MILLIS;
       List<ContactDirectory.Entry> entries = dialer.getDialableEntries();
       PeerDescriptor own = self.getDescriptor();

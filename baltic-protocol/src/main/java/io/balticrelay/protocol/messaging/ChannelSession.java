@@ -63,6 +63,7 @@ final class ChannelSession implements Publisher.Host {
 
   private final HoldResponder holdResponder;
   private @Nullable DigestExchange digestExchange;
+  private boolean isReportedCaughtUp;
 
   ChannelSession(Channel channel, SharedServices shared) {
     this.channel = channel;
@@ -112,13 +113,14 @@ final class ChannelSession implements Publisher.Host {
   }
 
   Messaging.ChannelStatus getStatus() {
+    reportCaughtUp();
     List<MemberId> eagerPeers = new ArrayList<>();
     List<MemberId> lazyPeers = new ArrayList<>();
     channel.getPeers().forEach(peer -> (peer.isEager() ? eagerPeers : lazyPeers).add(peer.getId()));
     return new Messaging.ChannelStatus(
         channel.getLog().getMessageCount(),
         missingFeeds.getMissingCount(),
-        tracker.isReportedCaughtUp(),
+        isReportedCaughtUp,
         eagerPeers,
         lazyPeers);
   }
@@ -296,6 +298,7 @@ final class ChannelSession implements Publisher.Host {
 
   private void onProgress() {
     tracker.updateState();
+    reportCaughtUp();
     publisher.sequencePosts();
   }
 
@@ -303,10 +306,22 @@ final class ChannelSession implements Publisher.Host {
     channel.getPeers().forEach(this::sendStatus);
     if (channel.isCaughtUp() || previous == SyncState.CAUGHT_UP) {
       tree.updateTree();
+    }
+    reportCaughtUp();
+  }
+
+  /** Tells a follower's application of a change, so that its events agree with the status. */
+  private void reportCaughtUp() {
+    if (isReportedCaughtUp != tracker.isCaughtUpForApplication()) {
+      isReportedCaughtUp = !isReportedCaughtUp;
       if (channel.getRole() == Channel.Role.FOLLOWER) {
-        shared.listener().onCaughtUpChanged(channel.getId(), channel.isCaughtUp());
+        shared.listener().onCaughtUpChanged(channel.getId(), isReportedCaughtUp);
       }
     }
+  }
+
+  boolean isReportedCaughtUp() {
+    return isReportedCaughtUp;
   }
 
   void onLogDamaged() {

@@ -94,7 +94,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
       publishChannels();
     } else if (session.getChannel().getRole() != Channel.Role.FOLLOWER) {
       shared.carriedChannels().changeRole(session.getChannel(), Channel.Role.FOLLOWER);
-      if (session.getChannel().isCaughtUp()) {
+      if (session.isReportedCaughtUp()) {
         shared.listener().onCaughtUpChanged(channel, true);
       }
     }

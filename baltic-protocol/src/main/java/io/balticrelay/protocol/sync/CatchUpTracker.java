@@ -107,7 +107,7 @@ public final class CatchUpTracker {
    * Returns the state that an application sees. A large announcement counts at once, whereas the
    * channel's own state waits for the pushes that may follow it.
    */
-  public boolean isReportedCaughtUp() {
+  public boolean isCaughtUpForApplication() {
     return channel.isCaughtUp() && missingFeeds.getMissingCount() <= MAX_DUE_COUNT;
   }
 
