@@ -6,7 +6,8 @@ model that wrote none of the product, from the brief and the docs. It uses only 
 ```sh
 sudo scripts/audit_promises.py run /tmp/audit-5 --seed 5   # about 5.5 minutes; exits with 1 on a violation
 scripts/audit_promises.py check /tmp/audit-5               # checks the record again
-scripts/audit_promises.py mutate /tmp/audit-5              # 25 altered records, each of which must fail
+scripts/audit_promises.py mutate /tmp/audit-5              # 29 altered records, each of which must fail
+sudo scripts/audit_promises.py cases /tmp/cases-1          # directed cases; see the fourth round
 ```
 
 ## A run
@@ -39,7 +40,7 @@ The seed fixes the schedule and the payloads. Keys and thread timing differ betw
 | 1. One holder's disk is enough, also a non-follower's | Each follower delivers a saved message once a copy has been within reach for 60 s | `lost`, `late` |
 | 2. Catch-up in 60 s | A session of 60 s has all earlier saved messages, unless no copy was within reach for 30 s of it | `lost`, `late`, `not_caught_up` |
 | 2. Progress is kept | A disk's `messageCount` never falls | `progress_lost` |
-| 2. `caughtUp: false` while behind | Not `true` over 128 messages before the end of a backlog that the process has reported, nor while it lacks own saved messages | `premature_caught_up`, `caught_up_without_own_messages` |
+| 2. `caughtUp: false` while behind | Not `true` with a `missingCount` over 128, over 128 messages before the end of a backlog that the process has reported, or while it lacks own saved messages | `caught_up_with_backlog`, `premature_caught_up`, `caught_up_without_own_messages` |
 | 3. A damaged author does not fork | While `state` is intact, no sequence number saved over 2 s before the crash is reused, and `own_feed_losses` rises | `sequence_reuse`, `unreported_loss` |
 | 3. Author order, also of batches | The post that the same disk stored before a message precedes it | `order` |
 | 3. No gaps or duplicates | Offsets are consecutive, each sequence number has its predecessor, ids are unique | `gap`, `duplicate` |
@@ -55,7 +56,7 @@ The seed fixes the schedule and the payloads. Keys and thread timing differ betw
 | Following is persistent; 409, 507 and `Retry-After` | Restarts pass no `--follow`; an error status needs its cause | `unexpected_response` |
 | A node survives a full or corrupted disk | It neither exits nor stays unreadable | `unexpected_exit`, `unreadable_stream` |
 
-The audit does not see these:
+A run does not see these; the fourth round's directed cases cover parts of the first, second and last:
 
 - **Syncs.** SIGKILL keeps the page cache, so a missing `fsync` passes. [power-loss.md](power-loss.md) covers that.
 - **Overload and slow links.** Fourteen nodes on loopback reach no admission limit, so retry hints, starvation and the
@@ -221,3 +222,101 @@ The other reports were documented behavior, so I changed the script. Neither cha
 In seed 8102 `statuses_behind_without_source` was 0, so that run is no evidence for `caughtUp` after the loss of sources;
 the others had 10 to 66 such samples. The unchanged earlier script passed seed 7001 on af44d21. `mutate` detected 23
 alterations in the record of seed 7002, and the two later ones in that of seed 8104.
+
+### Reported by the lead
+
+The lead wrote product code. These runs' records are gone, and no auditor saw them. Finding 5 was fixed in f1a7749 and
+80285f7.
+
+| Commit | Script | Seeds | Result |
+| --- | --- | --- | --- |
+| f1a7749 | Unchanged | 8201 | Passed |
+| f1a7749 | Unchanged | 8101, 8202 | One `unreadable_stream` each: an offline read of `field` on node 10, `IncompleteRead`. Not diagnosed then. |
+| 80285f7 | Without the cut of a damaged log's index | 8101, 8203, 8204 | Passed |
+
+## Fourth round
+
+A fourth model, which wrote no product code, on five cores of a machine with load averages of 30 to 66.
+
+### The `unreadable_stream` of seeds 8101 and 8202
+
+**The script was wrong, not the product.** Both seeds failed again at the first attempt with the build and the script of
+f1a7749, on the same node and channel. In my runs the read got an error status instead of an abort; a later run of 8101 got the
+abort. Which one comes depends on whether the first message is damaged.
+
+| Seed | A segment of `field` is deleted | Node 10 runs, with 0 links: all contacts are down | Its indexes are cut | The offline read fails |
+| --- | --- | --- | --- | --- |
+| 8101 | 64.9 s | 70.9 to 77.0 s | 77.0 s | 83.7 s |
+| 8202 | 76.4 s | 80.9 to 84.9 s | 84.9 s | 97.8 s |
+
+No peer could have supplied the messages, and docs/storage.md promises an error there. In seed 8202 the log was complete
+0.8 s after `connect`. The exemption for that case (1bb14e8) applied only to the disk generation that began with the segment's
+damage, and the cut of the index (2dd9b93) began another. Each change was right alone. The same mistake gave seed 8202 32
+false `premature_caught_up`.
+
+### Second reading of the lead's changes
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The index of a damaged log is not cut (80285f7) | **Rejected.** It removed a fault with a documented result, and so hid the failure above instead of explaining it. It had one merit: the disk's other logs kept their generation, and with it the checks of stable offsets and holders' copies. | The fault is back, in two steps. The intact logs' indexes are cut and read offline in the same generation. Then the damaged logs' are cut and read in a new one, to which `sequence_reuse` now applies too. |
+| The backlog exemption ends with the repair (80285f7) | **Accepted**: it is stricter than the exemption for a whole generation. It still expected nothing during a repair. | The larger of `messageCount` and `missingCount` is expected meanwhile. |
+| Only an abort is exempt (80285f7), or a 503 (041a877) | **Right in principle, too wide.** Both are documented, but any 503 passed, `closed` included, and the body before an abort was not read. | The code must be `damaged`. The messages before an abort are checked. |
+
+Both exemptions now run from the time of the damage, across generations. The reviewer, another model, accepted that and the two
+other changes below by reading. It required that a failed write of the record raises an exception, which it now does.
+
+### Findings
+
+6. **`caughtUp: true` beside a `missingCount` of up to 5,128**, for up to 0.6 s, when a holder with a backlog linked to followers that
+   had caught up among themselves. The state followed only the messages whose push was overdue. All seven records before the fix
+   have such samples, 5 to 24 each, but the check compared a sample only with earlier ones, and so rarely failed. One sample now
+   fails (`caught_up_with_backlog`). Fixed in 4b775d7. The library's catch-up event still waits for the push timeout, says its author.
+7. **Behind a policer, senders do not back off, and promise 2 can be missed.** A phone lacked 23 MB, which is 75% of what its 500 KiB/s carry
+   in 60 s. The round trip is near zero here, which probably inflates the wasted traffic.
+
+   | Downlink | Build | Catch-up | Traffic towards the phone |
+   | --- | --- | --- | --- |
+   | Policer, on loopback's aggregated packets | 041a877 | 71.8 s; 67.0 s | Not measured; 992 MB |
+   | Policer, on single datagrams | 041a877; c5ffc49 | 55.5 s; **60.2 s** | 1,034 MB; not measured |
+   | A queue of 100 ms | 041a877; c5ffc49 | 49.4 s; 51.0 s | 32% of the packets dropped; not measured |
+
+   The first row is my mistake: nftables dropped aggregates of 26 KB on average as a whole, which no network does. The case
+   now disables segmentation offload, with the same limit and workload.
+
+My rerun of seed 8101 on f1a7749 also had 1,100 `late`, by up to 2.5 s. **That was the script.** Node 3's status had the
+messages 29 s before the deadline, while every reader with a backlog advanced at the same rate, about 2,000 messages/s in all. They
+shared the recorder's lock on busy cores. The recorder now has a queue and a writer thread. Its scheduling delay had been 0.2 s, so that figure
+does not rule out a starved script, as the first round assumed.
+
+### Directed cases
+
+I listed the statements of PROMISES.md, the README and the user docs again, and wrote a case for those that no run
+reached; [docs/testing.md](../docs/testing.md#directed-cases) has the list. At their first run (041a877 and c5ffc49), 21 of 22 passed. The other
+is finding 7.
+
+- `power_loss` shuts five ext4 file systems down without a flush, under load, six times. A file without a sync must vanish each time.
+  3,964 copies of saved messages were then read offline. As a control, the case failed with the nodes under `eatmydata`.
+- `join_burst` is the audit's first overload: 196 joins and 5,430 offers were refused. The longest isolation was 6.5 s, and the longest
+  one-sided link 5.4 s. Its 400 nodes share one JVM and have no simulated firewall.
+- The first round's closed connection at SIGTERM is gone: the waiting post gets 202.
+
+Still not audited: the 5-minute timeouts, an invite's expiry, delay and jitter, a failed sync, replica quotas, application digests, and the
+retry delay inside a refusal, which no client sees.
+
+### Runs before the freeze
+
+Each seed ran once.
+
+| Commit | Seed | Saved posts | Deliveries | Longest isolation | Exempt: no copy within reach | Exempt: damaged log | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| f1a7749, its script | 8101 | 16,247 | 219,654 | 12.0 s | 0 | 0 | 1 `unreadable_stream` and 1,100 `late` (script); 7 `premature_caught_up` (finding 6) |
+| f1a7749, its script | 8202 | 14,450 | 183,235 | 11.8 s | 10,260 | 0 | 1 `unreadable_stream` and 32 `premature_caught_up` (script); 1 more (finding 6) |
+| 041a877 | 8101 | 16,345 | 212,360 | 9.5 s | 6,892 | 1 | Passed, before the check for finding 6 |
+| 041a877 | 8202 | 14,679 | 184,669 | 9.5 s | 11,889 | 2 | The same |
+| 041a877 | 9001 | 16,578 | 213,793 | 9.5 s | 8,088 | 0 | The same |
+| 041a877 | 9002 | 16,717 | 176,455 | 4.8 s | 37,601 | 0 | The same |
+| c5ffc49 | 9003 | 16,382 | 215,485 | 8.2 s | 2,450 | 0 | **Finding 6**: 17 `caught_up_with_backlog` |
+| 7b54a63 | 9004 | 16,982 | 215,693 | 9.0 s | 15,786 | 0 | Passed |
+| 7b54a63 | 9005 | 16,405 | 228,253 | 4.2 s | 0 | 0 | Passed |
+| 7b54a63 | 9006 | 14,030 | 170,669 | 9.0 s | 9,738 | 0 | Passed |
+| 7b54a63 | 9008 | 14,183 | 200,609 | 7.0 s | 2,682 | 0 | Passed |
