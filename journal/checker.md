@@ -116,6 +116,10 @@ messages, so a message with an absent holder would have made an available one lo
 each second is too large for a shard's 50 KB. The record now has the oldest message that arrived in each second, which
 gives no false violation.
 
+At first only a holder that returned during the session counted from its first link. In seed 128641 the only holder came
+online 0.75 s before the session, was killed 30 ms after its first link, and counted as within reach for 2 s. The rule now
+covers returns in the 30 s before the session too. Earlier ones still count without a link, which promise 4 required by then.
+
 Two faults of the checker turned up on the way:
 
 - The uplink exemption looked at the fleet at `start + reachable time / 2`. For a late route that is inside the outage,

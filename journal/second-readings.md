@@ -147,3 +147,9 @@ Read, not run.
   truncated record can pass.
 - **No segmentation offload in `policed_downlink`.** A real policer sees single datagrams, not loopback's aggregates of
   26 KB. The limit and the workload are unchanged, and the case still fails at times.
+
+## A holder that returns just before a session (seed 128641): accepted
+
+Read by the model that ran the audit. The docs already counted a returning holder from its first link, whenever it returns,
+and a link of 30 ms with a delay of 160 ms cannot carry a message. The new rule, for returns in the 30 s before the session,
+is narrower than that sentence was. Four test rows cover both of its bounds.

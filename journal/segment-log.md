@@ -66,6 +66,13 @@ posts, the later posts survived without the earlier ones, so a retry of the batc
 | The synced size in every block, as in a record's header | Nothing follows the last round's blocks, so they would never be proven synced. |
 | A marker block with the synced size after each sync | Built. One more write of 10 to 13 bytes for each sync, and no further sync. |
 
+The cost, from `bench api` on three cores of a shared machine, alternating:
+
+| | Library save p50, ms | Library posts/s | HTTP posts/s |
+| --- | --- | --- | --- |
+| Without markers | 4.76, 4.01, 4.24 | 1,975, 1,718, 2,230 | 854, 727, 738 |
+| With markers | 5.04, 4.23, 4.40 | 2,126, 1,978, 2,023 | 728, 673, 670 |
+
 What remains needs two faults: if a block of the last round is damaged and its marker is lost too, the round's later
 blocks are cut with it. Files without markers are still read, so the format stays at version 2.
 

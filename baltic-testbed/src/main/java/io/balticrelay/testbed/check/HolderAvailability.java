@@ -197,9 +197,12 @@ final class HolderAvailability {
       return seconds;
     }
 
-    /** Returns whether {@code active} begins within the window, and not with a mere resume. */
+    /**
+     * Returns whether {@code active} begins with a return, and not with a mere resume, so late that
+     * promise 4 does not yet require a link at the window's start.
+     */
     private boolean isReturn(int holder, Interval active) {
-      return active.startMicros() > startMicros
+      return active.startMicros() > Math.max(0, startMicros - Limits.ISOLATION_MICROS)
           && !run.getTimeline(holder).getState(active.startMicros() - 1).isOnline();
     }
 

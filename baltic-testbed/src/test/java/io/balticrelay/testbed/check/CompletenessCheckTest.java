@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The phone, device 5, lacks 100 kB of history. The first post has the index 100. */
 class CompletenessCheckTest {
@@ -294,6 +296,35 @@ class CompletenessCheckTest {
     assertThat(examples.path("incomplete_after_60_s").findValuesAsText("device"))
         .doesNotContain("d5");
     assertThat(examples.path("partly_reachable_holder").findValuesAsText("device")).contains("d5");
+  }
+
+  /** The phone returns at 50 s and receives nothing. Its only holder, d1, is killed at 55 s. */
+  @ParameterizedTest
+  @CsvSource({"49, 54.9, false", "49, 51, true", "21, 54.9, false", "20, 54.9, true"})
+  void countsAHolderThatReturnedInThe30SecondsBeforeASessionFromItsFirstLink(
+      double returnSeconds, double linkSeconds, boolean isViolation) {
+    WorkloadBuilder builder =
+        ScriptedRun.createBuilder(AccessLink.IDEAL, new AccessLink(50, 10, 25, 0));
+    for (int device = 0; device < 5; device++) {
+      builder.addEvent(new Event.Offline(toMicros(5), device, Event.OfflineMode.KILL));
+    }
+    builder
+        .addOnline(toMicros(10), 0, Event.Disk.EMPTY)
+        .addOnline(toMicros(returnSeconds), 1, Event.Disk.INTACT)
+        .addOnline(toMicros(50), 5, Event.Disk.INTACT)
+        .addEvent(new Event.Offline(toMicros(55), 1, Event.OfflineMode.KILL));
+    ScriptedRun run = new ScriptedRun(builder.build());
+    run.deliveryRule = (device, index, time) -> Micros.NEVER;
+    run.linkRule =
+        (device, peer, seconds, isPossible) ->
+            isPossible && (seconds < 5 || seconds >= linkSeconds || (device != 1 && peer != 1));
+
+    assertThat(
+            run.createReport()
+                .at("/examples/incomplete_after_60_s")
+                .findValuesAsText("device")
+                .contains("d5"))
+        .isEqualTo(isViolation);
   }
 
   @Test

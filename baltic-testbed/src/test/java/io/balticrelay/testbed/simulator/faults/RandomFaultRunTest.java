@@ -30,6 +30,7 @@ class RandomFaultRunTest {
     "39075, an offline contact kept relaying",
     "24611, a route in pieces of under 30 s did not postpone the catch-up deadline",
     "2173, a holder that was reachable for 2 s did not postpone the catch-up deadline",
+    "128641, a holder that returned just before the session counted before its first link",
     "59325, a link that a rebind broke counted as working during its congested lease",
     "459, the simulated window of a relayed link stayed at its minimum",
     "124502, a link that survived a rebind until a kill counted as half done",
