@@ -11,6 +11,8 @@ public final class Broker {
   private static final int OFFERS_PER_SECOND = 400;
   private static final int MAX_QUEUED_BYTES = 256 * 1024;
   private static final int RETRY_MILLIS = 500;
+  private static final int RELAY_RETRY_MILLIS = 2000;
+  private static final int MAX_RETRY_FACTOR = 16;
 
   private final LocalMember self;
   private final SessionTable sessions;
@@ -66,7 +68,7 @@ public final class Broker {
               request.nonce(),
               source.getPeer(),
               Refusal.Reason.NO_RELAY,
-              self.addJitter(RETRY_MILLIS),
+              self.addJitter(RELAY_RETRY_MILLIS),
               List.of()));
     }
   }
@@ -79,6 +81,11 @@ public final class Broker {
 
   private void refuseOffer(Session source, Offer offer, Refusal.Reason reason) {
     self.incrementCounter(MembershipCounter.OFFERS_REFUSED_AS_BROKER);
-    source.sendFrame(Refusal.of(offer, reason, self.addJitter(RETRY_MILLIS)));
+    // Members that have links back off, and leave an overloaded broker to those that have none.
+    int retryFactor =
+        reason == Refusal.Reason.BROKER_BUSY && offer.purpose() == Offer.Purpose.LOW_PRIORITY
+            ? Math.min(MAX_RETRY_FACTOR, 1 + offer.seniority())
+            : 1;
+    source.sendFrame(Refusal.of(offer, reason, self.addJitter(retryFactor * RETRY_MILLIS)));
   }
 }

@@ -102,7 +102,7 @@ public final class Offerer {
   /**
    * Ends the handshake that {@code refusal} names. Only its ends, broker and relay know the nonce.
    */
-  public void onRefusal(Refusal refusal) {
+  public void onRefusal(Session source, Refusal refusal) {
     Handshake handshake = pending.findHandshake(refusal.nonce());
     if (handshake == null) {
       return;
@@ -118,6 +118,19 @@ public final class Offerer {
       // A contact's proposals are never updated, and retries would keep its connection from being
       // renewed.
       broker.updateView(List.of(), List.of(handshake.getPeerId()));
+    }
+    if (refusal.reason() == Refusal.Reason.NO_RELAY
+        && broker != null
+        && (!handshake.isOfferer || handshake.offer.endpoint().relay() != null)) {
+      // The relay has told only this end, and the other would keep its slot until the timeout.
+      relays.avoidRelay(source.getPeer(), refusal.retryAfterMillis());
+      broker.sendFrame(
+          new Refusal(
+              refusal.nonce(),
+              handshake.getPeerId(),
+              Refusal.Reason.BUSY,
+              refusal.retryAfterMillis(),
+              List.of()));
     }
     pending.failHandshake(handshake, refusal);
   }

@@ -18,6 +18,7 @@ public final class RelaySelector {
   private final LocalMember self;
   private final SessionTable sessions;
   private final ExpiringSet<MemberId> unreachablePeers;
+  private final ExpiringSet<MemberId> fullRelays;
   private int consecutiveFailureCount;
   private long lastFailureMillis;
 
@@ -25,6 +26,7 @@ public final class RelaySelector {
     this.self = self;
     this.sessions = sessions;
     this.unreachablePeers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_FAILURE_COUNT);
+    this.fullRelays = new ExpiringSet<>(self.getPorts().scheduler(), MAX_FAILURE_COUNT);
   }
 
   /** Returns whether the NAT types of two members rule out a direct link. */
@@ -71,12 +73,18 @@ public final class RelaySelector {
         && sessions.isResponsive(session);
   }
 
+  /** Asks {@code relay}, which has refused a request, for no other for {@code durationMillis}. */
+  void avoidRelay(MemberId relay, int durationMillis) {
+    fullRelays.add(relay, durationMillis);
+  }
+
   /**
    * Asks a public member to relay {@code nonce}, if possible one whose uplink does not already
    * serve this member. Returns its address, or null.
    */
   @Nullable InetSocketAddress allocateRelay(long nonce) {
     List<Session> candidates = sessions.getPublicSessions();
+    candidates.removeIf(session -> fullRelays.contains(session.getPeer()));
     List<Session> idle = new ArrayList<>(candidates);
     idle.removeIf(session -> session.getRole() == Session.Role.LINK);
     Session relay = self.pickRandom(idle.isEmpty() ? candidates : idle);

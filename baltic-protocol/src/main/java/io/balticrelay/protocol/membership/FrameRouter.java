@@ -133,7 +133,7 @@ final class FrameRouter implements Transport.Listener {
       }
     } else if (frame instanceof Refusal refusal) {
       if (refusal.target().equals(ownId)) {
-        parts.offerer.onRefusal(refusal);
+        parts.offerer.onRefusal(session, refusal);
       } else {
         parts.broker.forwardRefusal(session, refusal);
       }

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 /** One process's transport on a {@link TestNetwork}, with the reachability rules of NATs. */
 final class TestTransport implements Transport {
   final List<Ticket> openedTickets = new ArrayList<>();
+  boolean isRelayFull;
   private final Map<Long, TestConnection> awaitedConnections = new HashMap<>();
   private final Set<Long> relayedNonces = new HashSet<>();
   private final TestMember owner;
@@ -82,7 +83,7 @@ final class TestTransport implements Transport {
 
   @Override
   public boolean openRelay(long nonce) {
-    return relayedNonces.add(nonce);
+    return !isRelayFull && relayedNonces.add(nonce);
   }
 
   @Override

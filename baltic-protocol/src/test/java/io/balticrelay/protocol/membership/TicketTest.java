@@ -3,6 +3,7 @@ package io.balticrelay.protocol.membership;
 import static io.balticrelay.protocol.identity.DeviceClass.LAPTOP;
 import static io.balticrelay.protocol.overlay.NatType.CONE;
 import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
+import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -146,6 +147,23 @@ class TicketTest {
                       && !member.getPeers().contains(crashedMember.id));
       assertThat(survivors.get(0).getPeers()).hasSameSizeAs(survivors.get(1).getPeers());
     }
+  }
+
+  @Test
+  void targetsKeepNoTicketThatAFullRelayHasRefused() {
+    network.runFor(20_000);
+    broker.transport.isRelayFull = true;
+    TestMember joiner = network.addMember(SYMMETRIC, LAPTOP);
+    network.runFor(30_000);
+
+    int pendingSampleCount = 0;
+    for (int index = 0; index < 300; index++) {
+      network.runFor(100);
+      pendingSampleCount += ends.get(0).membership.getPendingHandshakeCount() > 0 ? 1 : 0;
+    }
+
+    assertThat(joiner.getCounter("handshakes_refused")).isPositive();
+    assertThat(pendingSampleCount).isLessThan(30);
   }
 
   @Test

@@ -34,6 +34,7 @@ class RandomFaultRunTest {
     "59325, a link that a rebind broke counted as working during its congested lease",
     "459, the simulated window of a relayed link stayed at its minimum",
     "124502, a link that survived a rebind until a kill counted as half done",
+    "124160, 27 members behind symmetric NATs caught up too slowly through one contact",
     "33, a symmetric NAT with one contact was never detected and punched for ever",
     "597, a member with only relayed links found no holders",
     "672, a member with only relayed links advertised its old address after a rebind",
