@@ -94,10 +94,16 @@ public final class Channel {
     return peers;
   }
 
+  /** Counts the peers that are not dormant. */
+  public int countPeers() {
+    return countPeers(peer -> true);
+  }
+
+  /** Counts the peers that meet {@code condition} and are not dormant. */
   public int countPeers(Predicate<ChannelPeer> condition) {
     int peerCount = 0;
     for (ChannelPeer peer : peers) {
-      peerCount += condition.test(peer) ? 1 : 0;
+      peerCount += condition.test(peer) && !peer.getLink().getNeighbor().isDormant() ? 1 : 0;
     }
     return peerCount;
   }

@@ -83,7 +83,9 @@ final class LinkPlanner {
   /** Raises the target of {@code channel} to one above its present links, for a few seconds. */
   void requestLink(ChannelId channel) {
     int linkCount =
-        activeView.selectLinks(link -> link.getDescriptor().carriesChannel(channel)).size();
+        activeView
+            .selectLinks(link -> link.getDescriptor().carriesChannel(channel) && !link.isDormant())
+            .size();
     requests.put(
         channel,
         new Request(

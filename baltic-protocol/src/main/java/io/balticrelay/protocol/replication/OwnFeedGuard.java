@@ -66,7 +66,7 @@ final class OwnFeedGuard {
         isCompared
             || channel.isCaughtUp()
             || channel.countPeers(peer -> peer.isCompared() && peer.isCaughtUp()) > 0
-            || (channel.isSettled() && channel.getPeers().isEmpty())
+            || (channel.isSettled() && channel.countPeers() == 0)
             || comparisonWaitMillis > COMPARISON_TIMEOUT_MILLIS;
     return isCompared && isUndamaged && (isFetched || fetchWaitMillis > FETCH_TIMEOUT_MILLIS);
   }

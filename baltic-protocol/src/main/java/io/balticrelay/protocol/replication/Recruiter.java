@@ -84,7 +84,7 @@ public final class Recruiter {
     if (nowMillis < nextAttemptMillis) {
       return;
     }
-    int peerCount = channel.getPeers().size();
+    int peerCount = channel.countPeers();
     int shortage = Publisher.HOLDER_COUNT - peerCount;
     if (unsavedMillis >= 0 && shortage > 0) {
       context.getOverlay().requestLink(channel.getId());
@@ -132,6 +132,7 @@ public final class Recruiter {
     List<Link> candidates = new ArrayList<>();
     for (Link link : context.getLinks()) {
       if (channel.findPeer(link) == null
+          && !link.getNeighbor().isDormant()
           && !askedMillis.containsKey(link.getId())
           && (link.isLaptop() || !isLaptopRequired)) {
         candidates.add(link);

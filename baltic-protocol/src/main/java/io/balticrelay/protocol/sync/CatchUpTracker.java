@@ -145,7 +145,7 @@ public final class CatchUpTracker {
         && dueCount > fetchedCount * slowSeconds
         && channel.isWritable()
         && !isDownlinkFull()
-        && channel.getPeers().size()
+        && channel.countPeers()
             < (dueCount > LARGE_BACKLOG_COUNT ? MAX_SOURCE_COUNT : MIN_SOURCE_COUNT)) {
       context.getOverlay().requestLink(channel.getId());
     }

@@ -81,6 +81,21 @@ class SlowHubTest {
     }
   }
 
+  @Test
+  void deadHubDoesNotCountAsAHolderUntilItsLongLeaseEnds() {
+    Scenario scenario = new Scenario("dead-hub", 1, DURATION_SECONDS);
+    IntStream.range(0, 3).forEach(index -> scenario.addLaptop(NatType.PUBLIC));
+    List<Integer> hubs = addLaptops(scenario, 3, channels);
+    int author = scenario.addPhone(NatType.CONE, channels[0]);
+    scenario.addPosts(1, 30, 1, List.of(author), channels[0]);
+    scenario.addOffline(5, hubs.get(0), Event.OfflineMode.KILL);
+    try (Simulation simulation = createSimulation(scenario)) {
+      assertThat(simulation.finishRun().saves())
+          .isNotEmpty()
+          .allMatch(save -> save.getLengthMicros() < 8 * Micros.SECOND);
+    }
+  }
+
   private static double getLongestIsolationSeconds(RunResult result) {
     return Micros.toSeconds(
         result.faultIsolations().stream().mapToLong(Interval::getLengthMicros).max().orElse(0));
