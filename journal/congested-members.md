@@ -70,6 +70,55 @@ dials about 20 contacts every 10 s. Channel c06 regains a link within 11 s, so t
 channels. Why it loses those links in spite of the 12 s lease is open. So is which of the other changes since the first row,
 such as the slower heartbeats or the data plane's pulling, costs the 12 s.
 
+## The cause: half a minute of backlog
+
+A third reduction, cut from `hubs --devices 20000 --seed 3`: its 200 public members, 150 other laptops, the five slowed hubs
+(three made symmetric), all posts, and the history with its up to 1,150 authors in a channel. The earlier ones had three
+authors in a channel, so their digests cost nothing. The unchanged code gives 17 to 25 s on five seeds.
+
+Frame counts had hidden the cause, because they show only what arrives. I counted the bytes offered to a hub's downlink of
+62 kB/s: 300 to 900 kB/s for 30 s, of which 85% were dropped. In the 4 to 7 s before a hub announced its congestion, about
+50 parents had each handed a window of pushes to their transport, which cannot take them back. At that loss a connection's
+retransmissions back off beyond any 12 s lease. Each lost link was replaced, and each replacement fetched up to 15 kB of
+heads for each shared channel, so the backlog never drained.
+
+Longest isolation on seeds 1, 2 and 5, in seconds, with one change disabled. A maximum of so few periods is noisy, so the
+last column sums the fleet's expired leases over the three.
+
+| Disabled | Longest isolation | Leases expired |
+| --- | --- | --- |
+| Nothing | 12.25, 1.5, 7.5 | 1,139 |
+| The 20 s lease on every link of a hub, before anybody knows of the congestion | 8.75, 11.25, 15.75 | 1,590 |
+| Detection from the share of unresponsive links, passed from the data plane to the membership | 14.5, 12.25, 11.0 | 1,432 |
+| Announcements to a congested hub every 6 s | 12.5, 22.75, 3.75 | 1,112 |
+| `RepairPacer` | 8.5, 1.5, 6.25 | 1,156 |
+| Only its pause while links are silent | 11.25, 1.5, 6.25 | 1,155 |
+| The 15 s leader timeout | 10.75, 0, 0 | 1,157 |
+| 60 s before a comparison is repeated | 10.75, 3.0, 2.0 | 1,161 |
+| Shedding counts only dependable links | 12.25, 1.25, 7.5 | 1,149 |
+| Ignoring the data plane's requests for links | 12.25, 0, 7.75 | 1,143 |
+| Walks avoid congested members | 11.25, 0, 0 | 1,193 |
+| Joins without proposals | The same as the first row | 1,139 |
+
+The first three changes remove the isolation. None of the other eight shows a gain alone, and without all of them the
+isolation is no longer (0 to 8.75 s on five seeds). They stay because the hubs' own posts then wait: 429 `unsaved_post`
+warnings instead of 16. Joins without proposals never occur in this reduction, where every contact is a neighbor's
+neighbor, and I did not measure them alone at 20,000 devices.
+
+What failed:
+
+- The long lease with the longer leader timeout and a target of two links in a channel, but without the earlier detection
+  and the fewer announcements: 2.75 to 10.25 s on five seeds, and I took it for solved. With the same authors renamed, one
+  seed gave 24.5 s.
+- Closing silent links early to discard their backlog, wherever the channel had a responsive one: 11.25, 5.75, 0, 3.75 and
+  13.0 s against 12.25, 1.5, 0, 1.5 and 7.5 s, and 62 unsaved posts against 16. Removed.
+- A long lease alone makes a dead hub count for 20 s. A second reader measured small crews' saves of 20.7 s instead of 4.7 s.
+  Hence the dormant state, which the trees, the recruiter and the planner all skip.
+
+One of these runs had a `half_done` of 33 s: a hub reported a link to a contact that did not. My reading is that its
+`LINK_OPEN` was held up until the ticket had expired, while the heartbeats of the contact's signaling connection renewed the
+lease. Dropping that frame in a test shows the same state. The peer's first view update now confirms such a link.
+
 ## Three contacts for 20,000 devices
 
 5,100 joiners redialed every 1.3 s, and each contact refused all of them forever: 187,527 refusals and no admission.
@@ -82,8 +131,21 @@ Repeated in full on `3b36c2c` (`steady --devices 20000 --duration-s 120 --public
 565 of them behind symmetric NATs, and about 800 members isolated at any time. 337 returns behind cone NATs finish, with an
 excess of 10.2 s (p50) and 34.3 s (p99), and none behind a symmetric one. All three uplinks are full. The brokers refuse
 642,522 offers, since refused members keep retrying. There are also 4 `incomplete_after_60_s` and one `half_done`: a laptop
-had handshakes pending for 60 s. Each ticket expires within 12 s, so I take them to be overlapping retries, but did not
-trace it.
+had handshakes pending for 60 s. I took them for its own overlapping retries, which was wrong.
+
+`steady --devices 5000 --duration-s 120 --public-percent 0.01 --symmetric-percent 70` reproduces it. The laptop was the
+*target*, of 2.5 offers a second from members behind symmetric NATs. Each had asked a relay and sent its offer at the same
+time. The full relay refused, the offerer gave up and tried again, and the target kept a slot and punched for 6 s. Now the
+end that the relay refuses tells the other and avoids that relay, and busy brokers delay offers of low priority. Measured
+together, and with that hour's changes to catch-up:
+
+| | `half_done` | Isolations over 30 s | Offers | Refused by brokers | Timed out |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1 | 138 | 838,066 | 608,487 | 58,422 |
+| After | 0 | 54 | 612,318 | 374,194 | 106,914 |
+
+More offers time out now; I did not trace why. `TicketTest` isolates the first change: with a full relay, the target had a
+ticket pending in all 300 samples before, and has one in under 30 now.
 
 ## The NAT type after a rebind
 

@@ -92,6 +92,28 @@ New links grew from 1.0 to 6.5 a minute between 1,000 and 100,000 devices. The f
 with 100 channels, so I take the cause to be the channel count and not the fleet size: contacts cover few of the channels,
 the first links come from searches and neighbors, and walks replace them. I did not repeat the run of 100,000.
 
+## Handshakes under churn
+
+`churn30 --devices 5000 --duration-s 200` with 1% of the posts, simulated, one run each. The offers include those of devices
+that have lost their network.
+
+| Change, each on top of the last | Offers | Longest isolation, s |
+| --- | --- | --- |
+| None | 29,067 | 3.4 |
+| A joiner waits up to 100 ms for a second contact; a symmetric one does not search while it dials carriers | 28,125 | 2.9 |
+| Three links in a channel for phones (not kept) | 24,785 | 3.2 |
+| Walks of three hops instead of five | 20,074 | 3.5 |
+
+- A phone behind a symmetric NAT, on its first start, sent nine direct offers 0.3 ms before the second contact revealed its
+  NAT, and then walked to three search results while its carrier dials were under way.
+- With all posts (2,000 devices, 300 s), the kept changes take the offers from 9,520 to 7,682. Three links for phones gave
+  6,901, but a healthy live p99 of 354 ms against 237 ms, and in `steady` with 900 devices a median excess 11 ms higher
+  (three seeds).
+- Three hops raise the clustering after ten turnovers of 1,500 devices from 0.063 to 0.073. The shuffled graph's rises alike,
+  from 0.071 to 0.082, and the mean path stays at 2.68.
+- 64,000 of the 70,000 contact dials get no reply. In a traced sample, nine in ten dials came from devices without a network.
+  I left them: the same eagerness finds the last live contacts after a mass failure.
+
 ## The join's round trips: not shortened
 
 A phone has its first link 0.33 s after it starts (simulated, 70 ms round trips): the contact's QUIC handshake, the join,

@@ -65,7 +65,7 @@ About 44,000 further seeds ran on four builds, between 100,001 and 210,000.
 | 105533 | A member that lost its sources in mid catch-up reported `caughtUp`, behind one overloaded contact. | The claim is fixed. |
 | 124502, 134841 | The checker blamed a rebind for a link that a kill ended. | Fixed; see checker.md. |
 | 127181, 128641, 137406 | The only holder was reachable for 1 to 4 s, and then lost its disk. The follower needed longer to find it, or to learn that it is symmetric. | Open. 137406 passes only because timing moved. |
-| 124160 | 27 symmetric members rejoined through one 5 Mbit/s contact after a 40 s outage. Two missed the postponed deadline; the one that I traced by 2 s. The capacity model does not count what members that stayed online missed in the outage. | Open. |
+| 124160 | 27 symmetric members rejoined through one 5 Mbit/s contact after a 40 s outage. Two missed the postponed deadline; the one that I traced by 2 s. The capacity model does not count what members that stayed online missed in the outage. | Passes, narrowly: the contact's uplink is full from 93 s until the last member finishes. One seed proves little, so I ran its workload with 16 warm-up times and no disk faults. 5 failed before (finishing at 113 to 121 s), 12 with only the changes to hubs and walks (117 to 123 s), and none with the catch-up changes of `4b775d7` and the relay changes added (110 to 117 s). |
 
 Small fleets cannot show what happens to one device in thousands. In `faults` at 20,000 devices, contacts saw one
 symmetric phone at the same port. Any duplicate port meant a cone NAT, and a confirmed one ignores failed punches: 341 of
