@@ -84,3 +84,25 @@ nothing about real NATs.
 ## A pure-Java QUIC
 
 One attempt: `tech.kwik:kwik:0.10.9` does not resolve here, because `tech.kwik:agent15:3.2` is not served. Untested.
+
+## A policer got 97% loss
+
+The audit put a phone behind a policer of 500 KiB/s on loopback. Its four sources sent 1,034 MB to deliver 23 MB, and one
+of two runs missed promise 2 by 0.2 s. I suspected that quiche's BBR uses the initial window as its minimum, and a smaller
+initial window confirmed it. With no queue the round trip stays near zero, so 64 packets leave for each acknowledgement.
+
+| `policed_downlink`, each run | Seconds | MB sent | Messages fetched for 2,880 |
+| --- | --- | --- | --- |
+| BBR, 64 packets | 55.2, 54.7 | 1,067, 1,179 | 3,047 in the second |
+| BBR, 10 packets | 57.9 | 140 | |
+| CUBIC, 64 packets | **61.1, 62.2** | about 63 in the second | 3,354 in the second |
+| A shaper at 1.2 times the delivery rate, which grows by half when loss is light | 57.5, 53.7, 53.4 | 60 to 68 | 3,157 to 3,503 |
+| **The same, moving halfway to the delivery rate, with accelerating growth** | 53.8, 50.7, 59.0, 52.5 | 54 to 66 | 3,102 to 3,497 |
+
+Ten packets cost 0.18 s of every return (transport-cpu.md). CUBIC is one line and ends the flood, but failed this case both
+times, and took 6.34 to 6.44 s against 6.27 to 6.29 s for `transfer 8 37`. `LossShaper` costs a counter until loss is heavy.
+It never engaged in a `hubs` run of 100 devices. With phones on 0.5, 2 and 8 Mbit/s and real delays it engaged on 11 and 13
+connections, and changed nothing measurable: the slowest return took 36.8 and 37.8 s, against 39.3 and 37.5 s.
+
+I expected the flood to explain the time too, and it does not. The link is full in every variant, and the time follows the
+messages that were fetched twice, after requests to a source with a small share of the link had become overdue.
