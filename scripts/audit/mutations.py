@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-import copy
+import multiprocessing
+import os
 from collections.abc import Callable
 from typing import Any
 
@@ -13,6 +14,8 @@ from .record import Event, select_events
 # A follower in the crew of two, and a channel in which it has many peers.
 NODE = 7
 CHANNEL = "all"
+# Each worker holds a copy of the record.
+MAX_WORKER_COUNT = 4
 
 
 def select_matches(events: list[Event], kind: str, start_time: float = 0, **fields: Any) -> list[Event]:
@@ -247,16 +250,26 @@ MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
 ]
 
 
+# Set before the workers fork. Each worker applies one mutation to its own copy.
+_original_events: list[Event] = []
+
+
+def count_mutated_violations(mutation_index: int) -> int:
+    mutate, expected_kind = MUTATIONS[mutation_index]
+    mutate(_original_events)
+    return len(check_record(_original_events).violations[expected_kind])
+
+
 def check_mutations(events: list[Event]) -> bool:
     """Prints the result of each mutation, and returns whether all were detected."""
     original_violations = check_record(events).violations
+    _original_events[:] = events
     is_all_detected = True
-    for mutate, expected_kind in MUTATIONS:
-        mutated_events = copy.deepcopy(events)
-        mutate(mutated_events)
-        added_count = len(check_record(mutated_events).violations[expected_kind]) - len(
-            original_violations[expected_kind]
-        )
-        print(f"{mutate.__name__}: {added_count} more {expected_kind}{'' if added_count > 0 else ', NOT DETECTED'}")
-        is_all_detected &= added_count > 0
+    worker_count = min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)))
+    with multiprocessing.get_context("fork").Pool(worker_count, maxtasksperchild=1) as pool:
+        violation_counts = pool.imap(count_mutated_violations, range(len(MUTATIONS)))
+        for (mutate, expected_kind), violation_count in zip(MUTATIONS, violation_counts, strict=True):
+            added_count = violation_count - len(original_violations[expected_kind])
+            print(f"{mutate.__name__}: {added_count} more {expected_kind}{'' if added_count > 0 else ', NOT DETECTED'}")
+            is_all_detected &= added_count > 0
     return is_all_detected

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * Runs many library nodes for overload_cases.py. Each starts offline with one stored post. The input
  * line "connect" connects all, and every input line is answered with their statuses as JSON.
  *
- * <p>Arguments: AUTHORITY_DIR DATA_DIR NODE_COUNT CHANNEL_COUNT CONTACT...
+ * <p>Arguments: AUTHORITY_DIR DATA_DIR DEVICE_COUNT CHANNEL_COUNT CONTACT...
  */
 public final class JoinBurst {
   private static final int EVENT_LOOP_COUNT = 4;
@@ -29,11 +29,11 @@ public final class JoinBurst {
 
   public static void main(String[] arguments) throws IOException {
     Authority authority = Authority.loadKey(Path.of(arguments[0]));
-    int nodeCount = Integer.parseInt(arguments[2]);
+    int deviceCount = Integer.parseInt(arguments[2]);
     int channelCount = Integer.parseInt(arguments[3]);
     NodeRuntime runtime = new NodeRuntime(EVENT_LOOP_COUNT, CRYPTO_THREAD_COUNT);
     List<BalticNode> nodes = new ArrayList<>();
-    for (int index = 0; index < nodeCount; index++) {
+    for (int index = 0; index < deviceCount; index++) {
       Path dataDirectory = Path.of(arguments[1], "library-" + index);
       boolean isLaptop = index / channelCount % 5 == 0;
       authority

@@ -13,7 +13,7 @@ from ..record import Event
 from .fleet import CATCH_UP_LIMIT_S, LINK_LIMIT_S, CaseNode, Fleet, require_condition
 
 # A contact admits a burst of 200 joins.
-NODE_COUNT = 400
+DEVICE_COUNT = 400
 CHANNEL_COUNT = 20
 OBSERVATION_S = 75
 PENDING_HANDSHAKE_LIMIT_S = 60
@@ -26,7 +26,7 @@ def start_library_nodes(fleet: Fleet, contacts: list[CaseNode]) -> Iterator[Call
     command = ["java", "-Xmx4g", "-XX:TieredStopAtLevel=1", f"-Djava.library.path={library_directory / 'native'}"]
     command += ["-cp", str(library_directory / "baltic.jar"), str(Path(__file__).with_name("JoinBurst.java"))]
     command += [str(fleet.output_directory / name) for name in ("authority", "data")]
-    command += [str(NODE_COUNT), str(CHANNEL_COUNT), *(f"{node.config.address}:{node.udp_port}" for node in contacts)]
+    command += [str(DEVICE_COUNT), str(CHANNEL_COUNT), *(f"{node.config.address}:{node.udp_port}" for node in contacts)]
     with (
         (fleet.output_directory / "library.log").open("w") as log,
         subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True) as process,
@@ -61,7 +61,7 @@ def list_conditions(statuses: list[Event]) -> Iterator[tuple[str, str, int]]:
                 yield "one_sided_link", f"{member_id} to {peer}", LINK_LIMIT_S
         if status["pendingHandshakeCount"]:
             yield "pending_handshake", member_id, PENDING_HANDSHAKE_LIMIT_S
-        if status.get("unsavedCount") or status.get("messageCount", NODE_COUNT) < NODE_COUNT // CHANNEL_COUNT:
+        if status.get("unsavedCount") or status.get("messageCount", DEVICE_COUNT) < DEVICE_COUNT // CHANNEL_COUNT:
             yield "incomplete", member_id, CATCH_UP_LIMIT_S
 
 
