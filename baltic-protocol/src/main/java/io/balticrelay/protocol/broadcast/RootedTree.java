@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RootedTree implements TreePolicy {
   private static final int HOP_COST = 2;
   private static final int SCARCE_COST = 40;
+  private static final int SCARCE_BYTES_PER_COST = 40;
   private static final int PHONE_COST = 150;
   private static final int CATCHING_UP_COST = 300;
   private static final int CONGESTED_COST = 1_000;
@@ -306,12 +307,17 @@ final class RootedTree implements TreePolicy {
         + (isPoorForwarder ? CONGESTED_COST : 0);
   }
 
-  private static int getLinkCost(Edge edge) {
+  private int getLinkCost(Edge edge) {
     Link link = edge.peer.getLink();
     return HOP_COST
         + link.getBaseRoundTripMillis() / 2
-        + (link.isScarce() ? SCARCE_COST : 0)
+        + (link.isScarce() ? getScarceCost() : 0)
         + (link.getNeighbor().isRelayed() ? RELAYED_COST : 0);
+  }
+
+  /** With large messages, even a congested parent is better than a public uplink. */
+  private int getScarceCost() {
+    return (int) Math.max(SCARCE_COST, channel.getMeanPayloadBytes() / SCARCE_BYTES_PER_COST);
   }
 
   private void refuseChild(Edge edge) {

@@ -56,6 +56,10 @@ public final class Channel {
     return log;
   }
 
+  public long getMeanPayloadBytes() {
+    return log.getPayloadBytes() / Math.max(1, log.getMessageCount());
+  }
+
   public Role getRole() {
     return role;
   }

@@ -19,6 +19,8 @@ final class DeviceWindow {
   /** By then a dead source has lost its link. */
   private static final int MAX_SLACK_MILLIS = 4_000;
 
+  private static final int MAX_STALL_MILLIS = 15_000;
+  private static final int SHORT_CATCH_UP_MILLIS = 4_000;
   private static final int MAX_TOLERATED_MILLIS = 2_000;
 
   /** With more in flight, the answers for a single long feed overflow {@link HeldRanges}. */
@@ -74,6 +76,19 @@ final class DeviceWindow {
   /** Returns how long a request can stall without delaying the end of the catch-up. */
   int getSlackMillis() {
     return (int) Math.min(MAX_SLACK_MILLIS, SLACK_FRACTION * dueBytes / getBytesPerMilli());
+  }
+
+  /**
+   * Returns the silence after which other sources get a request's spans. A live source that stalls
+   * still delivers them later, so in a long catch-up a second request would only waste the
+   * downlink.
+   */
+  int getStallTimeoutMillis() {
+    double remainingMillis = dueBytes / getBytesPerMilli();
+    return (int)
+        Math.max(
+            getSlackMillis(),
+            Math.min(MAX_STALL_MILLIS, (remainingMillis - SHORT_CATCH_UP_MILLIS) / 2));
   }
 
   /** Returns the latency up to which a source's window does not shrink. */

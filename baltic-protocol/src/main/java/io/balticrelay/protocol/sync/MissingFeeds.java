@@ -7,7 +7,6 @@ import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.protocol.port.ChannelLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +31,9 @@ public final class MissingFeeds {
 
   /** A longer gap is not expected to close by push once a request for it has been due. */
   private static final int LIVE_GAP_COUNT = 16;
+
+  /** A public member's announcement waits 50 to 100 ms longer for each kB of a mean message. */
+  private static final int STAGGER_BYTES_PER_MILLI = 20;
 
   private static final int DEFAULT_PAYLOAD_BYTES = 1024;
   private static final int MAX_FEED_COUNT = 65_536;
@@ -120,11 +122,7 @@ public final class MissingFeeds {
   /** Records a peer's heads. Those of one author are adjacent and replace the earlier ones. */
   public void addOffers(ChannelPeer peer, List<FeedPosition> heads, boolean isDigest) {
     MemberId replacedAuthor = null;
-    // An eager peer announces only what it will not push, and without one no push comes.
-    int timeoutMillis =
-        (peer.isEager() && !isDigest) || channel.countPeers(ChannelPeer::isEager) == 0
-            ? GAP_TIMEOUT_MILLIS
-            : getPushTimeoutMillis() + peer.getLink().getNeighbor().getRoundTripMillis();
+    int timeoutMillis = getOfferTimeoutMillis(peer, isDigest);
     for (FeedPosition head : heads) {
       if (!channel.getLog().contains(head)) {
         addOffer(peer, head, !head.author().equals(replacedAuthor), isDigest, timeoutMillis);
@@ -133,9 +131,22 @@ public final class MissingFeeds {
     }
   }
 
+  private int getOfferTimeoutMillis(ChannelPeer peer, boolean isDigest) {
+    // An eager peer announces only what it will not push, and without one no push comes.
+    if ((peer.isEager() && !isDigest) || channel.countPeers(ChannelPeer::isEager) == 0) {
+      return GAP_TIMEOUT_MILLIS;
+    }
+    int timeoutMillis = getPushTimeoutMillis() + peer.getLink().getNeighbor().getRoundTripMillis();
+    if (peer.getLink().isScarce()) {
+      // The first neighbor of a public member to fetch a message pushes it to the others.
+      int staggerMillis = (int) (channel.getMeanPayloadBytes() / STAGGER_BYTES_PER_MILLI);
+      timeoutMillis += context.addJitter(2 * staggerMillis) - staggerMillis;
+    }
+    return timeoutMillis;
+  }
+
   private int getPushTimeoutMillis() {
-    ChannelLog log = channel.getLog();
-    return pushTimeout.getMillis(log.getPayloadBytes() / Math.max(1, log.getMessageCount()));
+    return pushTimeout.getMillis(channel.getMeanPayloadBytes());
   }
 
   void recordRepair(FeedPosition head) {

@@ -92,7 +92,7 @@ final class RequestTracker {
           && (!request.frame.isBulk()
               || silenceMillis
                   > Math.max(
-                      deviceWindow.getSlackMillis(),
+                      deviceWindow.getStallTimeoutMillis(),
                       2 * deviceWindow.getDrainMillis(source.window.getRequestedBytes())))) {
         markOverdue(request);
       }

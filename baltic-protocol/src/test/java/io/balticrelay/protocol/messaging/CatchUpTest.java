@@ -115,6 +115,21 @@ class CatchUpTest {
   }
 
   @Test
+  void fetchesNothingTwiceWhenSourceStallsEarlyInLongCatchUp() {
+    storeHistory(20, 1_000, 1024);
+    fleet.linkToAll(phone, laptops);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 125);
+    fleet.advanceTime(5_000);
+
+    laptops.get(0).findLink(phone).stallBulkLane(7_000);
+    fleet.advanceTime(15_000);
+    assertThat(phone.getCounter("requests_overdue")).isZero();
+    fleet.advanceTime(30_000);
+
+    assertCaughtUp(phone, laptops.get(0));
+  }
+
+  @Test
   void finishesWithoutWaitingForSourceThatTrickles() {
     for (int index = 0; index < 400; index++) {
       FakeFleet.storeRanges(laptops, fleet.createFeed(10, 1024));

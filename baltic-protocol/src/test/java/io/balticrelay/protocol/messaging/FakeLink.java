@@ -99,6 +99,10 @@ final class FakeLink implements Neighbor {
     return false;
   }
 
+  void stallBulkLane(long durationMillis) {
+    bulkIdleMillis = Math.max(bulkIdleMillis, scheduler.getTimeMillis()) + durationMillis;
+  }
+
   <T> List<T> getSentFrames(Class<T> type) {
     return sentFrames.stream().filter(type::isInstance).map(type::cast).toList();
   }
