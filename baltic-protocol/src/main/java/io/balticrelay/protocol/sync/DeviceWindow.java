@@ -26,19 +26,6 @@ final class DeviceWindow {
   /** With more in flight, the answers for a single long feed overflow {@link HeldRanges}. */
   private static final int MAX_TOLERATED_BYTES = 2 * 1024 * 1024;
 
-  private static final int NOMINAL_BYTES_PER_MILLI = 6_250;
-  static final int MAX_LAG_MILLIS = 15_000;
-  private long deliveredBytes;
-
-  int getLagMillis(long nowMillis) {
-    return (int)
-        Math.max(
-            0,
-            Math.min(
-                MAX_LAG_MILLIS,
-                nowMillis - startMillis - deliveredBytes / NOMINAL_BYTES_PER_MILLI));
-  }
-
   private long dueBytes;
   private int requestedBytes;
   private long startMillis;
@@ -55,7 +42,6 @@ final class DeviceWindow {
       startMillis = nowMillis;
       lastDeliveryMillis = nowMillis;
       recentBytes = 0;
-      deliveredBytes = 0;
       peakBytesPerMilli = MIN_BYTES_PER_MILLI;
     }
     requestedBytes += byteCount;
@@ -67,7 +53,6 @@ final class DeviceWindow {
 
   void addDeliveredBytes(int byteCount, long nowMillis) {
     long elapsedMillis = nowMillis - lastDeliveryMillis;
-    deliveredBytes += byteCount;
     recentBytes = recentBytes * computeDecay(elapsedMillis) + byteCount;
     lastDeliveryMillis = nowMillis;
     double peakDecay = StrictMath.exp(-(double) elapsedMillis / PEAK_PERIOD_MILLIS);

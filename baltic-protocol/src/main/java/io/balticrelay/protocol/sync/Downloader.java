@@ -220,13 +220,7 @@ public final class Downloader {
             ? Math.min(2 * Math.max(estimatedBytes, requestBytes), RequestFrame.MAX_BYTES_LIMIT)
             : REPAIR_MAX_BYTES;
     RequestFrame frame =
-        new RequestFrame(
-            download.channel().getId(),
-            nextRequestId++,
-            isBulk,
-            maxBytes,
-            deviceWindow.getLagMillis(nowMillis),
-            spans);
+        new RequestFrame(download.channel().getId(), nextRequestId++, isBulk, maxBytes, spans);
     tracker.addRequest(
         source,
         new OpenRequest(

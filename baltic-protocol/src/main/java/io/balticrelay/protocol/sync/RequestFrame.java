@@ -14,12 +14,7 @@ import java.util.List;
  * @param maxBytes the payload bytes after which the receiver starts no further range
  */
 public record RequestFrame(
-    ChannelId channel,
-    long requestId,
-    boolean isBulk,
-    int maxBytes,
-    int lagMillis,
-    List<FeedSpan> spans)
+    ChannelId channel, long requestId, boolean isBulk, int maxBytes, List<FeedSpan> spans)
     implements ChannelFrame {
   static final int MAX_SPAN_COUNT = 256;
   static final int MAX_BYTES_LIMIT = 2 * 1024 * 1024;
@@ -36,7 +31,6 @@ public record RequestFrame(
         reader.readVarint(),
         reader.readBoolean(),
         reader.readCount(MAX_BYTES_LIMIT),
-        reader.readCount(DeviceWindow.MAX_LAG_MILLIS),
         reader.readList(MAX_SPAN_COUNT, FeedSpan::readFrom));
   }
 
@@ -50,7 +44,6 @@ public record RequestFrame(
     writer.writeVarint(requestId);
     writer.writeBoolean(isBulk);
     writer.writeVarint(maxBytes);
-    writer.writeVarint(lagMillis);
     writer.writeList(spans, FeedSpan::writeTo);
   }
 }

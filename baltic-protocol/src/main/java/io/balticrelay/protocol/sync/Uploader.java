@@ -39,8 +39,6 @@ public final class Uploader {
   /** After this many refusals in a row one request is served, so that no neighbor starves. */
   private static final int MAX_REFUSAL_COUNT = 3;
 
-  private static final int TARGET_QUEUE_MILLIS = 15;
-  private static final int LAG_MARGIN_MILLIS = 300;
   private static final int MAX_POLL_MILLIS = 20;
 
   private final NodeContext context;
@@ -52,10 +50,6 @@ public final class Uploader {
     final ArrayDeque<Job> jobs = new ArrayDeque<>();
     int refusalCount;
     boolean hasSlot;
-    int lagMillis;
-    long requestMillis;
-    long nextFrameMillis;
-    double intervalMillis = 10;
 
     Client(Link link) {
       this.link = link;
@@ -125,8 +119,6 @@ public final class Uploader {
     if (admitRequest(client)) {
       context.getOverlay().retainLink(link.getNeighbor());
       client.jobs.add(job);
-      client.lagMillis = request.lagMillis();
-      client.requestMillis = context.getTimeMillis();
       serveClient(client);
     } else {
       refuseRequest(link, request);
@@ -181,34 +173,6 @@ public final class Uploader {
 
   private void serveClient(Client client) {
     while (!client.jobs.isEmpty() && client.getQueuedBytes() < MAX_QUEUED_BULK_BYTES) {
-      if (client.link.getNeighbor().getDescriptor().isSymmetric()) {
-        long now = context.getTimeMillis();
-        int maxLag = 0, active = 0;
-        for (Client other : clients.values()) {
-          if (other.isActive() && now - other.requestMillis < 3000) {
-            active++;
-            maxLag = Math.max(maxLag, other.lagMillis);
-          }
-        }
-        if (active > 1 && client.getQueuedBytes() > 64 * 1024) {
-          break;
-        }
-        if (maxLag - client.lagMillis - (now - client.requestMillis) / 2 > LAG_MARGIN_MILLIS) {
-          if (now < client.nextFrameMillis) {
-            break;
-          }
-          client.intervalMillis =
-              Math.max(
-                  8,
-                  Math.min(
-                      250,
-                      client.intervalMillis
-                          * (client.link.getQueueingDelayMillis() > TARGET_QUEUE_MILLIS
-                              ? 1.4
-                              : 0.6)));
-          client.nextFrameMillis = now + (long) client.intervalMillis;
-        }
-      }
       if (sendFrame(client.link, client.jobs.getFirst(), false)) {
         client.jobs.removeFirst();
       }
