@@ -90,7 +90,16 @@ The price is clustering after a partition, until the phones have turned over. Wa
 
 New links grew from 1.0 to 6.5 a minute between 1,000 and 100,000 devices. The first row shows 3.8 at only 6,000 devices
 with 100 channels, so I take the cause to be the channel count and not the fleet size: contacts cover few of the channels,
-the first links come from searches and neighbors, and walks replace them. I did not repeat the run of 100,000.
+the first links come from searches and neighbors, and walks replace them. That was half right. The links belong to the cold start: the
+default warm-up ends 30 s after the last device has joined, and with more channels the walks take longer than that. With
+5,000 devices and 1% of the posts, simulated:
+
+| Channels | Median laptop's new links per minute, warm-up 60 s | Warm-up 240 s | Walks, 60 s | Walks, 240 s |
+| --- | --- | --- | --- | --- |
+| 13 | 1.0 | 0.5 | 552 | 55 |
+| 25 | 1.5 | 0.5 | 1,153 | 179 |
+
+With a warm-up of 180 s, 20,000 devices make 0.5 (2.0 with the default), and 100,000 devices with 500 channels make 1.0.
 
 ## Handshakes under churn
 
@@ -111,6 +120,11 @@ that have lost their network.
   (three seeds).
 - Three hops raise the clustering after ten turnovers of 1,500 devices from 0.063 to 0.073. The shuffled graph's rises alike,
   from 0.071 to 0.082, and the mean path stays at 2.68.
+- Three hops made `TreeStabilityTest` miss its p95 of 500 ms by 5 ms, until an unrelated commit moved the timing. Its
+  scenario (200 laptops that join one contact at once) on 24 seeds has a mean p95 of 450, 450 and 428 ms with three, four and
+  five hops, and reaches 500 ms on 7, 6 and 3 seeds. The range is 290 to 593 ms, so the difference is about one standard error.
+  The thin churn run then had 26,191, 28,217 and 30,693 offers, and I kept three. I suspect that the spread comes from the
+  root, which is chosen without regard to its access delay; I did not test that.
 - 64,000 of the 70,000 contact dials get no reply. In a traced sample, nine in ten dials came from devices without a network.
   I left them: the same eagerness finds the last live contacts after a mass failure.
 
