@@ -72,9 +72,12 @@ def run_slow_catch_up(fleet: Fleet, limit_rate: Callable[[int, int], AbstractCon
         elapsed_s = time.monotonic() - start_time
         sent_bytes = read_loopback_bytes() - start_bytes
         require_condition(len(phone.read_ids()) == post_count, "caughtUp was reported before the last message")
-    require_condition(elapsed_s <= CATCH_UP_LIMIT_S, f"the catch-up took {elapsed_s:.1f} s")
+    fetched_count = phone.get_status()["counters"]["fetched_messages"]
+    summary = f"{post_count * POST_SIZE / 1e6:.1f} MB in {elapsed_s:.1f} s, with {sent_bytes / 1e6:.0f} MB on loopback"
+    summary += f" and {fetched_count} fetches of {post_count} messages"
+    require_condition(elapsed_s <= CATCH_UP_LIMIT_S, summary)
     fleet.wait_until_complete([phone])
-    return f"{post_count * POST_SIZE / 1e6:.1f} MB in {elapsed_s:.1f} s, with {sent_bytes / 1e6:.0f} MB on loopback"
+    return summary
 
 
 def check_shaped_downlink(fleet: Fleet) -> str:
