@@ -112,12 +112,9 @@ public final class Offerer {
       seniority = Math.min(Offer.MAX_SENIORITY, seniority + 1);
     }
     Session broker = handshake.broker;
-    if (refusal.reason() == Refusal.Reason.NO_ROUTE
-        && broker != null
-        && broker.getRole() == Session.Role.SIGNALING) {
-      // A contact's proposals are never updated, and retries would keep its connection from being
-      // renewed.
-      broker.updateView(List.of(), List.of(handshake.getPeerId()));
+    if (refusal.reason() == Refusal.Reason.NO_ROUTE && broker != null) {
+      // Retries would pick the same broker, and keep a signaling connection from being renewed.
+      broker.removeProposal(handshake.getPeerId());
     }
     if (refusal.reason() == Refusal.Reason.NO_RELAY
         && broker != null

@@ -36,6 +36,7 @@ public final class Session {
   private final boolean isInitiator;
   private final boolean isRelayed;
   private final List<PeerDescriptor> view = new ArrayList<>(0);
+  private final List<MemberId> proposals = new ArrayList<>(0);
   private final TokenBucket frameBudget =
       new TokenBucket(FRAMES_PER_SECOND, 10 * FRAMES_PER_SECOND);
   private final TokenBucket requestBudget =
@@ -78,6 +79,19 @@ public final class Session {
 
   void setRole(Role role) {
     this.role = role;
+  }
+
+  /** Adds the members that a contact has proposed. No later update removes those it has lost. */
+  public void addProposals(List<PeerDescriptor> members) {
+    updateView(members, List.of());
+    members.forEach(member -> proposals.add(member.id()));
+  }
+
+  /** Forgets {@code member} unless the peer has since reported a link to it. */
+  void removeProposal(MemberId member) {
+    if (proposals.remove(member)) {
+      updateView(List.of(), List.of(member));
+    }
   }
 
   public boolean isInitiator() {
@@ -138,6 +152,9 @@ public final class Session {
 
   /** Removes {@code removed} from the peer's view, and adds or replaces {@code added}. */
   public void updateView(List<PeerDescriptor> added, List<MemberId> removed) {
+    if (!proposals.isEmpty()) {
+      added.forEach(member -> proposals.remove(member.id()));
+    }
     if (!view.isEmpty()) {
       Set<MemberId> outdated = new HashSet<>(removed);
       for (PeerDescriptor entry : added) {

@@ -209,7 +209,7 @@ final class ContactDialer {
     directory.trimEntries();
     if (reply.retryAfterMillis() == 0) {
       seniority = 0;
-      session.updateView(reply.candidates(), List.of());
+      session.addProposals(reply.candidates());
       sessions.keepOpen(session);
       return dial.purpose();
     }
