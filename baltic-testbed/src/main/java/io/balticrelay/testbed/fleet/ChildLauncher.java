@@ -16,7 +16,7 @@ final class ChildLauncher {
   private static final List<String> OUTPUT_OPTIONS =
       List.of("-XX:+DisplayVMOutputToStderr", "-Xlog:disable", "-Xlog:all=warning:stderr");
 
-  private static final int NODES_PER_EVENT_LOOP = 25;
+  private static final int NODES_PER_EVENT_LOOP = 60;
   private static final int BASE_HEAP_MEGABYTES = 512;
   private static final int HEAP_MEGABYTES_PER_NODE = 32;
 
@@ -48,7 +48,11 @@ final class ChildLauncher {
             "-XX:-UseSerialGC",
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=30",
-            "-XX:ParallelGCThreads=4",
+            "-XX:ParallelGCThreads=8",
+            // Cards are scanned in the pauses only. Concurrent refinement took 9% of the CPU time.
+            "-XX:G1ConcRefinementThreads=0",
+            "-XX:-G1UseAdaptiveConcRefinement",
+            "-XX:G1ConcRefinementGreenZone=10000000",
             "-XX:MaxNewSize=" + heapMegabytes / 2 + "m",
             "-XX:MinHeapFreeRatio=40",
             "-XX:TieredStopAtLevel=4",
