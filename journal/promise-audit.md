@@ -270,7 +270,7 @@ other changes below by reading. It required that a failed write of the record ra
 6. **`caughtUp: true` beside a `missingCount` of up to 5,128**, for up to 0.6 s, when a holder with a backlog linked to followers that
    had caught up among themselves. The state followed only the messages whose push was overdue. All seven records before the fix
    have such samples, 5 to 24 each, but the check compared a sample only with earlier ones, and so rarely failed. One sample now
-   fails (`caught_up_with_backlog`). Fixed in 4b775d7. The library's catch-up event still waits for the push timeout, says its author.
+   fails (`caught_up_with_backlog`). Fixed in 4b775d7. The library's event followed in 6d788ad, which I did not test.
 7. **Behind a policer, senders do not back off, and promise 2 can be missed.** A phone lacked 23 MB, which is 75% of what its 500 KiB/s carry
    in 60 s. The round trip is near zero here, which probably inflates the wasted traffic.
 
@@ -282,6 +282,17 @@ other changes below by reading. It required that a failed write of the record ra
 
    The first row is my mistake: nftables dropped aggregates of 26 KB on average as a whole, which no network does. The case
    now disables segmentation offload, with the same limit and workload.
+8. **The first fix of finding 7 made an ordinary slow link miss promise 2.** 87f472c cut the policer's traffic to 56 MB (55.9 s, one run on
+   aa064a9). But on the link with a queue the same bytes now took up to 65 s, so that link was idle at times. The builds of each group ran side
+   by side, six times each.
+
+   | Build | `shaped_downlink` | Over 60 s |
+   | --- | --- | --- |
+   | c5ffc49 | 48.7 to 52.5 s | 0 |
+   | aa064a9 | 51.3 to 60.1 s | 1 |
+   | 9fa8b40 | 50.6 to 60.9 s | 1 |
+   | 4180237, the parent of 87f472c (second group) | 49.2 to 50.7 s | 0 |
+   | 87f472c (second group) | 53.7 to 65.4 s | 2 |
 
 My rerun of seed 8101 on f1a7749 also had 1,100 `late`, by up to 2.5 s. **That was the script.** Node 3's status had the
 messages 29 s before the deadline, while every reader with a backlog advanced at the same rate, about 2,000 messages/s in all. They
@@ -300,7 +311,13 @@ is finding 7.
   one-sided link 5.4 s. Its 400 nodes share one JVM and have no simulated firewall.
 - The first round's closed connection at SIGTERM is gone: the waiting post gets 202.
 
-Still not audited: the 5-minute timeouts, an invite's expiry, delay and jitter, a failed sync, replica quotas, application digests, and the
+On aa064a9, 21 of 22 passed again, and `shaped_downlink` took 61.4 s: finding 8. Two further cases ran once there, and are too slow to keep:
+
+- An invite's answer opened a link after 560 s, and another got 400 after 620 s.
+- An author with an empty disk saw 398 of its own messages announced, and then every copy was erased. Its next post was saved after 304 s, and
+  it reported `caughtUp` after 306 s, as the 5 minutes in the docs say.
+
+Still not audited: delay and jitter, a failed sync, replica quotas, application digests, and the
 retry delay inside a refusal, which no client sees.
 
 ### Runs before the freeze
@@ -320,3 +337,10 @@ Each seed ran once.
 | 7b54a63 | 9005 | 16,405 | 228,253 | 4.2 s | 0 | 0 | Passed |
 | 7b54a63 | 9006 | 14,030 | 170,669 | 9.0 s | 9,738 | 0 | Passed |
 | 7b54a63 | 9008 | 14,183 | 200,609 | 7.0 s | 2,682 | 0 | Passed |
+| 7b54a63 | 9009 | 15,366 | 201,575 | 9.0 s | 11,154 | 0 | Passed |
+| 7b54a63 | 9012 | 15,501 | 199,399 | 9.2 s | 4,782 | 0 | Passed |
+| aa064a9 | 9013 | 15,691 | 196,579 | 7.8 s | 22,589 | 0 | Passed |
+| aa064a9 | 9014 | 15,842 | 203,781 | 7.8 s | 3,216 | 0 | Passed |
+| aa064a9 | 9015 | 16,764 | 223,661 | 7.8 s | 2,226 | 0 | Passed |
+
+`mutate` detected all 29 alterations in the record of seed 9004.
