@@ -97,7 +97,7 @@ initial window confirmed it. With no queue the round trip stays near zero, so 64
 | BBR, 10 packets | 57.9 | 140 | |
 | CUBIC, 64 packets | **61.1, 62.2** | about 63 in the second | 3,354 in the second |
 | A shaper at 1.2 times the delivery rate, which grows by half when loss is light | 57.5, 53.7, 53.4 | 60 to 68 | 3,157 to 3,503 |
-| **The same, moving halfway to the delivery rate, with accelerating growth** | 53.8, 50.7, 59.0, 52.5 | 54 to 66 | 3,102 to 3,497 |
+| The same, moving halfway to the delivery rate, with accelerating growth (`LossShaper`, 87f472c) | 53.8, 50.7, 59.0, 52.5 | 54 to 66 | 3,102 to 3,497 |
 
 Ten packets cost 0.18 s of every return (transport-cpu.md). CUBIC is one line and ends the flood, but failed this case both
 times, and took 6.34 to 6.44 s against 6.27 to 6.29 s for `transfer 8 37`. `LossShaper` costs a counter until loss is heavy.
@@ -106,3 +106,8 @@ connections, and changed nothing measurable: the slowest return took 36.8 and 37
 
 I expected the flood to explain the time too, and it does not. The link is full in every variant, and the time follows the
 messages that were fetched twice, after requests to a source with a small share of the link had become overdue.
+
+**The shaper was reverted.** I had not run `shaped_downlink`, the same link behind a queue of 100 ms, because its 32% loss
+was below my threshold of 50%. The audit did: 49.2 to 50.7 s without the shaper, and 53.7 to 65.4 s with it, which missed
+promise 2 in two of six runs. The link idled, presumably because single connections exceed the threshold and then regain
+their rate slowly. A queue is far more common than a policer with no delay, so the flood stays, as a documented limit.

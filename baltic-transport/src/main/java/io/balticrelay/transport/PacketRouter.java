@@ -219,7 +219,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
     if (connection == null || !packet.content().isReadable()) {
       packet.release();
     } else {
-      connection.sendPacket(packet.content());
+      connection.getPath().sendPacket(packet.content());
     }
     promise.trySuccess();
   }

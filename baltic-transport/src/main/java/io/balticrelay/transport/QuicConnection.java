@@ -4,7 +4,6 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -73,7 +72,6 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   private State state = State.CONNECTING;
   private @Nullable MemberId peer;
   private @Nullable QuicChannel channel;
-  private @Nullable LossShaper shaper;
 
   /** The next probe while connecting, or the end of lingering while closing. */
   private @Nullable Future<?> timer;
@@ -123,25 +121,8 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
 
   /** Returns the number of packets that QUIC has decrypted and not seen before. */
   long getAcceptedPacketCount() {
-    QuicConnectionStats stats = collectStats();
+    QuicConnectionStats stats = channel == null ? null : channel.collectStats().getNow();
     return stats == null ? 0 : stats.recv();
-  }
-
-  private long getLostPacketCount() {
-    QuicConnectionStats stats = collectStats();
-    return stats == null ? 0 : stats.lost();
-  }
-
-  private @Nullable QuicConnectionStats collectStats() {
-    return channel == null ? null : channel.collectStats().getNow();
-  }
-
-  /** Takes ownership of a packet that QUIC has produced. */
-  void sendPacket(ByteBuf packet) {
-    if (shaper == null) {
-      shaper = new LossShaper(owner.getEventLoop(), this::getLostPacketCount, path::sendPacket);
-    }
-    shaper.sendPacket(packet);
   }
 
   /** Probes at growing intervals until the connection is established or the timeout ends it. */
@@ -311,9 +292,6 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     if (channel != null) {
       // Never an application close: with a handshake probe due, quiche then emits packets forever.
       channel.close();
-    }
-    if (shaper != null) {
-      shaper.removeLimit();
     }
     state = State.TERMINATED;
     for (LaneWriter lane : lanes) {
