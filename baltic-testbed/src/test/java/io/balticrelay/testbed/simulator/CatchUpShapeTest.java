@@ -113,6 +113,29 @@ class CatchUpShapeTest {
     }
   }
 
+  /** Contacts dial one another only briefly, so one may propose another that it cannot broker. */
+  @Test
+  void everyReturnBehindSymmetricNatSoonLinksToAllThreeContacts() {
+    Scenario scenario = new Scenario("stale proposals", 1, 130);
+    List<Integer> contacts =
+        IntStream.range(0, 3).mapToObj(index -> scenario.addLaptop(NatType.PUBLIC, CREW)).toList();
+    addLaptops(scenario, 14, CREW);
+    List<Integer> phones = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      phones.add(
+          scenario.addDevice(
+              DeviceClass.PHONE, NatType.SYMMETRIC, Scenario.PHONE_LINK, false, CREW));
+      scenario.addOnline(index * 2.9, phones.get(index), Event.Disk.INTACT);
+    }
+    try (Simulation simulation = createSimulation(scenario)) {
+      for (int index = 0; index < phones.size(); index++) {
+        runUntil(simulation, index * 2.9 + 2.5);
+        assertThat(getLinkedDevices(simulation, phones.get(index))).containsAll(contacts);
+      }
+      finishCleanly(simulation);
+    }
+  }
+
   /** Three public uplinks alone would need 14 s for the backlog. */
   @Test
   void phoneBehindSymmetricNatFillsItsDownlinkFromManyPublicMembers() {
