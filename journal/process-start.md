@@ -116,3 +116,65 @@ At 8344b09, against a build from just before the `baseline` tag, at a load of 46
 On live traffic as above, three phones used 2.65, 2.72 and 2.72% of a core between 60 and 100 s after their start, with
 five links each and a peak RSS of 85 MiB. That includes the protocol's and the transport's own savings since the table
 above, and a later window.
+
+## Second round: lambdas, certificates and overlap
+
+On the one-core machines a start competes with six other JVMs, so its CPU time counts several times over. Alternating
+runs could not resolve 10% under a load of 50. Starting all variants at the same moment on one core, and taking the median
+ratio of six rounds, resolves about 3%.
+
+| Change, each alone | CPU time to the first packet (408 ms without) | Kept |
+| --- | --- | --- |
+| Lambdas rewritten into ordinary classes at packaging | -11% | Yes |
+| The jar on the boot class path | -11%, and 5 MB less | No, see below |
+| `-UseDynamicNumberOfCompilerThreads`: the JVM read the cgroup's memory limit after each compilation | -3%, and 5% of the compiler thread's samples | Yes |
+| `SSL_CERT_FILE=/dev/null`: quiche parsed the system's root certificates for each of the two codecs | -2%, and 3 MB less | Yes |
+| A named SLF4J provider; a fixed Netty machine id; transparent huge pages | +1%; +2%; +3% | No |
+| The three kept changes together | -19% | |
+| And: no JCA or post-quantum classes of BouncyCastle in the jar's directory, the generics parser in the archive, annotation proxies on their own thread | -22% | Yes |
+
+**Lambdas.** I had assumed that archiving them had removed their cost. The archive holds the generated class, but each of
+about 400 call sites still resolves its method types and handles and runs the bootstrap method: 6% of a process's first
+10 s. Under C1 a capturing lambda is also allocated through a native call. The rewrite alone took a 37 MB return from 3.52
+to 3.33 s of CPU time, and a serving laptop from 6.18 to 5.89 s (two fleets side by side, one run). I found no maintained
+tool for it in the package lists, so `LambdaDesugarer` does it with ASM. It leaves call sites that unbox or widen to the JVM.
+Only the release jar is rewritten, not the library's artifacts.
+
+**The boot class path** saves the class loader's Java calls and the verification. But picocli then failed with
+`AbstractMethodError`, JDK 17.0.15 crashed once, and a return took 4.3 s of CPU time instead of 3.7 s. I did not look further.
+
+**Overlap.** The timeline of a fleet's child was serial: 66 ms for the identity before Netty began to load, 110 ms for
+Netty, 68 ms for the TLS contexts, and 50 ms for a first collection and the proxy classes of Netty's first annotation. The
+child now creates the builder first, as `node run` does, and a second thread reads that annotation. I also tried loading
+Conscrypt on that thread, and took it out unmeasured: JDK 17 loads native libraries under one lock, so a `JNI_OnLoad` that
+needs a class which another thread is initializing could deadlock, and Conscrypt is not needed before the first reply.
+
+**What did not help a return** (CPU time of a phone and of a laptop, fleets side by side): `C1MaxInlineSize=20` with two
+levels, 3.31 and 5.93 s against 3.33 and 5.89; `C1MaxInlineSize=12`, 3.27 and 5.81 against 3.20 and 5.54; no inlining, 4.28
+and 6.83. The compiler is still 23% of a return. The first young collection, 12 to 14 ms, still falls into the start.
+
+### Result, and the gap to the simulator
+
+`steady` with 900 devices for 110 s, one process per node, on an otherwise idle 32-core machine. 041a877 and 87f472c ran
+alternately on seeds 81, 82 and 83, with 18, 25 and 27 returns and no violation. The later commit also has other changes
+of the protocol. The simulator ran the same workloads on it, with `--process-start-s 0.24`.
+
+| Seconds from the `online` event | 041a877 | 87f472c | Simulated |
+| --- | --- | --- | --- |
+| Started, p50 | 0.42, 0.31, 0.30 | 0.24, 0.24, 0.23 | 0.24 |
+| First link, p50 | 0.84, 0.73, 0.71 | 0.64, 0.64, 0.64 | 0.58 |
+| First message, p50 | 1.12, 1.00, 0.98 | 0.90, 0.88, 0.88 | 0.81 |
+| Transfer over its bound, p50 | 0.47, 0.49, 0.49 | 0.45, 0.51, 0.48 | 0.51, 0.50, 0.50 |
+| Excess, p50 | 1.58, 1.48, 1.47 | 1.34, 1.37, 1.33 | 1.28, 1.30, 1.29 |
+| Excess, slowest | 2.06, 1.89, 1.62 | 1.57, 1.77, 1.65 | 1.38, 1.37, 1.42 |
+| The whole machine's CPU time, s | 1,963, 1,940, 1,885 | 1,774, 1,814, 1,814 | |
+
+We had believed that cold code costs a second after the start. On an idle machine it costs 0.06 s, all before the first
+link, and the 0.5 s over the transfer bound is the same in the simulator: headers and slow start. The rest of the earlier
+gap probably came from busy machines. What is left of the median is round trips.
+
+### Not built
+
+An estimated fifth of an idle node's CPU time goes to packets that carry only an acknowledgement, and a twentieth to Netty's
+probe timer, which it lets fire although the packet has been acknowledged. Both need changes inside Netty's QUIC codec, or a
+`max_ack_delay` that would slow the recovery of a lost offer (transport-cpu.md).
