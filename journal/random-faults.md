@@ -64,10 +64,29 @@ About 44,000 further seeds ran on four builds, between 100,001 and 210,000.
 | 103944 | A symmetric holder with one contact forgot its suspicion at a restart, and punched in vain until its disk was emptied. | Fixed: the suspicion is stored. |
 | 105533 | A member that lost its sources in mid catch-up reported `caughtUp`, behind one overloaded contact. | The claim is fixed. |
 | 124502, 134841 | The checker blamed a rebind for a link that a kill ended. | Fixed; see checker.md. |
-| 127181, 128641, 137406 | The only holder was reachable for 1 to 4 s, and then lost its disk. The follower needed longer to find it, or to learn that it is symmetric. | Open. 137406 passes only because timing moved. |
+| 127181, 128641, 137406 | The only holder was reachable for 1 to 4 s, and then lost its disk. The follower needed longer to find it, or to learn that it is symmetric. | 127181 and 128641: see the next section. 137406 passes only because timing moved. |
 | 124160 | 27 symmetric members rejoined through one 5 Mbit/s contact after a 40 s outage. Two missed the postponed deadline; the one that I traced by 2 s. The capacity model does not count what members that stayed online missed in the outage. | Passes, narrowly: the contact's uplink is full from 93 s until the last member finishes. One seed proves little, so I ran its workload with 16 warm-up times and no disk faults. 5 failed before (finishing at 113 to 121 s), 12 with only the changes to hubs and walks (117 to 123 s), and none with the catch-up changes of `4b775d7` and the relay changes added (110 to 117 s). |
 
 Small fleets cannot show what happens to one device in thousands. In `faults` at 20,000 devices, contacts saw one
 symmetric phone at the same port. Any duplicate port meant a cone NAT, and a confirmed one ignores failed punches: 341 of
 them, 61 s of isolation and two `half_done`. I first wrote a rule on the share of distinct ports, and dropped it when the
 trace showed more than one duplicate. Now only complete agreement or complete difference changes the type.
+
+## Two seeds that were not what they seemed
+
+I had filed both under "the holder left too soon". Reading what happened to the *other* copies showed two different faults.
+
+| Seed | At fault | Cause |
+| --- | --- | --- |
+| 127181 | Product | A replica had fetched and synced the whole history, was killed 3 s later, and returned with its disk, online for 10 s beside the follower. But the set of carried channels was synced only with the next acknowledgement, so it had forgotten the channel. The set is now synced whenever it changes. |
+| 128641 | Checker | The holder had its first link 30 ms before it was killed. The checker counted it from the session's start, because it had returned just before that. |
+
+Of about 15,000 further seeds on two builds, two failed, both in the convergence check and neither against a promise. Each
+meets a documented wait of 5 minutes, which the 80 quiet seconds do not cover. I changed neither the waits nor the check.
+
+| Seed | Cause |
+| --- | --- |
+| 314313 | The only holder sent its digest, was killed, and lost its disk. The follower stays behind for the messages that it was offered. |
+| 321660 | A failed sync took four unsaved posts from the author's log. Its only peer announced them and then no longer had them, probably after its own failed sync. The author waits for them before it posts again. It could sign them again from its outbox; that is not built. |
+
+On 4f486ae, seeds 1 to 2,000 and 400,001 to 415,000 pass.

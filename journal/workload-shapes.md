@@ -83,6 +83,8 @@ round trip, so it overflows, links miss heartbeats and are replaced, and each of
 the same uplinks. A longer step timeout for handshakes cut the relays by 15% to 30%, and the late channels hardly at all.
 No setting of the catch-up moved this shape.
 
+A third round is in [public-uplinks.md](public-uplinks.md).
+
 ## What held
 
 No violation at the first try: one channel for 20,000 devices; sessions of 72 s; 50% symmetric; three contacts for 2,000
