@@ -89,4 +89,4 @@ meets a documented wait of 5 minutes, which the 80 quiet seconds do not cover. I
 | 314313 | The only holder sent its digest, was killed, and lost its disk. The follower stays behind for the messages that it was offered. |
 | 321660 | A failed sync took four unsaved posts from the author's log. Its only peer announced them and then no longer had them, probably after its own failed sync. The author waits for them before it posts again. It could sign them again from its outbox; that is not built. |
 
-On 4f486ae, seeds 1 to 2,000 and 400,001 to 415,000 pass.
+On 4f486ae, seeds 1 to 2,000 and 400,001 to 415,000 pass, and these two still fail.
