@@ -119,7 +119,8 @@ that have lost their network.
   6,901, but a healthy live p99 of 354 ms against 237 ms, and in `steady` with 900 devices a median excess 11 ms higher
   (three seeds).
 - Three hops raise the clustering after ten turnovers of 1,500 devices from 0.063 to 0.073. The shuffled graph's rises alike,
-  from 0.071 to 0.082, and the mean path stays at 2.68.
+  from 0.071 to 0.082, and the mean path stays at 2.68. In the papers' experiment (10,000 nodes in one channel), the offers
+  for each lasting link fall from 5.0 to 3.1, and the clustering doubles, from 0.0039 to 0.0077.
 - Three hops made `TreeStabilityTest` miss its p95 of 500 ms by 5 ms, until an unrelated commit moved the timing. Its
   scenario (200 laptops that join one contact at once) on 24 seeds has a mean p95 of 450, 450 and 428 ms with three, four and
   five hops, and reaches 500 ms on 7, 6 and 3 seeds. The range is 290 to 593 ms, so the difference is about one standard error.
