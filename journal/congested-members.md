@@ -105,6 +105,10 @@ isolation is no longer (0 to 8.75 s on five seeds). They stay because the hubs' 
 warnings instead of 16. Joins without proposals never occur in this reduction, where every contact is a neighbor's
 neighbor, and I did not measure them alone at 20,000 devices.
 
+With all changes, the full `hubs --devices 20000 --seed 3` (`4f486ae`) has no violation and a longest isolation of 1.3 s
+instead of 32.75 s. Its slowest save takes 67 s instead of 298 s. Other seeds ran only as the reduction, where the longest
+isolation on seeds 1 to 5 was 12.25, 1.5, 0, 1.5 and 7.5 s, before the dormant state was completed.
+
 What failed:
 
 - The long lease with the longer leader timeout and a target of two links in a channel, but without the earlier detection
