@@ -294,6 +294,8 @@ other changes below by reading. It required that a failed write of the record ra
    | 4180237, the parent of 87f472c (second group) | 49.2 to 50.7 s | 0 |
    | 87f472c (second group) | 53.7 to 65.4 s | 2 |
 
+   It was reverted in f2931fe, so **finding 7 is open**.
+
 My rerun of seed 8101 on f1a7749 also had 1,100 `late`, by up to 2.5 s. **That was the script.** Node 3's status had the
 messages 29 s before the deadline, while every reader with a backlog advanced at the same rate, about 2,000 messages/s in all. They
 shared the recorder's lock on busy cores. The recorder now has a queue and a writer thread. Its scheduling delay had been 0.2 s, so that figure
@@ -344,3 +346,22 @@ Each seed ran once.
 | aa064a9 | 9015 | 16,764 | 223,661 | 7.8 s | 2,226 | 0 | Passed |
 
 `mutate` detected all 29 alterations in the record of seed 9004.
+
+### The frozen commit, 4f486ae
+
+Each seed and each case ran once, two seeds at a time and partly beside the cases. The load average reached 59.
+
+| Seed | Saved posts | Deliveries | Longest isolation | Exempt: no copy within reach | Exempt: damaged log | Exempt: damaged outbox | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8101 | 16,289 | 213,979 | 9.5 s | 0 | 0 | 0 | Passed |
+| 8202 | 14,538 | 184,954 | 8.8 s | 13,446 | 2 | 0 | Passed |
+| 9120 | 14,602 | 150,297 | 11.0 s | 52,113 | 0 | 0 | Passed |
+| 9121 | 16,587 | 220,397 | 6.2 s | 0 | 0 | 8 | Passed |
+
+All 22 directed cases passed, with seed 3. `shaped_downlink` took 49.7 s. `policed_downlink` took 56.9 s, with 1,151 MB on loopback for
+23 MB, so finding 7 remains, and that case can fail.
+
+`mutate` on the record of seed 8101 **detected 28 of 29 alterations, and exited with 1.** `keep_handshake_pending` altered the last 62 s, but
+they began in a gap of 2.7 s between two samples. The handshake was therefore pending for 59.0 s, which is no violation. The alteration now
+covers 66 s; the check and its 60 s are unchanged. I repeated only that alteration on the same record, where it is detected. This change has had no
+second reading.

@@ -9,7 +9,9 @@ from typing import Any
 
 from .checks import check_record
 from .directed_faults import BACKLOG_CHANNEL, OWN_LOG_CHANNEL
+from .link_checks import PENDING_HANDSHAKE_LIMIT_S
 from .record import Event, select_events
+from .timeline import MAX_STATUS_AGE_S
 
 # A follower in the crew of two, and a channel in which it has many peers.
 NODE = 7
@@ -207,7 +209,8 @@ def add_one_sided_link(events: list[Event]) -> None:
 
 
 def keep_handshake_pending(events: list[Event]) -> None:
-    statuses = select_final_statuses(events, 62)
+    """The first altered sample may be MAX_STATUS_AGE_S late."""
+    statuses = select_final_statuses(events, PENDING_HANDSHAKE_LIMIT_S + MAX_STATUS_AGE_S + 1)
     for status in statuses:
         status |= {"pendingHandshakeCount": 1, "links": statuses[-1]["links"]}
 
