@@ -1,4 +1,4 @@
-# From 10 to 300 one-core machines
+# From 10 to 1,000 one-core machines
 
 ## Problem
 
@@ -132,19 +132,57 @@ share of each machine in one collection. The figures come from a merge with an e
 `half_done` I discount because those that I read were links open from the start to a few devices, as a missing shard
 would cause. They are a diagnosis, not a result.
 
-## 1,000 machines: not run
+Repeated uncompressed (041a877, seed 64, batch scheduling), 300 machines had one violation: an isolation of 31.9 s. That
+process started on a machine that was 87% busy before the churn (the median was 47%), with five laptops and a hypervisor that
+took a tenth of the core. Its first link came after 30.2 s.
 
-The run was prepared, but its time slot was lost. The margin is thin: on 100 machines the slowest churn return took 47 s
-and the longest isolation 20 s, and 1,000 machines draw ten times as many samples at a higher mean degree. Rehearse
-uncompressed `phases` on 300 machines first. Collect each shard's output as one compressed archive without the workload
-(25 KB at 2,000 devices). On one core, a shard of the 20,000-device workload prepares in 17 to 29 s, with up to 633 MB of
-disk and a heap of 768 MB. The plan costs about 470 core-hours:
+## Priority for new processes
+
+On a saturated core a starting JVM gets the share of one process in nine, although it needs ten times the CPU of the others for
+a few seconds. My first guess was that the test network's tunnel starved. It already ran at a higher priority, and a run with
+the nodes at nice 10 was like one without.
+
+To make the tail measurable on few machines, I compressed the churn into 18 s and let a real-time loop take 20% of every core.
+`churn30`, 400 devices on 20 machines, 40 returns in the churn phase. The variants ran at the same time and changed machines
+between the two rounds. "Old" means running for over 30 s.
+
+| Variant | Slowest process start | Slowest excess | Longest isolation | Healthy live p50 |
+| --- | --- | --- | --- | --- |
+| Batch scheduling alone | 11.9, 13.2 s | 49.6, 41.5 s | 20.3, 20.4 s | 481, 490 ms |
+| Old processes at nice 5 | 6.2, 6.6 s | 21.1, 28.0 s | 10.5, 10.3 s | 733, 1,020 ms |
+| Old processes at nice 9 | 6.0 s | 24.0 s | 9.5 s | 1,384 ms |
+| New ones with preempting 2 ms slices, old ones at nice 3 | 12.6 s | 48.5 s | 17.2 s | 782 ms |
+
+Nice 5 became `scripts/schedule_shard.py`. It is a setting of the testbed and no gain of the product: it moves delay from
+returns to live traffic. With the cheaper process start and the fewer handshakes of 664207f, the same test gave 25.2 and 26.2 s,
+so it cannot show their gain.
+
+## 1,000 machines
+
+The figures are in docs/performance.md. The same file was first simulated on the same commit, without a violation, and one shard
+was restarted alone to time its resumption (7 s). Later commits were left out, because they had had neither check.
 
 | Minute | Step |
 | --- | --- |
-| 0 to 11 | Start the machines. Generate `phases` with 20,000 devices once (2 MB), and ship it with the build. |
-| 11 to 13 | Copy the build outside any directory that is updated, and run `--prepare-only`, which also builds the class archive. |
-| 13 | Start the shards with `--start-at` at minute 15. Only the 50 machines that will lose power need the slower disk that can lose it. |
-| 14 to 15 | Warm-up. Consider `--warm-up-s 120`: above 256 machines this test network delays the first packet to a new peer. |
-| 15 to 27 | The run. Cut the power of 50 machines at `t` = 485 s, and repeat their commands 20 s later. |
-| 27 to 29 | Collect the summaries (about 20 MB), release the machines, and merge. |
+| 0 to 11 | The machines start. |
+| 11 to 13 | The build and the workload are copied. |
+| 13 to 15 | `--prepare-only`, with up to 633 MB of disk for a shard of this workload. |
+| 15 to 17 | Warm-up. |
+| 17 to 29 | The run. |
+| 29 to 32 | Each shard's output is collected as one archive without the workload (at most 30 KB), and checked before the release. |
+
+That cost 517 core-hours, which left too little for a repeat. The four late returns:
+
+| Device | Backlog | Its machine | Caught up after |
+| --- | --- | --- | --- |
+| d19299, symmetric NAT, eight hours | 355 MB | 100% busy for the 60 s | 65.6 s |
+| d11350 | 59 MB, in the churn minute | 100% busy, with a contact | 66.1 s |
+| d5194, symmetric NAT | 64 MB, in the churn minute | 100% busy for about half of the 60 s and over 60% for the rest, with a contact | 65.6 s |
+| d6507 | Back as its shard restarted | 100% busy, all devices starting at once | Over 60 s |
+
+I did not trace them, since the records stayed on the machines, so slow sources may have added to d5194's time. The last three
+follow the busiest channel, whose backlog is the largest. A process loses its priority after 30 s, in the middle of such a
+return; ending the priority when the node has caught up is the next thing to try, but the wrapper cannot see that.
+
+Also seen and not explained: the largest degree rose from 120 to 204 after the churn and did not fall again by the end, and
+clustering rose from 0.025 to 0.07.
