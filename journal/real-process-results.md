@@ -41,3 +41,20 @@ Of the median's gain of 1.2 s in the first, 0.74 s is process start and 0.21 s t
 lost. 24 repeats on overloaded cores did not fail. The test had run while a 2,067-node fleet on the same machine was
 starting nodes over most of the port range, and the runner only probed that its ports were free at its own start. So the
 likely cause is a failed bind. `PortReservation` now keeps concurrent runs apart, and the test prints the children's logs.
+
+## From 4076307 to 4f486ae
+
+The same five files, on the same kind of machines, one run each.
+
+| Measure | 4076307 | 4f486ae |
+| --- | --- | --- |
+| `steady`: excess p50 / p99 | 1.77 / 3.36 s | 1.53 / 2.28 s |
+| Machines busy | 41% to 52% | 31% to 34% |
+| Slowest eight-hour return; its peak RSS | 36.9 s; 138 MiB | 32.2 s; 112 MiB |
+| `churn30`: excess p99; live p99 in the churn phase | 5.3 s; 958 ms | 4.5 s; 1,139 ms |
+| `faults`: `incomplete_after_60_s` | 10 | 0, with 17 `partly_reachable_holder` |
+
+The last row is not a like-for-like gain. The checker now postpones the deadline of a member that had no route for part of its
+60 s (second-readings.md), and the ten earlier violations were such cases. The slowest return of `faults` still takes over 70 s.
+The host's speed is not controlled between the two columns; only the comparison with the baseline shares machines. There, the
+median save is 1 to 9 ms slower than the baseline's, which I did not trace.
