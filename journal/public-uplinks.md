@@ -91,3 +91,9 @@ speaks of payload, so I did not ask for a wider exemption.
   drop almost as many bytes as they send, and relayed links take a quarter of the rest.
 - **Saving work on starved machines.** In the real runs with 600 to 6,000 devices, fetched and pushed messages exceed the
   stored ones by at most 2%. There is no repeated work left to remove in this layer.
+
+## When the tail at 0.3% public members grew
+
+The shares table's p99 excess for that row went from 3.41 s, on a version with heartbeats every second, to 12.4 s. On 041a877,
+before any change in this entry, the same workload gives 14.9 s (simulated, one run). The cause is therefore older, and was not
+bisected.

@@ -153,3 +153,9 @@ Read, not run.
 Read by the model that ran the audit. The docs already counted a returning holder from its first link, whenever it returns,
 and a link of 30 ms with a delay of 160 ms cannot carry a message. The new rule, for returns in the 30 s before the session,
 is narrower than that sentence was. Four test rows cover both of its bounds.
+
+## The audit's pending-handshake mutation, 62 to 66 s (207ab1d): accepted
+
+Read, not run, by a model that did not write it. The mutation alters the samples of the record's last seconds, and the first of
+them may be 5 s late, so 62 s could yield a run shorter than the limit of 60 s, which is no violation. 66 s is the shortest
+whole duration that always exceeds the limit. The check and its limit are unchanged.
