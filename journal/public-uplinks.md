@@ -95,5 +95,5 @@ speaks of payload, so I did not ask for a wider exemption.
 ## When the tail at 0.3% public members grew
 
 The shares table's p99 excess for that row went from 3.41 s, on a version with heartbeats every second, to 12.4 s. On 041a877,
-before any change in this entry, the same workload gives 14.9 s (simulated, one run). The cause is therefore older, and was not
-bisected.
+before any change in this entry, the same workload gives 14.9 s, and on 4f486ae 17.7 s (simulated, one run each, about 480
+returns). Most of the rise is therefore older, and was not bisected.
