@@ -6,8 +6,9 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 
+from ..delivery_checks import CATCH_UP_LIMIT_S
 from ..network import disable_segmentation_offload, limit_downlink, read_loopback_bytes, shape_downlink
-from .fleet import CATCH_UP_LIMIT_S, CHANNEL, LINK_LIMIT_S, Fleet, require_condition, wait_until
+from .fleet import CHANNEL, LINK_LIMIT_S, Fleet, require_condition, wait_until
 
 # Long enough for several rounds of requests to holders.
 UNSAVED_OBSERVATION_S = 10

@@ -16,13 +16,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ..clients import hash_payload, read_stream, send_request
+from ..delivery_checks import CATCH_UP_LIMIT_S
 from ..nodes import Node, NodeConfig
 from ..record import Event, Recorder
 
 CHANNEL = "crew"
 MESSAGES_PATH = f"/v1/channels/{CHANNEL}/messages"
-# The limits of promises 2 and 4.
-CATCH_UP_LIMIT_S = 60
+# The limit of promise 4.
 LINK_LIMIT_S = 30
 POLL_INTERVAL_S = 0.2
 EXT4_IMAGE_SIZE = 128 << 20

@@ -9,14 +9,15 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from ..delivery_checks import CATCH_UP_LIMIT_S
+from ..link_checks import PENDING_HANDSHAKE_LIMIT_S
 from ..record import Event
-from .fleet import CATCH_UP_LIMIT_S, LINK_LIMIT_S, CaseNode, Fleet, require_condition
+from .fleet import LINK_LIMIT_S, CaseNode, Fleet, require_condition
 
 # A contact admits a burst of 200 joins.
 DEVICE_COUNT = 400
 CHANNEL_COUNT = 20
 OBSERVATION_S = 75
-PENDING_HANDSHAKE_LIMIT_S = 60
 
 
 @contextlib.contextmanager

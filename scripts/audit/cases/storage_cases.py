@@ -10,7 +10,8 @@ import time
 from pathlib import Path
 
 from ..clients import parse_message, read_stream
-from .fleet import CATCH_UP_LIMIT_S, CHANNEL, MESSAGES_PATH, Fleet, require_condition, wait_until
+from ..delivery_checks import CATCH_UP_LIMIT_S
+from .fleet import CHANNEL, MESSAGES_PATH, Fleet, require_condition, wait_until
 
 POWER_LOSS_COUNT = 6
 MAX_PAYLOAD_SIZE = 65536
