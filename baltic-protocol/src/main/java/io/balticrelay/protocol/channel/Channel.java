@@ -20,7 +20,7 @@ public final class Channel {
   private final ChannelLog log;
   private final List<ChannelPeer> peers = new ArrayList<>();
   private Role role;
-  private SyncState syncState = SyncState.COMPARING;
+  private SyncState syncState = SyncState.UNKNOWN;
   private boolean isOwnFeedIncomplete;
   private boolean isOverQuota;
   private long writeRetryMillis;
@@ -86,7 +86,7 @@ public final class Channel {
   }
 
   public boolean isCaughtUp() {
-    return syncState == SyncState.CAUGHT_UP;
+    return syncState == SyncState.CURRENT;
   }
 
   /** Returns whether the device has a link and expects the membership to find no more carriers. */

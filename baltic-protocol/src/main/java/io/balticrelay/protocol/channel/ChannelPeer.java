@@ -46,11 +46,11 @@ public final class ChannelPeer {
   }
 
   public SyncState getSyncState() {
-    return status == null ? SyncState.COMPARING : status.state();
+    return status == null ? SyncState.UNKNOWN : status.state();
   }
 
   public boolean isCaughtUp() {
-    return getSyncState() == SyncState.CAUGHT_UP;
+    return getSyncState() == SyncState.CURRENT;
   }
 
   /** Returns whether every head that the peer has and this device lacks has been announced. */

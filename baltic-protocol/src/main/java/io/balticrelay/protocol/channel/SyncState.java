@@ -1,10 +1,14 @@
 package io.balticrelay.protocol.channel;
 
-/** How far a member is with a channel. The order is part of the wire format. */
+/** Whether a member holds all messages of a channel. The order is part of the wire format. */
 public enum SyncState {
-  /** It has not yet compared its digest with enough neighbors, or it cannot store what it lacks. */
-  COMPARING,
-  /** It knows of a backlog and is fetching it. */
-  FETCHING,
-  CAUGHT_UP
+  /** No valid comparison has finished, or announced messages are not yet verified. */
+  UNKNOWN,
+  /** Verified signatures show that the log lacks messages. */
+  BEHIND,
+  /** A comparison has finished, and the log has synced every head that it revealed. */
+  CURRENT;
+
+  /** The former name of {@link #CURRENT}. */
+  public static final SyncState CAUGHT_UP = CURRENT;
 }

@@ -1,8 +1,11 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.List;
@@ -51,6 +54,31 @@ public interface Messaging {
 
   ChannelStatus getChannelStatus(ChannelId channel);
 
+  /**
+   * Sets the fetch order of {@code channel}. The caller persists it and repeats the call after a
+   * restart, before it connects.
+   *
+   * @throws IllegalStateException if {@code channel} is not followed
+   */
+  void setPriority(ChannelId channel, FetchPriority priority);
+
+  /** On a metered network, the device serves a backlog only to peers that have no other source. */
+  void setMetered(boolean isMetered);
+
+  /**
+   * Returns the newest verified ranges that the log lacks because their predecessors have not
+   * arrived. They may overlap each other and the log.
+   */
+  List<VerifiedRange> getPreview(ChannelId channel);
+
+  /**
+   * Erases the stored evidence that {@code channel} is behind. An operator does this when all
+   * holders of the missing messages are lost.
+   *
+   * @throws IllegalStateException if {@code channel} is not followed
+   */
+  void forgetBacklog(ChannelId channel);
+
   /** Returns monotonic counters, by snake_case name, in a stable order. */
   Map<String, Long> getCounters();
 
@@ -58,13 +86,34 @@ public interface Messaging {
    * A channel's progress and tree.
    *
    * @param missingCount the messages that neighbors have announced and the log lacks
+   * @param confirmedAgeMillis the age of the last comparison, or -1 if this process has had none
    */
   record ChannelStatus(
       long messageCount,
       long missingCount,
-      boolean isCaughtUp,
+      SyncState syncState,
+      long confirmedAgeMillis,
       List<MemberId> eagerPeers,
-      List<MemberId> lazyPeers) {}
+      List<MemberId> lazyPeers) {
+    ChannelStatus(
+        long messageCount,
+        long missingCount,
+        boolean isCaughtUp,
+        List<MemberId> eagerPeers,
+        List<MemberId> lazyPeers) {
+      this(
+          messageCount,
+          missingCount,
+          isCaughtUp ? SyncState.CURRENT : SyncState.UNKNOWN,
+          -1,
+          eagerPeers,
+          lazyPeers);
+    }
+
+    public boolean isCaughtUp() {
+      return syncState == SyncState.CURRENT;
+    }
+  }
 
   /** Receives events on the protocol thread. The store delivers the messages themselves. */
   interface Listener {
@@ -72,6 +121,9 @@ public interface Messaging {
     default void onSaved(ChannelId channel, long postId, List<MemberId> holders) {}
 
     default void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {}
+
+    /** Reports that {@link #getPreview} has gained a range. */
+    default void onPreviewChanged(ChannelId channel) {}
 
     /** Reports the first failure of an attached digest. Later ones are only counted. */
     default void onDigestFailed(ChannelId channel, RuntimeException failure) {}

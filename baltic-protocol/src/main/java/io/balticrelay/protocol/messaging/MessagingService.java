@@ -6,12 +6,14 @@ import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.LeaveFrame;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -147,6 +149,20 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
         ? new ChannelStatus(0, 0, false, List.of(), List.of())
         : session.getStatus();
   }
+
+  @Override
+  public void setPriority(ChannelId channel, FetchPriority priority) {}
+
+  @Override
+  public void setMetered(boolean isMetered) {}
+
+  @Override
+  public List<VerifiedRange> getPreview(ChannelId channel) {
+    return List.of();
+  }
+
+  @Override
+  public void forgetBacklog(ChannelId channel) {}
 
   @Override
   public Map<String, Long> getCounters() {

@@ -68,7 +68,7 @@ public final class CatchUpTracker {
 
   /** Remembers the size of a backlog. Called before a lost peer's offers are forgotten. */
   public void onPeerRemoved() {
-    if (channel.getSyncState() == SyncState.FETCHING) {
+    if (channel.getSyncState() == SyncState.BEHIND) {
       long messageCount = channel.getLog().getMessageCount() + missingFeeds.getDueCount();
       if (!isBacklogLost() || messageCount > knownMessageCount) {
         knownMessageCount = messageCount;
@@ -85,7 +85,7 @@ public final class CatchUpTracker {
   /** Requires a new comparison, after the loss of all peers or of messages. */
   public void resetState() {
     settledSinceMillis = -1;
-    setState(SyncState.COMPARING);
+    setState(SyncState.UNKNOWN);
   }
 
   public void updateState() {
@@ -114,8 +114,8 @@ public final class CatchUpTracker {
   /** Peers wait for a member that is fetching, so one that cannot write must not say that it is. */
   private SyncState getIncompleteState() {
     return channel.hasRoom() && (isFarBehind() || missingFeeds.hasBacklog())
-        ? SyncState.FETCHING
-        : SyncState.COMPARING;
+        ? SyncState.BEHIND
+        : SyncState.UNKNOWN;
   }
 
   private boolean isFarBehind() {
@@ -177,7 +177,7 @@ public final class CatchUpTracker {
   private void onSynced(@Nullable StoreException failure) {
     isSyncRunning = false;
     if (failure == null && isComplete()) {
-      setState(SyncState.CAUGHT_UP);
+      setState(SyncState.CURRENT);
     }
   }
 
@@ -204,7 +204,7 @@ public final class CatchUpTracker {
     }
     return isAllCompared
         && nowMillis - settledSinceMillis >= SETTLE_MILLIS
-        && channel.countPeers(peer -> peer.getSyncState() == SyncState.FETCHING) == 0;
+        && channel.countPeers(peer -> peer.getSyncState() == SyncState.BEHIND) == 0;
   }
 
   private void setState(SyncState state) {

@@ -1,0 +1,10 @@
+package io.balticrelay.protocol.channel;
+
+/** The order in which a device fetches the backlogs of its channels. */
+public enum FetchPriority {
+  /** Fetched before the others, starting with a preview of its newest messages. */
+  HIGH,
+  NORMAL,
+  /** No backlog is fetched, apart from the device's own feed. */
+  PAUSED
+}
