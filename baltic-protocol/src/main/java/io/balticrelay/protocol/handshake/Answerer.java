@@ -1,6 +1,12 @@
 package io.balticrelay.protocol.handshake;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ExpiringSet;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.RateLimiter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +31,7 @@ public final class Answerer {
   private final PendingHandshakes pending;
   private final RelaySelector relays;
   private final Admission admission;
-  private final TokenBucket budget = new TokenBucket(OFFERS_PER_SECOND, 2 * OFFERS_PER_SECOND);
+  private final RateLimiter budget = new RateLimiter(OFFERS_PER_SECOND, 2 * OFFERS_PER_SECOND);
   private final ExpiringSet<Long> answeredNonces;
 
   public Answerer(
@@ -80,7 +86,7 @@ public final class Answerer {
             offer.nonce(),
             self.getDescriptor(),
             peer.id(),
-            self.createEndpoint(relay, reusesConnection)));
+            Endpoint.of(self, relay, reusesConnection)));
   }
 
   private @Nullable Refusal checkOffer(Session source, Offer offer, boolean reusesConnection) {

@@ -1,5 +1,10 @@
 package io.balticrelay.protocol.handshake;
 
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.RateLimiter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.List;
 
@@ -16,7 +21,7 @@ public final class Broker {
 
   private final LocalMember self;
   private final SessionTable sessions;
-  private final TokenBucket budget = new TokenBucket(OFFERS_PER_SECOND, OFFERS_PER_SECOND);
+  private final RateLimiter budget = new RateLimiter(OFFERS_PER_SECOND, OFFERS_PER_SECOND);
 
   public Broker(LocalMember self, SessionTable sessions) {
     this.self = self;

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.handshake;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Scheduler;

@@ -1,6 +1,8 @@
 package io.balticrelay.protocol.handshake;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ExpiringSet;
+import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.MalformedDataException;
@@ -46,7 +48,7 @@ public final class Invites {
             Offer.Purpose.MERGE,
             0,
             0,
-            self.createEndpoint(null, false));
+            Endpoint.of(self, null, false));
     addHandshake(offer, true);
     return encodeFrame(OFFER_PREFIX, offer);
   }
@@ -66,7 +68,7 @@ public final class Invites {
             offer.nonce(),
             getShortDescriptor(),
             offer.offerer().id(),
-            self.createEndpoint(null, false)));
+            Endpoint.of(self, null, false)));
   }
 
   /** Dials the answerer. */

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.handshake;
 
+import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.wire.WireWriter;
 
 /** Consumes the ticket {@code nonce} and turns the connection that carries it into the link. */

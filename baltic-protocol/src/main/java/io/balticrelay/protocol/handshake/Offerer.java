@@ -1,6 +1,10 @@
 package io.balticrelay.protocol.handshake;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import java.util.List;
 
 /** The offering end of handshakes. */
@@ -60,7 +64,7 @@ public final class Offerer {
             purpose,
             seniority,
             timeoutMillis,
-            self.createEndpoint(needsRelay ? relays.allocateRelay(nonce) : null, reusesConnection));
+            Endpoint.of(self, needsRelay ? relays.allocateRelay(nonce) : null, reusesConnection));
     Handshake handshake = new Handshake(offer, true, broker);
     handshake.callback = callback;
     pending.addHandshake(handshake, timeoutMillis);

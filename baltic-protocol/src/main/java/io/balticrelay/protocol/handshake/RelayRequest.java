@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.handshake;
 
+import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.wire.WireWriter;
 
 /** Asks a public member to forward the packets of the ticket {@code nonce}. */

@@ -1,6 +1,10 @@
 package io.balticrelay.protocol.handshake;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ExpiringSet;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Session;
-import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.Frame;

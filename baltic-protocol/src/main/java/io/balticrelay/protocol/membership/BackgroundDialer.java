@@ -1,9 +1,9 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.LocalMember;
-import io.balticrelay.protocol.handshake.Session;
-import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.Comparator;

@@ -1,12 +1,13 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.ExpiringSet;
-import io.balticrelay.protocol.handshake.LocalMember;
-import io.balticrelay.protocol.handshake.MembershipCounter;
-import io.balticrelay.protocol.handshake.Session;
-import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.link.ExpiringSet;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.link.StateFile;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.LocalMember;
-import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,10 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.LocalMember;
-import io.balticrelay.protocol.handshake.Session;
-import io.balticrelay.protocol.handshake.TokenBucket;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.RateLimiter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.StateFile;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class ContactDirectory {
 
   private final LocalMember self;
   private final ActiveView activeView;
-  private final TokenBucket moveBudget = new TokenBucket(MOVES_PER_SECOND, 5 * MOVES_PER_SECOND);
+  private final RateLimiter moveBudget = new RateLimiter(MOVES_PER_SECOND, 5 * MOVES_PER_SECOND);
   private final StateFile file;
   private final Map<InetSocketAddress, Entry> entries = new LinkedHashMap<>();
   private boolean isDirty;

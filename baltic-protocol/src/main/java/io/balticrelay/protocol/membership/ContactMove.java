@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.ControlFrame;
+import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.wire.WireWriter;
 
 /** The new address of a contact, passed on by each member that knew it under another one. */

@@ -1,12 +1,12 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.LocalMember;
-import io.balticrelay.protocol.handshake.MembershipCounter;
-import io.balticrelay.protocol.handshake.Session;
-import io.balticrelay.protocol.handshake.SessionTable;
-import io.balticrelay.protocol.handshake.TokenBucket;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.RateLimiter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +37,7 @@ final class ContactService {
   private final LocalMember self;
   private final SessionTable sessions;
   private final ContactDirectory directory;
-  private final TokenBucket budget = new TokenBucket(JOINS_PER_SECOND, 2 * JOINS_PER_SECOND);
+  private final RateLimiter budget = new RateLimiter(JOINS_PER_SECOND, 2 * JOINS_PER_SECOND);
   private final Set<Session> admitted = new HashSet<>();
   private final Set<Session> standbys = new HashSet<>();
   private long lastRetryMillis;

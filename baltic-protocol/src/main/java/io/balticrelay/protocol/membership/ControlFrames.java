@@ -1,11 +1,11 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.Answer;
-import io.balticrelay.protocol.handshake.Hello;
 import io.balticrelay.protocol.handshake.LinkOpen;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.handshake.Refusal;
 import io.balticrelay.protocol.handshake.RelayRequest;
+import io.balticrelay.protocol.link.Hello;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;

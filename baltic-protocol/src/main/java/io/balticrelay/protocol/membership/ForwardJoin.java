@@ -1,8 +1,8 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.ControlFrame;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;

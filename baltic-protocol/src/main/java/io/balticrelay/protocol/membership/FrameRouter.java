@@ -1,13 +1,13 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.Answer;
-import io.balticrelay.protocol.handshake.Hello;
 import io.balticrelay.protocol.handshake.LinkOpen;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.handshake.Refusal;
 import io.balticrelay.protocol.handshake.RelayRequest;
-import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.Hello;
+import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;

@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.ControlFrame;
+import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;

@@ -1,9 +1,9 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.MembershipCounter;
 import io.balticrelay.protocol.handshake.Offer;
-import io.balticrelay.protocol.handshake.Session;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.ControlFrame;
-import io.balticrelay.protocol.handshake.Hello;
+import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 

@@ -2,8 +2,8 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.handshake.Handshake;
 import io.balticrelay.protocol.handshake.Offer;
-import io.balticrelay.protocol.handshake.Session;
-import io.balticrelay.protocol.handshake.SessionTable;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.SessionTable;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.port.Scheduler;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

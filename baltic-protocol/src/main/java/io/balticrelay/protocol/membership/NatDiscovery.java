@@ -1,9 +1,10 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.LocalMember;
-import io.balticrelay.protocol.handshake.Session;
-import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.link.StateFile;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.wire.WireReader;
 import java.net.InetSocketAddress;

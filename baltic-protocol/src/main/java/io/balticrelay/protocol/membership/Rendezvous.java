@@ -1,10 +1,10 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.LocalMember;
-import io.balticrelay.protocol.handshake.MembershipCounter;
-import io.balticrelay.protocol.handshake.TokenBucket;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -38,8 +38,8 @@ final class Rendezvous {
   private final LocalMember self;
   private final ActiveView activeView;
   private final LeaderElection election;
-  private final TokenBucket forwardBudget =
-      new TokenBucket(FORWARDS_PER_SECOND, 5 * FORWARDS_PER_SECOND);
+  private final RateLimiter forwardBudget =
+      new RateLimiter(FORWARDS_PER_SECOND, 5 * FORWARDS_PER_SECOND);
 
   /** In the order of their last update. */
   private final Map<ChannelId, List<Entry>> entriesByChannel = new LinkedHashMap<>();

@@ -1,8 +1,8 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.LocalMember;
-import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.ControlFrame;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.WireReader;

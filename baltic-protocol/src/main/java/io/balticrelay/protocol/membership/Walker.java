@@ -1,15 +1,15 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.ExpiringSet;
 import io.balticrelay.protocol.handshake.Handshake;
-import io.balticrelay.protocol.handshake.LocalMember;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.handshake.Offerer;
 import io.balticrelay.protocol.handshake.PendingHandshakes;
 import io.balticrelay.protocol.handshake.Refusal;
-import io.balticrelay.protocol.handshake.Session;
-import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ExpiringSet;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.broadcast.ChildBudget;
 import io.balticrelay.protocol.broadcast.TreeMode;
-import io.balticrelay.protocol.handshake.TokenBucket;
+import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.replication.CarriedChannels;
 import io.balticrelay.protocol.sync.Downloader;
 import io.balticrelay.protocol.sync.Uploader;
@@ -18,6 +18,6 @@ record SharedServices(
     Uploader uploader,
     ChildBudget childBudget,
     CarriedChannels carriedChannels,
-    TokenBucket recruitBudget,
+    RateLimiter recruitBudget,
     Runnable announcementRequest,
     Messaging.Listener listener) {}

@@ -1,5 +1,7 @@
 package io.balticrelay.protocol.overlay;
 
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 
@@ -26,6 +28,24 @@ public interface Neighbor {
   /** Returns whether the peer is probably gone, although the link stays open in case it is not. */
   boolean isDormant();
 
+  /** Returns whether a heartbeat is overdue. The link stays open, but the peer is probably gone. */
+  default boolean isSuspected() {
+    return isDormant();
+  }
+
+  /** Returns whether the link stays on this device's local network. */
+  default boolean isOnLan() {
+    return false;
+  }
+
+  /**
+   * Returns whether this link carries a heartbeat in the current {@link Listener#onHeartbeat}. An
+   * idle link skips most of them.
+   */
+  default boolean isHeartbeatDue() {
+    return true;
+  }
+
   /** Receives the active view's events, never from within a call to {@link Overlay}. */
   interface Listener {
     /** Reports a new link, before any of its frames. The peer's end may come up slightly later. */
@@ -46,5 +66,17 @@ public interface Neighbor {
      * Runs after every other {@link #onTick}. Frames sent from it share the heartbeats' packets.
      */
     void onHeartbeat();
+
+    /** Reports that {@link Overlay#getResumeCount} has risen. */
+    default void onResumed() {}
+
+    /** Reports a new revocation, after the link to {@code member} has gone down. */
+    default void onMemberRevoked(MemberId member) {}
+
+    /** Reports that {@link Overlay#getRoot} has changed. */
+    default void onRootChanged(ChannelId channel) {}
+
+    /** Reports that {@link Overlay#isSettled} has become true. */
+    default void onSettled(ChannelId channel) {}
   }
 }

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.overlay;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import java.util.Collection;
 
 /** What messaging needs from the membership. */
@@ -43,4 +44,27 @@ public interface Overlay {
 
   /** Drops the link to a peer that has violated the protocol, and avoids the peer for a while. */
   void rejectPeer(Neighbor neighbor, String reason);
+
+  /**
+   * Reads the clocks, and returns how often this process has resumed from a suspension or a long
+   * pause. A comparison with a peer is void once the count has risen.
+   */
+  default long getResumeCount() {
+    return 0;
+  }
+
+  default boolean isRevoked(MemberId member) {
+    return false;
+  }
+
+  /** Returns the state of this device's access link. */
+  default CongestionLevel getCongestionLevel() {
+    return CongestionLevel.NORMAL;
+  }
+
+  /**
+   * Sets the channels whose logs this member holds without carrying them. Each component of their
+   * carriers opens one short-lived link to it.
+   */
+  default void setArchivedChannels(Collection<ChannelId> channels) {}
 }

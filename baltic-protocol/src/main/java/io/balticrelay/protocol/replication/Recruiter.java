@@ -5,8 +5,8 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
-import io.balticrelay.protocol.handshake.TokenBucket;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +46,7 @@ public final class Recruiter {
   private final Channel channel;
   private final NodeContext context;
   private final Publisher publisher;
-  private final TokenBucket budget;
+  private final RateLimiter budget;
   private final Map<MemberId, Long> askedMillis = new HashMap<>();
   private long nextAttemptMillis;
   private long lastWellReplicatedMillis;
@@ -54,7 +54,7 @@ public final class Recruiter {
   private int askedCount;
 
   /** Takes the {@code budget} that all channels of the device share. */
-  public Recruiter(Channel channel, Publisher publisher, TokenBucket budget) {
+  public Recruiter(Channel channel, Publisher publisher, RateLimiter budget) {
     this.channel = channel;
     this.context = channel.getContext();
     this.publisher = publisher;
@@ -63,8 +63,8 @@ public final class Recruiter {
   }
 
   /** Returns the rate limit on recruits that are unlikely to help: 6 at once, then 2 a minute. */
-  public static TokenBucket createBudget() {
-    return new TokenBucket(2.0 / 60, 6);
+  public static RateLimiter createBudget() {
+    return new RateLimiter(2.0 / 60, 6);
   }
 
   /** Called once a second. */

@@ -2,11 +2,11 @@ package io.balticrelay.protocol.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.protocol.handshake.LocalMember;
-import io.balticrelay.protocol.handshake.Session;
-import io.balticrelay.protocol.handshake.SessionTable;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.NatType;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

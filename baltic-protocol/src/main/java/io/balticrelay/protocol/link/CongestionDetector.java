@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.handshake;
+package io.balticrelay.protocol.link;
 
 /**
  * Notices that this member's own access link is overloaded. Dead peers fall silent for good; under

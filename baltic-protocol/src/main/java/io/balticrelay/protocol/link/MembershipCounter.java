@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.handshake;
+package io.balticrelay.protocol.link;
 
 /** The events that the membership counts. */
 public enum MembershipCounter {

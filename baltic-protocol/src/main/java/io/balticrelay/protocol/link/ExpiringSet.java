@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.handshake;
+package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.port.Scheduler;
 import java.util.Iterator;

@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.handshake;
+package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -83,7 +83,7 @@ public final class SessionTable {
             + (session.isInitiator() ? INITIATOR_IDLE_MILLIS : ACCEPTOR_IDLE_MILLIS));
   }
 
-  void promoteSession(Session session) {
+  public void promoteSession(Session session) {
     auxiliaries.remove(session.getPeer(), session);
     session.setRole(Session.Role.LINK);
     registerSession(session);

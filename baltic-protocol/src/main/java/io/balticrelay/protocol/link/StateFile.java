@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.membership;
+package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.StoreException;
@@ -11,19 +11,19 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One versioned value in the store's state, which the membership can rebuild from its peers. */
-final class StateFile {
+public final class StateFile {
   private static final int FORMAT_VERSION = 1;
 
   private final MessageStore store;
   private final String key;
 
-  StateFile(MessageStore store, String key) {
+  public StateFile(MessageStore store, String key) {
     this.store = store;
     this.key = key;
   }
 
   /** Returns the stored value, or null if it is absent or damaged. */
-  <T> @Nullable T readState(Function<WireReader, T> decoder) {
+  public <T> @Nullable T readState(Function<WireReader, T> decoder) {
     byte[] bytes = store.readState(key);
     if (bytes == null || bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
       return null;
@@ -36,7 +36,7 @@ final class StateFile {
   }
 
   /** Writes and syncs a value. Returns false if the disk refuses it. */
-  boolean writeState(Consumer<WireWriter> encoder) {
+  public boolean writeState(Consumer<WireWriter> encoder) {
     try {
       store.writeState(
           key,

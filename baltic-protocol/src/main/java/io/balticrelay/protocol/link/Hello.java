@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.handshake;
+package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
@@ -27,6 +27,6 @@ public record Hello(PeerDescriptor descriptor, @Nullable InetSocketAddress obser
   @Override
   public void writeTo(WireWriter writer) {
     descriptor.writeTo(writer);
-    writer.writeOptional(observedAddress, Endpoint::writeAddress);
+    writer.writeOptional(observedAddress, (address, target) -> target.writeAddress(address));
   }
 }

@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.handshake;
+package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -83,13 +83,8 @@ public final class LocalMember {
     externalAddress = address;
   }
 
-  Endpoint createEndpoint(@Nullable InetSocketAddress relay, boolean reusesConnection) {
-    List<InetSocketAddress> addresses = ports.transport().getLocalAddresses();
-    return new Endpoint(
-            addresses.subList(0, Math.min(addresses.size(), Endpoint.MAX_ADDRESS_COUNT)),
-            relay,
-            reusesConnection)
-        .withFirstAddress(externalAddress);
+  public @Nullable InetSocketAddress getExternalAddress() {
+    return externalAddress;
   }
 
   @SuppressWarnings("EnumOrdinal") // An index into counts only.

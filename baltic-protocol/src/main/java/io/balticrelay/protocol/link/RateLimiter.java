@@ -1,13 +1,13 @@
-package io.balticrelay.protocol.handshake;
+package io.balticrelay.protocol.link;
 
 /** A rate limit that holds a quarter of its burst in reserve for privileged requests. */
-public final class TokenBucket {
+public final class RateLimiter {
   private final double tokensPerMilli;
   private final int capacity;
   private double tokenCount;
   private long updateMillis;
 
-  public TokenBucket(double tokensPerSecond, int capacity) {
+  public RateLimiter(double tokensPerSecond, int capacity) {
     this.tokensPerMilli = tokensPerSecond / 1000;
     this.capacity = capacity;
     this.tokenCount = capacity;

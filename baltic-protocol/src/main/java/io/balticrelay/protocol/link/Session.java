@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.handshake;
+package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -37,10 +37,10 @@ public final class Session {
   private final boolean isRelayed;
   private final List<PeerDescriptor> view = new ArrayList<>(0);
   private final List<MemberId> proposals = new ArrayList<>(0);
-  private final TokenBucket frameBudget =
-      new TokenBucket(FRAMES_PER_SECOND, 10 * FRAMES_PER_SECOND);
-  private final TokenBucket requestBudget =
-      new TokenBucket(REQUESTS_PER_SECOND, 2 * REQUESTS_PER_SECOND);
+  private final RateLimiter frameBudget =
+      new RateLimiter(FRAMES_PER_SECOND, 10 * FRAMES_PER_SECOND);
+  private final RateLimiter requestBudget =
+      new RateLimiter(REQUESTS_PER_SECOND, 2 * REQUESTS_PER_SECOND);
   private Role role;
   private @Nullable PeerDescriptor descriptor;
   private long receiveMillis;
@@ -88,7 +88,7 @@ public final class Session {
   }
 
   /** Forgets {@code member} unless the peer has since reported a link to it. */
-  void removeProposal(MemberId member) {
+  public void removeProposal(MemberId member) {
     if (proposals.remove(member)) {
       updateView(List.of(), List.of(member));
     }
@@ -197,7 +197,7 @@ public final class Session {
   }
 
   /** Returns false if the peer has exceeded its share of what this member does as a broker. */
-  boolean tryAcquireRequest(long nowMillis) {
+  public boolean tryAcquireRequest(long nowMillis) {
     return requestBudget.tryAcquire(nowMillis, true);
   }
 
@@ -215,7 +215,7 @@ public final class Session {
     return confirmationDeadlineMillis;
   }
 
-  void awaitConfirmation(long deadlineMillis) {
+  public void awaitConfirmation(long deadlineMillis) {
     confirmationDeadlineMillis = deadlineMillis;
   }
 

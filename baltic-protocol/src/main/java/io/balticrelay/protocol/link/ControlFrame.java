@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.handshake;
+package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
