@@ -115,6 +115,10 @@ class ArchitectureTest {
     return noClasses()
         .that()
         .resideInAPackage(packagePattern)
+        .and()
+        // Generated messages declare stream parsers, which the protocol cannot call without
+        // java.io.
+        .resideOutsideOfPackage("..wire.schema")
         .should()
         .dependOnClassesThat(
             describe("perform I/O or use threads", ArchitectureTest::isImpureClass))

@@ -19,6 +19,11 @@ final class EventLoopScheduler implements Scheduler, Executor {
   }
 
   @Override
+  public long getWallTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public long getTimeMillis() {
     return (System.nanoTime() - originNanos) / 1_000_000;
   }

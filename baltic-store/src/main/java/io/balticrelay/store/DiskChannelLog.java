@@ -265,9 +265,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     Hash expected = range.previousHash();
     return range.firstSequence() == 1
         || expected.equals(
-            readHash(
-                new FeedPosition(
-                    range.author(), range.firstSequence() - 1, expected.getShortHash())));
+            readHash(new FeedPosition(range.author(), range.firstSequence() - 1, expected)));
   }
 
   private @Nullable Hash readHash(FeedPosition position) {

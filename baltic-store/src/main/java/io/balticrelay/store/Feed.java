@@ -186,7 +186,10 @@ final class Feed {
   }
 
   private FeedPosition getPosition(Branch branch, long sequence) {
-    return new FeedPosition(author, sequence, branch.getShortHash(sequence));
+    return sequence == branch.getLastSequence()
+        ? new FeedPosition(author, sequence, branch.getLastHash())
+        : new FeedPosition(
+            author, sequence, (long) branch.getShortHash(sequence) << Integer.SIZE, 0);
   }
 
   /** A message, and another with the same post id. */

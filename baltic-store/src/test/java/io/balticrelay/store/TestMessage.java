@@ -76,7 +76,7 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
   }
 
   FeedPosition getPosition() {
-    return new FeedPosition(author, sequence, hash.getShortHash());
+    return new FeedPosition(author, sequence, hash);
   }
 
   /** Returns the chain from the feed's first message to this one. */

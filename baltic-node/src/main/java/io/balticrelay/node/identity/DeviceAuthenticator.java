@@ -72,6 +72,22 @@ public final class DeviceAuthenticator implements Authenticator {
   }
 
   @Override
+  public byte[] signStatement(String kind, byte[] subject) {
+    return identity.signStatement(kind, subject);
+  }
+
+  @Override
+  public boolean isSignedByMember(
+      String kind, byte[] subject, Credential member, byte[] signature) {
+    return identity.isSignedByMember(kind, subject, member, signature);
+  }
+
+  @Override
+  public boolean isSignedByAuthority(String kind, byte[] subject, byte[] signature) {
+    return identity.isSignedByAuthority(kind, subject, signature);
+  }
+
+  @Override
   public boolean isAuthentic(Revocation revocation) {
     return identity.isAuthentic(revocation);
   }

@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,12 @@ public final class DeviceIdentity {
   private final byte[] authorityPublicKey;
   private final DeviceClass deviceClass;
   private CryptoProvider.@Nullable Signer signer;
+
+  /**
+   * A direct-mapped cache, so that a neighbor's statement costs one verification instead of two.
+   */
+  private final AtomicReferenceArray<Credential> trustedCredentials =
+      new AtomicReferenceArray<>(256);
 
   DeviceIdentity(
       byte[] privateKey,
@@ -123,8 +130,32 @@ public final class DeviceIdentity {
 
   /** Returns whether this device's authority has signed {@code other}. */
   public boolean isTrusted(Credential other) {
-    return isSignedByAuthority(
-        Statements.encodeCredential(other.getPublicKey()), other.getAuthoritySignature());
+    int cacheIndex = Math.floorMod(other.getMemberId().hashCode(), trustedCredentials.length());
+    Credential cached = trustedCredentials.get(cacheIndex);
+    if (cached != null
+        && Arrays.equals(cached.getPublicKey(), other.getPublicKey())
+        && Arrays.equals(cached.getAuthoritySignature(), other.getAuthoritySignature())) {
+      return true;
+    }
+    boolean isSigned =
+        isSignedByAuthority(
+            Statements.encodeCredential(other.getPublicKey()), other.getAuthoritySignature());
+    if (isSigned) {
+      trustedCredentials.set(cacheIndex, other);
+    }
+    return isSigned;
+  }
+
+  /** Returns this device's signature of a statement of {@code kind}. */
+  public byte[] signStatement(String kind, byte[] subject) {
+    return getSigner().signMessage(Statements.encodeStatement(kind, subject));
+  }
+
+  /** Returns whether {@code member} is trusted and has signed the statement. */
+  public boolean isSignedByMember(
+      String kind, byte[] subject, Credential member, byte[] signature) {
+    return isTrusted(member)
+        && isSignedBy(member.getPublicKey(), Statements.encodeStatement(kind, subject), signature);
   }
 
   /** Returns whether this device's authority has signed {@code revocation}. */
@@ -172,8 +203,17 @@ public final class DeviceIdentity {
         : null;
   }
 
+  public boolean isSignedByAuthority(String kind, byte[] subject, byte[] signature) {
+    return isSignedByAuthority(Statements.encodeStatement(kind, subject), signature);
+  }
+
+  private static boolean isSignedBy(byte[] publicKey, byte[] statement, byte[] signature) {
+    return signature.length == Credential.SIGNATURE_BYTES
+        && Crypto.getProvider().verifySignature(publicKey, statement, signature);
+  }
+
   private boolean isSignedByAuthority(byte[] statement, byte[] signature) {
-    return Crypto.getProvider().verifySignature(authorityPublicKey, statement, signature);
+    return isSignedBy(authorityPublicKey, statement, signature);
   }
 
   private synchronized CryptoProvider.Signer getSigner() {

@@ -3,6 +3,7 @@ package io.balticrelay.node.identity;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -13,7 +14,9 @@ import java.util.List;
 
 /**
  * Computes a message's hash: SHA-256 of the previous hash, the channel, the author, the sequence
- * number and the post id (64 bytes, big-endian), followed by the payload.
+ * number and the post id (64 bytes, big-endian), followed by the header and the payload. With a
+ * header, the top byte of the sequence number holds the format version, so the two formats share no
+ * input.
  */
 final class MessageHasher {
   private static final int HEADER_BYTES = Hash.BYTES + 4 * Long.BYTES;
@@ -21,8 +24,7 @@ final class MessageHasher {
       ThreadLocal.withInitial(MessageHasher::new);
 
   private final MessageDigest digest = Crypto.getProvider().createSha256();
-  private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-  private final WireWriter headerWriter = WireWriter.wrap(header);
+  private ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
 
   private MessageHasher() {}
 
@@ -41,10 +43,20 @@ final class MessageHasher {
 
   private Hash hashMessage(
       ChannelId channel, MemberId author, long sequence, Hash previousHash, Post post) {
+    if (header.capacity() < HEADER_BYTES + post.getHeaderBytes()) {
+      header = ByteBuffer.allocate(HEADER_BYTES + post.getHeaderBytes());
+    }
     header.clear();
-    previousHash.writeTo(headerWriter);
-    header.putLong(channel.value()).putLong(author.value()).putLong(sequence).putLong(post.id());
-    digest.update(header.array());
+    WireWriter writer = WireWriter.wrap(header);
+    previousHash.writeTo(writer);
+    MessageHeader messageHeader = post.header();
+    long version = messageHeader == null ? 0 : MessageHeader.VERSION;
+    header.putLong(channel.value()).putLong(author.value());
+    header.putLong((version << (Long.SIZE - Byte.SIZE)) | sequence).putLong(post.id());
+    if (messageHeader != null) {
+      messageHeader.writeTo(writer);
+    }
+    digest.update(header.array(), 0, header.position());
     digest.update(post.payload().duplicate());
     return Hash.readFrom(new WireReader(ByteBuffer.wrap(digest.digest())));
   }

@@ -14,19 +14,19 @@ final class Statements {
   private Statements() {}
 
   static byte[] encodeCredential(byte[] devicePublicKey) {
-    return encodeStatement("baltic-relay credential 1\n", devicePublicKey);
+    return encodeStatement("credential 1", devicePublicKey);
   }
 
   static byte[] encodeRevocation(MemberId member) {
-    return encodeStatement("baltic-relay revocation 1\n", WireWriter.encodeValue(member::writeTo));
+    return encodeStatement("revocation 1", WireWriter.encodeValue(member::writeTo));
   }
 
   static byte[] encodeMessage(Hash messageHash) {
-    return encodeStatement(
-        "baltic-relay message 1\n", WireWriter.encodeValue(messageHash::writeTo));
+    return encodeStatement("message 1", WireWriter.encodeValue(messageHash::writeTo));
   }
 
-  private static byte[] encodeStatement(String prefix, byte[] subject) {
+  static byte[] encodeStatement(String kind, byte[] subject) {
+    String prefix = "baltic-relay " + kind + "\n";
     return ByteBuffer.allocate(prefix.length() + subject.length)
         .put(prefix.getBytes(StandardCharsets.US_ASCII))
         .put(subject)

@@ -52,7 +52,7 @@ public final class Broadcaster {
         new GossipFrame(
             channel.getId(),
             range.range(),
-            range.getLastHash().getShortHash(),
+            range.getEnd(),
             Math.min(hopCount + 1, GossipFrame.MAX_HOP_COUNT));
     for (ChannelPeer peer : channel.getPeers()) {
       boolean isInformed =

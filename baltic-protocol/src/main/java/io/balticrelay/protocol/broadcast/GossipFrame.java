@@ -7,24 +7,30 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.BroadcastSchema;
 
 /**
  * An eager push.
  *
- * @param shortHash of the last message, so that a duplicate is recognized without verification
+ * @param end the position of the last message, so that a duplicate is recognized without
+ *     verification
  * @param hopCount the links that the range has crossed, this one included
  */
-public record GossipFrame(ChannelId channel, MessageRange range, int shortHash, int hopCount)
+public record GossipFrame(ChannelId channel, MessageRange range, FeedPosition end, int hopCount)
     implements ChannelFrame {
   static final int MAX_HOP_COUNT = 255;
 
   public static GossipFrame readFrom(ChannelId channel, WireReader reader) {
+    BroadcastSchema.Gossip fields = reader.readProto(BroadcastSchema.Gossip.parser());
+    MessageRange range = MessageRange.readFrom(reader);
+    FeedPosition end =
+        new FeedPosition(
+            range.author(), range.getLastSequence(), fields.getHashHigh(), fields.getHashLow());
     return new GossipFrame(
-        channel, MessageRange.readFrom(reader), reader.readInt(), reader.readByte());
-  }
-
-  public FeedPosition getEnd() {
-    return new FeedPosition(range.author(), range.getLastSequence(), shortHash);
+        channel,
+        range,
+        end,
+        WireReader.requireCount("hop_count", fields.getHopCount(), MAX_HOP_COUNT));
   }
 
   @Override
@@ -34,9 +40,13 @@ public record GossipFrame(ChannelId channel, MessageRange range, int shortHash, 
 
   @Override
   public void writeFields(WireWriter writer) {
+    writer.writeProto(
+        BroadcastSchema.Gossip.newBuilder()
+            .setHashHigh(end.hashHigh())
+            .setHashLow(end.hashLow())
+            .setHopCount(hopCount)
+            .build());
     range.writeTo(writer);
-    writer.writeInt(shortHash);
-    writer.writeByte(hopCount);
   }
 
   @Override

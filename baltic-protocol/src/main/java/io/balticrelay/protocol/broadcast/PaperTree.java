@@ -75,7 +75,7 @@ final class PaperTree implements TreePolicy {
 
   @Override
   public void onGossip(ChannelPeer peer, GossipFrame gossip, boolean isDuplicate) {
-    Announcement best = announcements.remove(gossip.getEnd());
+    Announcement best = announcements.remove(gossip.end());
     if (isDuplicate) {
       prunePeer(peer);
     } else if (best != null && gossip.hopCount() - best.hopCount() >= HOP_THRESHOLD) {

@@ -32,4 +32,12 @@ public final class Identifiers {
     }
     return HexFormat.fromHexDigitsToLong(text);
   }
+
+  /** Returns the SplitMix64 output for the state {@code value}. It is not cryptographic. */
+  public static long mixBits(long value) {
+    long mixed = value + 0x9E3779B97F4A7C15L;
+    mixed = (mixed ^ (mixed >>> 30)) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+    return mixed ^ (mixed >>> 31);
+  }
 }

@@ -7,7 +7,7 @@ import io.balticrelay.protocol.handshake.Refusal;
 import io.balticrelay.protocol.handshake.RelayRequest;
 import io.balticrelay.protocol.link.Hello;
 import io.balticrelay.protocol.wire.Frame;
-import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.UnknownFrame;
 import io.balticrelay.protocol.wire.WireReader;
 
 /** Decodes the frames of the control lane. */
@@ -36,7 +36,7 @@ public final class ControlFrames {
       case PathReply.TYPE -> PathReply.readFrom(reader);
       case RevocationList.TYPE -> RevocationList.readFrom(reader);
       case ContactMove.TYPE -> new ContactMove(ContactRecord.readFrom(reader));
-      default -> throw new MalformedDataException("unknown frame type " + type);
+      default -> UnknownFrame.readFrom(type, reader);
     };
   }
 }

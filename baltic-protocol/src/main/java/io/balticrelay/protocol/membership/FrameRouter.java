@@ -14,6 +14,7 @@ import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.protocol.wire.UnknownFrame;
 import java.util.List;
 
 /** Passes the transport's events to the parts of the membership, and data frames to messaging. */
@@ -71,6 +72,8 @@ final class FrameRouter implements Transport.Listener {
       deliverData(session, frame);
     } else if (!session.tryAcquireFrame(parts.self.getTimeMillis())) {
       parts.sessions.closeSession(session);
+    } else if (frame instanceof UnknownFrame) {
+      return;
     } else if (frame instanceof Hello hello) {
       onHello(session, hello);
     } else if (peer == null) {

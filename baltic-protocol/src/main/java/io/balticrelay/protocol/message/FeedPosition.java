@@ -1,18 +1,28 @@
 package io.balticrelay.protocol.message;
 
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.util.Collection;
+import java.util.List;
 
 /**
- * Names one message of a channel, and with it all its predecessors. A version vector is the list of
- * the positions that have no successor: one for each author, and one more for each fork.
+ * Names one message of a channel, and with it all its predecessors, by the first 128 bits of its
+ * hash. A version vector is the list of the positions that have no successor: one for each author,
+ * and one more for each fork.
  */
-public record FeedPosition(MemberId author, long sequence, int shortHash) {
+public record FeedPosition(MemberId author, long sequence, long hashHigh, long hashLow) {
+  public FeedPosition(MemberId author, long sequence, Hash hash) {
+    this(author, sequence, hash.word0(), hash.word1());
+  }
+
   public static FeedPosition readFrom(WireReader reader) {
     FeedPosition position =
-        new FeedPosition(MemberId.readFrom(reader), reader.readVarint(), reader.readInt());
+        new FeedPosition(
+            MemberId.readFrom(reader), reader.readVarint(), reader.readLong(), reader.readLong());
     if (position.sequence == 0) {
       throw new MalformedDataException("sequence must be positive, got 0");
     }
@@ -22,14 +32,27 @@ public record FeedPosition(MemberId author, long sequence, int shortHash) {
   public void writeTo(WireWriter writer) {
     author.writeTo(writer);
     writer.writeVarint(sequence);
-    writer.writeInt(shortHash);
+    writer.writeLong(hashHigh);
+    writer.writeLong(hashLow);
+  }
+
+  /** Encodes {@code positions} for a protobuf field of type bytes. */
+  public static ByteString encodeList(Collection<FeedPosition> positions) {
+    return WireWriter.encodePacked(positions, FeedPosition::writeTo);
+  }
+
+  public static List<FeedPosition> decodeList(ByteString field, int maxSize) {
+    return WireReader.decodePacked(field, maxSize, FeedPosition::readFrom);
+  }
+
+  /** Returns the first 4 bytes of the hash, as the index of store format 2 has them. */
+  public int shortHash() {
+    return (int) (hashHigh >>> Integer.SIZE);
   }
 
   /** Returns a well-mixed value; a vector's hash is the sum of these over its positions. */
   public long getFingerprint() {
-    long mixed =
-        (author.value() + sequence * 0x9E3779B97F4A7C15L + shortHash) * 0xBF58476D1CE4E5B9L;
-    return mixed ^ (mixed >>> 31);
+    return Identifiers.mixBits(Identifiers.mixBits(author.value() + sequence) + hashHigh);
   }
 
   // The generated methods bootstrap method handles, which costs start-up time.
@@ -37,7 +60,8 @@ public record FeedPosition(MemberId author, long sequence, int shortHash) {
   public boolean equals(Object other) {
     return other instanceof FeedPosition position
         && position.sequence == sequence
-        && position.shortHash == shortHash
+        && position.hashHigh == hashHigh
+        && position.hashLow == hashLow
         && position.author.equals(author);
   }
 

@@ -21,7 +21,7 @@ public record Hash(long word0, long word1, long word2, long word3) {
     writer.writeLong(word3);
   }
 
-  /** Returns the first 4 bytes, which distinguish the branches of a forked feed in digests. */
+  /** Returns the first 4 bytes, as the index of store format 2 has them. */
   public int getShortHash() {
     return (int) (word0 >>> 32);
   }

@@ -2,9 +2,9 @@ package io.balticrelay.protocol.message;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +13,11 @@ import org.jspecify.annotations.Nullable;
  * Consecutive messages of one feed (one author in one channel): the unit of transfer and storage.
  *
  * <p>A message's hash covers the previous hash, the channel, the author, the sequence number, the
- * post id and the payload, but no signature. So the author's signature of the last hash
+ * post id, the header and the payload, but no signature. So the author's signature of the last hash
  * authenticates the whole range, and the other signatures are neither sent nor stored.
  *
  * @param firstSequence the sequence number of the first post, from 1
- * @param credential present exactly if {@code firstSequence} is 1; a log that holds any message of
- *     a feed holds its first one
+ * @param credential present if {@code firstSequence} is 1, or if the receiver may lack the feed
  * @param posts at least one
  * @param signature the author's Ed25519 signature of the last message's hash
  */
@@ -35,25 +34,41 @@ public record MessageRange(
   /** The limit on the sum of a range's payload sizes. */
   public static final int MAX_PAYLOAD_BYTES = 128 * 1024;
 
+  /** The limit on the sum of {@link Post#getHeaderBytes} over a range. */
+  public static final int MAX_HEADER_BYTES = 96 * 1024;
+
+  /**
+   * Reads a range. Segments of store format 2 have a positive message count where later ranges have
+   * a zero, and no headers.
+   */
   public static MessageRange readFrom(WireReader reader) {
     MemberId author = MemberId.readFrom(reader);
     long firstSequence = reader.readVarint();
+    WireReader.requireRange("firstSequence", firstSequence, 1, MessageHeader.MAX_CLOCK);
     Hash previousHash = firstSequence == 1 ? Hash.ZERO : Hash.readFrom(reader);
     Credential credential = firstSequence == 1 ? Credential.readFrom(reader) : null;
-    List<Post> posts = reader.readList(MAX_MESSAGE_COUNT, Post::readFrom);
+    int postCount = reader.readCount(MAX_MESSAGE_COUNT);
+    HeaderCodec headers = null;
+    if (postCount == 0) {
+      int countAndFlag = reader.readCount(2 * MAX_MESSAGE_COUNT + 1);
+      postCount =
+          (int) WireReader.requireRange("postCount", countAndFlag / 2, 1, MAX_MESSAGE_COUNT);
+      credential = countAndFlag % 2 == 1 ? Credential.readFrom(reader) : credential;
+      headers = new HeaderCodec();
+    }
+    List<Post> posts = new ArrayList<>(postCount);
+    int headerBytes = 0;
+    while (posts.size() < postCount) {
+      MessageHeader header = headers == null ? null : headers.readHeader(reader);
+      Post post = new Post(reader.readLong(), header, reader.readBuffer(Post.MAX_PAYLOAD_BYTES));
+      headerBytes += post.getHeaderBytes();
+      posts.add(post);
+    }
     byte[] signature = reader.readBytes(Credential.SIGNATURE_BYTES);
     MessageRange range =
         new MessageRange(author, firstSequence, previousHash, credential, posts, signature);
-    if (firstSequence == 0 || posts.isEmpty() || range.getPayloadBytes() > MAX_PAYLOAD_BYTES) {
-      throw new MalformedDataException(
-          "invalid range: firstSequence "
-              + firstSequence
-              + ", "
-              + posts.size()
-              + " posts, "
-              + range.getPayloadBytes()
-              + " payload bytes");
-    }
+    WireReader.requireRange("payloadBytes", range.getPayloadBytes(), 0, MAX_PAYLOAD_BYTES);
+    WireReader.requireRange("headerBytes", headerBytes, 0, MAX_HEADER_BYTES);
     return range;
   }
 
@@ -65,7 +80,18 @@ public record MessageRange(
     } else {
       previousHash.writeTo(writer);
     }
-    writer.writeList(posts, Post::writeTo);
+    writer.writeVarint(0);
+    if (firstSequence > 1 && credential != null) {
+      writer.writeVarint(2L * posts.size() + 1);
+      credential.writeTo(writer);
+    } else {
+      writer.writeVarint(2L * posts.size());
+    }
+    HeaderCodec headers = new HeaderCodec();
+    for (Post post : posts) {
+      headers.writeHeader(post.header(), writer);
+      post.writeTo(writer);
+    }
     writer.writeBytes(signature);
   }
 

@@ -1,24 +1,50 @@
 package io.balticrelay.protocol.message;
 
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an application posts.
  *
  * @param id unique among one author's posts in one channel, and signed into the message
+ * @param header null in message format 1, and before the protocol has accepted the post
  * @param payload shared between threads: nobody changes its bytes, position or limit
  */
-public record Post(long id, ByteBuffer payload) {
+public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) {
   public static final int MAX_PAYLOAD_BYTES = 65_536;
 
+  /** Creates a post without a header. */
+  public Post(long id, ByteBuffer payload) {
+    this(id, null, payload);
+  }
+
+  /** Reads what {@link #writeTo} writes. */
   public static Post readFrom(WireReader reader) {
     return new Post(reader.readLong(), reader.readBuffer(MAX_PAYLOAD_BYTES));
   }
 
+  /** Writes the id and the payload, without the header. */
   public void writeTo(WireWriter writer) {
     writer.writeLong(id);
     writer.writeBuffer(payload);
+  }
+
+  public Post withHeader(@Nullable MessageHeader newHeader) {
+    return new Post(id, newHeader, payload);
+  }
+
+  /** Returns the value by which a {@link Dependency} names this post, also before it is signed. */
+  public int getTag() {
+    return (int)
+        Identifiers.mixBits(
+            Identifiers.mixBits(id) + (header == null ? 0 : header.timestampMillis()));
+  }
+
+  /** Returns the bytes that count towards {@link MessageRange#MAX_HEADER_BYTES}. */
+  public int getHeaderBytes() {
+    return header == null ? 0 : header.getMaxEncodedBytes();
   }
 }

@@ -10,6 +10,6 @@ public record VerifiedRange(MessageRange range, List<Hash> hashes) {
 
   /** Returns the position of the last message. */
   public FeedPosition getEnd() {
-    return new FeedPosition(range.author(), range.getLastSequence(), getLastHash().getShortHash());
+    return new FeedPosition(range.author(), range.getLastSequence(), getLastHash());
   }
 }

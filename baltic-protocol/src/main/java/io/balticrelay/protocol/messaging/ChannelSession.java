@@ -224,7 +224,7 @@ final class ChannelSession implements Publisher.Host {
   }
 
   private void onGossip(ChannelPeer peer, GossipFrame gossip) {
-    FeedPosition end = gossip.getEnd();
+    FeedPosition end = gossip.end();
     boolean isDuplicate = channel.getLog().contains(end);
     context.incrementCounter(Counter.GOSSIP_RECEIVED);
     tree.onGossip(peer, gossip, isDuplicate);

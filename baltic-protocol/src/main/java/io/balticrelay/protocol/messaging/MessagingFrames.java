@@ -20,7 +20,10 @@ import io.balticrelay.protocol.sync.ResponseFrame;
 import io.balticrelay.protocol.sync.SummaryFrame;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.UnknownFrame;
 import io.balticrelay.protocol.wire.WireReader;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the data plane's frames. */
 public final class MessagingFrames {
@@ -29,28 +32,34 @@ public final class MessagingFrames {
   /**
    * Reads the fields of a frame whose type byte is {@code type}.
    *
-   * @throws MalformedDataException if the type is unknown or the fields are invalid
+   * @throws MalformedDataException if the fields are invalid
    */
   public static Frame readFrame(int type, WireReader reader) {
-    ChannelId channel = ChannelId.readFrom(reader);
+    BiFunction<ChannelId, WireReader, Frame> decoder = findDecoder(type);
+    return decoder == null
+        ? UnknownFrame.readFrom(type, reader)
+        : decoder.apply(ChannelId.readFrom(reader), reader);
+  }
+
+  private static @Nullable BiFunction<ChannelId, WireReader, Frame> findDecoder(int type) {
     return switch (type) {
-      case FrameTypes.STATUS -> StatusFrame.readFrom(channel, reader);
-      case FrameTypes.LEAVE -> new LeaveFrame(channel);
-      case FrameTypes.SUMMARY -> SummaryFrame.readFrom(channel, reader);
-      case FrameTypes.HEADS -> HeadsFrame.readFrom(channel, reader);
-      case FrameTypes.REQUEST -> RequestFrame.readFrom(channel, reader);
-      case FrameTypes.RESPONSE -> ResponseFrame.readFrom(channel, reader);
-      case FrameTypes.GOSSIP -> GossipFrame.readFrom(channel, reader);
-      case FrameTypes.IHAVE -> IHaveFrame.readFrom(channel, reader);
-      case FrameTypes.ROUTE -> RouteFrame.readFrom(channel, reader);
-      case FrameTypes.GRAFT -> new GraftFrame(channel);
-      case FrameTypes.PRUNE -> PruneFrame.readFrom(channel, reader);
-      case FrameTypes.HOLD -> HoldFrame.readFrom(channel, reader);
-      case FrameTypes.HOLD_ACK -> HoldAckFrame.readFrom(channel, reader);
-      case FrameTypes.RECRUIT -> RecruitFrame.readFrom(channel, reader);
-      case FrameTypes.APPLICATION_DIGEST -> DigestFrame.readFrom(channel, reader);
-      case FrameTypes.PROBE -> ProbeFrame.readFrom(channel, reader);
-      default -> throw new MalformedDataException("unknown frame type " + type);
+      case FrameTypes.STATUS -> StatusFrame::readFrom;
+      case FrameTypes.LEAVE -> (channel, reader) -> new LeaveFrame(channel);
+      case FrameTypes.SUMMARY -> SummaryFrame::readFrom;
+      case FrameTypes.HEADS -> HeadsFrame::readFrom;
+      case FrameTypes.REQUEST -> RequestFrame::readFrom;
+      case FrameTypes.RESPONSE -> ResponseFrame::readFrom;
+      case FrameTypes.GOSSIP -> GossipFrame::readFrom;
+      case FrameTypes.IHAVE -> IHaveFrame::readFrom;
+      case FrameTypes.ROUTE -> RouteFrame::readFrom;
+      case FrameTypes.GRAFT -> (channel, reader) -> new GraftFrame(channel);
+      case FrameTypes.PRUNE -> PruneFrame::readFrom;
+      case FrameTypes.HOLD -> HoldFrame::readFrom;
+      case FrameTypes.HOLD_ACK -> HoldAckFrame::readFrom;
+      case FrameTypes.RECRUIT -> RecruitFrame::readFrom;
+      case FrameTypes.APPLICATION_DIGEST -> DigestFrame::readFrom;
+      case FrameTypes.PROBE -> ProbeFrame::readFrom;
+      default -> null;
     };
   }
 }

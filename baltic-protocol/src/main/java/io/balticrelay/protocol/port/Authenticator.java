@@ -27,6 +27,19 @@ public interface Authenticator {
 
   boolean isAuthentic(Revocation revocation);
 
+  /**
+   * Returns this device's signature of {@code subject}.
+   *
+   * @param kind a name and a version, such as "acknowledgement 1". A signature is valid for one
+   *     kind.
+   */
+  byte[] signStatement(String kind, byte[] subject);
+
+  /** Returns whether the authority has signed {@code member}, and that member the statement. */
+  boolean isSignedByMember(String kind, byte[] subject, Credential member, byte[] signature);
+
+  boolean isSignedByAuthority(String kind, byte[] subject, byte[] signature);
+
   /** Receives the result of a verification. */
   interface VerificationCallback {
     /** Takes the verified range, or null if it is forged or altered. */

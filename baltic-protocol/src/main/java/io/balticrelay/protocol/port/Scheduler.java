@@ -5,6 +5,12 @@ public interface Scheduler {
   /** Returns monotonic milliseconds from an arbitrary, non-negative origin. */
   long getTimeMillis();
 
+  /**
+   * Returns the device's wall clock in epoch milliseconds. It may be wrong and may jump, so it
+   * serves only for timestamps, retention and the detection of a suspension.
+   */
+  long getWallTimeMillis();
+
   /** Runs {@code task} once after {@code delayMillis}; with 0, after the current event. */
   Timer schedule(long delayMillis, Runnable task);
 

@@ -75,7 +75,7 @@ final class OwnFeed {
       listener.accept(range);
       for (Hash hash : range.hashes()) {
         long sequence = range.range().firstSequence() + positions.size();
-        positions.add(new FeedPosition(context.getSelf(), sequence, hash.getShortHash()));
+        positions.add(new FeedPosition(context.getSelf(), sequence, hash));
       }
       recentPositions.addAll(positions);
       while (recentPositions.size() > MAX_RECENT_COUNT) {

@@ -1,5 +1,9 @@
 package io.balticrelay.protocol.wire;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -31,6 +35,55 @@ public final class WireReader {
       throw new MalformedDataException(source.remaining() + " unexpected trailing bytes");
     }
     return value;
+  }
+
+  /** Decodes a protobuf field that {@link WireWriter#encodeField} has encoded. */
+  public static <T> T decodeField(ByteString field, Function<WireReader, T> decoder) {
+    return decodeValue(field.asReadOnlyByteBuffer(), decoder);
+  }
+
+  /** Decodes a protobuf field that {@link WireWriter#encodePacked} has encoded. */
+  public static <T> List<T> decodePacked(
+      ByteString field, int maxSize, Function<WireReader, T> decoder) {
+    WireReader reader = new WireReader(field.asReadOnlyByteBuffer());
+    List<T> items = new ArrayList<>();
+    while (reader.source.hasRemaining()) {
+      requireCount("the size of a list", items.size() + 1L, maxSize);
+      items.add(decoder.apply(reader));
+    }
+    return items;
+  }
+
+  /** Returns the value of the decoded field {@code name}, if it is within the inclusive bounds. */
+  public static long requireRange(String name, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new MalformedDataException(
+          name + " must be from " + min + " to " + max + ", got " + value);
+    }
+    return value;
+  }
+
+  /** Returns the value of the decoded field {@code name}, if it is from 0 to {@code limit}. */
+  public static int requireCount(String name, long value, int limit) {
+    return (int) requireRange(name, value, 0, limit);
+  }
+
+  /** Reads a length-prefixed protobuf message. Fields that the schema lacks are ignored. */
+  public <T> T readProto(Parser<T> parser) {
+    try {
+      return parser.parseFrom(readBuffer(Integer.MAX_VALUE));
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("invalid protobuf message: " + e);
+    }
+  }
+
+  public void skipRemaining() {
+    ((Buffer) source).position(source.limit());
+  }
+
+  /** Reads a zigzag-encoded integer whose magnitude is at most 2^55. */
+  public long readSignedVarint() {
+    return CodedInputStream.decodeZigZag64(readVarint());
   }
 
   public int readByte() {

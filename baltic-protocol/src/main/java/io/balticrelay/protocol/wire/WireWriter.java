@@ -1,5 +1,9 @@
 package io.balticrelay.protocol.wire;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -33,6 +37,31 @@ public final class WireWriter {
   /** Returns a writer that appends to {@code target}, which must be large enough. */
   public static WireWriter wrap(ByteBuffer target) {
     return new WireWriter(target);
+  }
+
+  /** Returns what {@code encoder} writes, for a protobuf field of type bytes. */
+  public static ByteString encodeField(Consumer<WireWriter> encoder) {
+    return UnsafeByteOperations.unsafeWrap(encodeValue(encoder));
+  }
+
+  /** Concatenates the encodings of {@code items}, for a protobuf field of type bytes. */
+  public static <T> ByteString encodePacked(
+      Collection<T> items, BiConsumer<T, WireWriter> encoder) {
+    return encodeField(writer -> items.forEach(item -> encoder.accept(item, writer)));
+  }
+
+  /** Writes the length and the bytes of a protobuf message. */
+  public void writeProto(MessageLite message) {
+    writeVarint(message.getSerializedSize());
+    byteCount += message.getSerializedSize();
+    if (target != null) {
+      target.put(message.toByteArray());
+    }
+  }
+
+  /** Writes a zigzag-encoded integer. */
+  public void writeSignedVarint(long value) {
+    writeVarint(CodedOutputStream.encodeZigZag64(value));
   }
 
   public void writeByte(int value) {

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.FakeSignatures;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -94,6 +95,11 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
     Scheduler scheduler =
         new Scheduler() {
           @Override
+          public long getWallTimeMillis() {
+            return getTimeMillis();
+          }
+
+          @Override
           public long getTimeMillis() {
             return network.getTimeMillis();
           }
@@ -129,6 +135,22 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   @Override
   public Credential getCredential() {
     return credential;
+  }
+
+  @Override
+  public byte[] signStatement(String kind, byte[] subject) {
+    return FakeSignatures.signAsMember(getCredential(), kind, subject);
+  }
+
+  @Override
+  public boolean isSignedByMember(
+      String kind, byte[] subject, Credential member, byte[] signature) {
+    return Arrays.equals(signature, FakeSignatures.signAsMember(member, kind, subject));
+  }
+
+  @Override
+  public boolean isSignedByAuthority(String kind, byte[] subject, byte[] signature) {
+    return Arrays.equals(signature, FakeSignatures.signAsAuthority(kind, subject));
   }
 
   @Override

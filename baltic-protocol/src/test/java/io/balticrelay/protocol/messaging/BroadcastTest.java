@@ -7,6 +7,7 @@ import io.balticrelay.protocol.broadcast.PruneFrame;
 import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.wire.Lane;
@@ -227,7 +228,13 @@ class BroadcastTest {
             List.of(fleet.createPost(5)),
             valid.signature());
 
-    laptops.get(0).links.get(0).sendFrame(new GossipFrame(FakeFleet.CHANNEL, altered, 0, 1));
+    laptops
+        .get(0)
+        .links
+        .get(0)
+        .sendFrame(
+            new GossipFrame(
+                FakeFleet.CHANNEL, altered, new FeedPosition(valid.author(), 1, Hash.ZERO), 1));
     fleet.advanceTime(2_000);
 
     assertThat(laptops.get(1).rejections).singleElement().asString().contains("forged");

@@ -258,7 +258,7 @@ class CatchUpTest {
 
   @Test
   void forgetsHeadThatItsAnnouncerCannotSupply() {
-    FeedPosition head = new FeedPosition(new MemberId(7), 1L << 50, 0);
+    FeedPosition head = new FeedPosition(new MemberId(7), 1L << 50, 0, 0);
     FakeLink link = laptops.get(0).findLink(laptops.get(1));
 
     link.sendFrame(new IHaveFrame(FakeFleet.CHANNEL, List.of(head), 0));

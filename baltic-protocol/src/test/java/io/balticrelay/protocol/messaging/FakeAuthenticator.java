@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.FakeSignatures;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Hashes without cryptography. A signature is the last hash itself. */
 record FakeAuthenticator(Credential credential, Scheduler scheduler) implements Authenticator {
@@ -52,6 +54,22 @@ record FakeAuthenticator(Credential credential, Scheduler scheduler) implements 
   }
 
   @Override
+  public byte[] signStatement(String kind, byte[] subject) {
+    return FakeSignatures.signAsMember(getCredential(), kind, subject);
+  }
+
+  @Override
+  public boolean isSignedByMember(
+      String kind, byte[] subject, Credential member, byte[] signature) {
+    return Arrays.equals(signature, FakeSignatures.signAsMember(member, kind, subject));
+  }
+
+  @Override
+  public boolean isSignedByAuthority(String kind, byte[] subject, byte[] signature) {
+    return Arrays.equals(signature, FakeSignatures.signAsAuthority(kind, subject));
+  }
+
+  @Override
   public boolean isAuthentic(Revocation revocation) {
     return false;
   }
@@ -65,7 +83,7 @@ record FakeAuthenticator(Credential credential, Scheduler scheduler) implements 
     long word = previousHash.word0();
     for (Post post : posts) {
       word = (word ^ (word >>> 29) ^ author.value()) * 0x9E3779B97F4A7C15L + post.id();
-      word = (word + post.payload().hashCode()) * 0xBF58476D1CE4E5B9L;
+      word = (word + Objects.hash(post.payload(), post.header())) * 0xBF58476D1CE4E5B9L;
       hashes.add(new Hash(word, 0, 0, 0));
     }
     return hashes;

@@ -73,6 +73,11 @@ final class FakeDevice implements Overlay {
     int ownGeneration = generation;
     return new Scheduler() {
       @Override
+      public long getWallTimeMillis() {
+        return getTimeMillis();
+      }
+
+      @Override
       public long getTimeMillis() {
         return fleet.scheduler.getTimeMillis();
       }

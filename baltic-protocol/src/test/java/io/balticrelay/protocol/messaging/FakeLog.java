@@ -95,8 +95,7 @@ final class FakeLog implements ChannelLog {
     MessageRange range = verified.range();
     MemberId author = range.author();
     long sequence = range.firstSequence();
-    Message previous =
-        messages.get(new FeedPosition(author, sequence - 1, range.previousHash().getShortHash()));
+    Message previous = messages.get(new FeedPosition(author, sequence - 1, range.previousHash()));
     if (previous == null && sequence > 1) {
       return AppendResult.MISSING_PREDECESSOR;
     }
@@ -110,7 +109,7 @@ final class FakeLog implements ChannelLog {
     credentials.putIfAbsent(author, range.credential());
     for (int index = 0; index < range.posts().size(); index++) {
       Hash hash = verified.hashes().get(index);
-      FeedPosition position = new FeedPosition(author, sequence + index, hash.getShortHash());
+      FeedPosition position = new FeedPosition(author, sequence + index, hash);
       if (!contains(position)) {
         addMessage(position, previous, hash, range.posts().get(index));
       }

@@ -16,8 +16,11 @@ import io.balticrelay.protocol.wire.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -29,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PeerInputFuzzTest {
   static Stream<byte[]> createFrames() throws IOException {
     List<byte[]> frames = new ArrayList<>(new LinkedPair().local.receivedFrames);
-    for (byte[] bytes : ReleasedFramesTest.readFrames().values()) {
+    for (byte[] bytes : readSeedFrames()) {
       if (bytes[0] >= ControlFrames.TYPE_LIMIT) {
         // A node ignores the frames of a channel that it does not carry.
         ByteBuffer.wrap(bytes).putLong(1, FakeFleet.CHANNEL.value());
@@ -57,7 +60,7 @@ class PeerInputFuzzTest {
 
   @Test
   void refusesHeadWithSequenceZero() {
-    FeedPosition head = new FeedPosition(new MemberId(1), 0, 0);
+    FeedPosition head = new FeedPosition(new MemberId(1), 0, 0, 0);
     Frame frame = new IHaveFrame(FakeFleet.CHANNEL, List.of(head), 0);
     assertThat(decodeFrame(LinkedPair.encodeFrame(frame))).isNull();
   }
@@ -134,5 +137,11 @@ class PeerInputFuzzTest {
             .peek(bytes -> bytes[random.nextInt(bytes.length)] = (byte) random.nextInt())
             .limit(100);
     return Stream.concat(validInputs.stream(), mutations);
+  }
+
+  private static List<byte[]> readSeedFrames() throws IOException {
+    return Files.readAllLines(Path.of("src/test/fixtures/release-0.1.0-frames.txt")).stream()
+        .map(line -> HexFormat.of().parseHex(line.split(" ", 2)[1]))
+        .toList();
   }
 }

@@ -10,6 +10,11 @@ final class VirtualScheduler implements Scheduler {
   private long nowMillis;
 
   @Override
+  public long getWallTimeMillis() {
+    return getTimeMillis();
+  }
+
+  @Override
   public long getTimeMillis() {
     return nowMillis;
   }

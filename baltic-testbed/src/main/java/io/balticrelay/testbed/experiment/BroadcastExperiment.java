@@ -87,8 +87,8 @@ public final class BroadcastExperiment implements FrameInterceptor {
   @Override
   public long getDelayMillis(int sender, int receiver, Frame frame) {
     payloadCount.add(frame.getPayloadCount());
-    if (frame instanceof GossipFrame gossip && !getLog(receiver).contains(gossip.getEnd())) {
-      lastHopCounts.merge(gossip.getEnd(), gossip.hopCount(), Math::max);
+    if (frame instanceof GossipFrame gossip && !getLog(receiver).contains(gossip.end())) {
+      lastHopCounts.merge(gossip.end(), gossip.hopCount(), Math::max);
     } else if (frame instanceof IHaveFrame
         || frame instanceof GraftFrame
         || frame instanceof PruneFrame) {

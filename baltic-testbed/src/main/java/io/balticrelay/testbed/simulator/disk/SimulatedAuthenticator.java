@@ -1,10 +1,13 @@
 package io.balticrelay.testbed.simulator.disk;
 
+import static io.balticrelay.protocol.identity.Identifiers.mixBits;
+
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -12,6 +15,7 @@ import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 
@@ -85,6 +89,22 @@ public final class SimulatedAuthenticator implements Authenticator {
   }
 
   @Override
+  public byte[] signStatement(String kind, byte[] subject) {
+    return signAs(credential.getMemberId().value(), kind, subject);
+  }
+
+  @Override
+  public boolean isSignedByMember(
+      String kind, byte[] subject, Credential member, byte[] signature) {
+    return Arrays.equals(signature, signAs(member.getMemberId().value(), kind, subject));
+  }
+
+  @Override
+  public boolean isSignedByAuthority(String kind, byte[] subject, byte[] signature) {
+    return Arrays.equals(signature, signAsAuthority(kind, subject));
+  }
+
+  @Override
   public boolean isAuthentic(Revocation revocation) {
     return isSignatureOf(revocation.member().value(), revocation.authoritySignature());
   }
@@ -94,6 +114,11 @@ public final class SimulatedAuthenticator implements Authenticator {
     long state = mixBits(previousHash.word0() + channel.value());
     state = mixBits(state + author.value());
     state = mixBits(state + post.id());
+    MessageHeader header = post.header();
+    if (header != null) {
+      state = mixBits(mixBits(state + header.timestampMillis()) + header.clock());
+      state = mixBits(state + header.dependencies().hashCode());
+    }
     state = mixBits(state + (sequence << Integer.SIZE) + post.payload().remaining());
     return new Hash(state, ~state, state + MIX_INCREMENT, state - MIX_INCREMENT);
   }
@@ -106,11 +131,12 @@ public final class SimulatedAuthenticator implements Authenticator {
     return ByteBuffer.wrap(signature).getLong() == mixBits(signedValue);
   }
 
-  /** The SplitMix64 finalizer. */
-  private static long mixBits(long value) {
-    long mixed = value + MIX_INCREMENT;
-    mixed = (mixed ^ (mixed >>> 30)) * 0xBF58476D1CE4E5B9L;
-    mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
-    return mixed ^ (mixed >>> 31);
+  /** Returns the signature of the simulated deployment's authority. */
+  public static byte[] signAsAuthority(String kind, byte[] subject) {
+    return signAs(0, kind, subject);
+  }
+
+  private static byte[] signAs(long signer, String kind, byte[] subject) {
+    return createSignature(mixBits(signer + kind.hashCode()) + Arrays.hashCode(subject));
   }
 }

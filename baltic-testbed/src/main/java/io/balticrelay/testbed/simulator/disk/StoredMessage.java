@@ -26,7 +26,7 @@ public final class StoredMessage {
     this.branch = branch;
     this.bitIndex = bitIndex;
     this.sequence = parent == null ? 1 : parent.sequence + 1;
-    this.position = new FeedPosition(branch.feed.getAuthor(), sequence, hash.getShortHash());
+    this.position = new FeedPosition(branch.feed.getAuthor(), sequence, hash);
     this.fingerprint = position.getFingerprint();
     this.prefixPayloadBytes =
         (parent == null ? 0 : parent.prefixPayloadBytes) + post.payload().remaining();

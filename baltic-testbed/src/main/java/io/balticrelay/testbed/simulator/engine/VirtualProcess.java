@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a device's program: its timers, and whether it is running, paused or dead. */
 public final class VirtualProcess implements Scheduler {
+  /** The wall-clock time of virtual time 0. */
+  public static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
   private final EventLoop loop;
   private final long clockOriginMicros;
   private final List<Event> deferredEvents = new ArrayList<>();
@@ -17,6 +20,11 @@ public final class VirtualProcess implements Scheduler {
   public VirtualProcess(EventLoop loop, long initialTimeMillis) {
     this.loop = loop;
     this.clockOriginMicros = loop.getTimeMicros() - initialTimeMillis * 1000;
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return EPOCH_MILLIS + Math.floorDiv(getVirtualTimeMicros(), 1000);
   }
 
   @Override
