@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalMember {
   private final Ports ports;
   private final long[] counts = new long[MembershipCounter.values().length];
+  private final CongestionMonitor congestion = new CongestionMonitor(this);
   private PeerDescriptor descriptor;
   private @Nullable InetSocketAddress externalAddress;
 
@@ -40,6 +41,10 @@ public final class LocalMember {
 
   public long getTimeMillis() {
     return ports.scheduler().getTimeMillis();
+  }
+
+  public CongestionMonitor getCongestion() {
+    return congestion;
   }
 
   public Random getRandom() {

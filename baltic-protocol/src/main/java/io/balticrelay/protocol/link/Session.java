@@ -31,6 +31,7 @@ public final class Session {
     LINK
   }
 
+  private final SessionTable table;
   private final Connection connection;
   private final MemberId peer;
   private final boolean isInitiator;
@@ -51,7 +52,13 @@ public final class Session {
   private boolean isPeerCongested;
   private boolean isClosed;
 
-  Session(Connection connection, Role role, boolean isInitiator, boolean isRelayed) {
+  Session(
+      SessionTable table,
+      Connection connection,
+      Role role,
+      boolean isInitiator,
+      boolean isRelayed) {
+    this.table = table;
     this.connection = connection;
     this.peer = connection.getPeer();
     this.role = role;
@@ -110,6 +117,16 @@ public final class Session {
   /** Returns the peer's descriptor, or null before its first {@link Hello}. */
   public @Nullable PeerDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  /** Returns the descriptor of a session that is a link, or that has delivered a frame. */
+  public PeerDescriptor requireDescriptor() {
+    return Objects.requireNonNull(descriptor);
+  }
+
+  /** Returns whether no heartbeat is overdue. */
+  public boolean isAlive() {
+    return table.isResponsive(this);
   }
 
   public void setDescriptor(PeerDescriptor descriptor) {

@@ -43,9 +43,25 @@ public final class SessionTable {
   private static final int INITIATOR_IDLE_MILLIS = 1500;
   private static final int ACCEPTOR_IDLE_MILLIS = 20_000;
 
+  /** Receives the events of all sessions. */
+  public interface Listener {
+    default void onSessionOpened(Session session) {}
+
+    /** Reports a {@link Hello}; {@code previous} is the ticket's descriptor or an earlier one. */
+    default void onDescriptorReceived(Session session, @Nullable PeerDescriptor previous) {}
+
+    default void onSessionClosed(Session session) {}
+
+    /** Returns whether an auxiliary session must outlive its idle timeout. */
+    default boolean isInUse(Session session) {
+      return false;
+    }
+  }
+
+  private final List<Listener> listeners = new ArrayList<>();
   private final LocalMember self;
   private final Consumer<Session> closeListener;
-  private final CongestionDetector congestion;
+  private final CongestionMonitor congestion;
   private final Map<Connection, Session> sessionsByConnection = new LinkedHashMap<>();
   private final Map<MemberId, Session> links = new HashMap<>();
   private final Map<MemberId, Session> auxiliaries = new LinkedHashMap<>();
@@ -57,7 +73,7 @@ public final class SessionTable {
   public SessionTable(LocalMember self, Consumer<Session> closeListener) {
     this.self = self;
     this.closeListener = closeListener;
-    this.congestion = new CongestionDetector(self);
+    this.congestion = self.getCongestion();
   }
 
   public void setTickDueMillis(long tickDueMillis) {
@@ -67,13 +83,39 @@ public final class SessionTable {
   /** Registers an established connection and greets its peer. */
   public Session openSession(
       Connection connection, Session.Role role, boolean isInitiator, boolean isRelayed) {
-    Session session = new Session(connection, role, isInitiator, isRelayed);
+    Session session = new Session(this, connection, role, isInitiator, isRelayed);
     session.setReceiveMillis(self.getTimeMillis());
     keepOpen(session);
     sessionsByConnection.put(connection, session);
     registerSession(session);
     session.sendHello(self.getDescriptor());
+    listeners.forEach(listener -> listener.onSessionOpened(session));
     return session;
+  }
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public @Nullable Session findLink(MemberId peer) {
+    return links.get(peer);
+  }
+
+  /** Returns whether {@code peer} has a link that is alive. A suspected one may be replaced. */
+  public boolean isLinked(MemberId peer) {
+    Session link = links.get(peer);
+    return link != null && link.isAlive();
+  }
+
+  /** Returns false if {@code hello} describes another member than the authenticated one. */
+  boolean acceptHello(Session session, Hello hello) {
+    if (!hello.descriptor().id().equals(session.getPeer())) {
+      return false;
+    }
+    PeerDescriptor previous = session.getDescriptor();
+    session.setDescriptor(hello.descriptor());
+    listeners.forEach(listener -> listener.onDescriptorReceived(session, previous));
+    return true;
   }
 
   /** Postpones the idle timeout of an auxiliary connection. Its initiator normally closes it. */
@@ -107,6 +149,7 @@ public final class SessionTable {
     links.remove(session.getPeer(), session);
     auxiliaries.remove(session.getPeer(), session);
     closeListener.accept(session);
+    listeners.forEach(listener -> listener.onSessionClosed(session));
   }
 
   public @Nullable Session findByConnection(Connection connection) {
@@ -230,7 +273,8 @@ public final class SessionTable {
         closeSession(session);
       } else if (session.getRole() != Session.Role.LINK
           && nowMillis > session.getExpiryMillis()
-          && !isInUse.test(session)) {
+          && !isInUse.test(session)
+          && listeners.stream().noneMatch(listener -> listener.isInUse(session))) {
         closeSession(session);
       } else if (session.hasPeerMoved()) {
         session.sendHello(self.getDescriptor());

@@ -9,6 +9,7 @@ import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.link.StateFile;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,8 @@ final class Blocklist {
   private final ActiveView activeView;
   private final StateFile file;
   private final ExpiringSet<MemberId> rejectedMembers;
-  private final Map<MemberId, Revocation> revocations = new LinkedHashMap<>();
+  private final Map<MemberId, Revocation> revocations =
+      Collections.synchronizedMap(new LinkedHashMap<>());
   private long setHash;
   private boolean isDirty;
 
@@ -43,6 +45,10 @@ final class Blocklist {
     if (stored != null) {
       stored.forEach(this::insertRevocation);
     }
+  }
+
+  boolean isRevoked(MemberId member) {
+    return revocations.containsKey(member);
   }
 
   boolean isBlocked(MemberId member) {

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The application's control of the membership. Use it on the protocol thread only. */
 public interface Membership {
@@ -61,6 +62,19 @@ public interface Membership {
    */
   void applyRevocation(Revocation revocation);
 
+  /**
+   * Returns whether {@code member}, which may be this device, is known to be revoked. Any thread
+   * may call it.
+   */
+  boolean isRevoked(MemberId member);
+
+  /**
+   * Returns a peer that has recently seen this device's identity in two processes at once, or null.
+   */
+  default @Nullable MemberId getDuplicateIdentityReporter() {
+    return null;
+  }
+
   /** Whether the member is online, and whether it has a link. */
   enum State {
     OFFLINE,
@@ -89,6 +103,15 @@ public interface Membership {
     default void onLinkUp(LinkStatus link) {}
 
     default void onLinkDown(MemberId peer) {}
+
+    /** Reports a new revocation. {@code member} may be this device. */
+    default void onMemberRevoked(MemberId member) {}
+
+    /**
+     * Reports that {@code reporter} has seen two processes with the identity of {@code member}.
+     * Either may be this device.
+     */
+    default void onDuplicateIdentity(MemberId member, MemberId reporter) {}
 
     /** Reports a peer that is dropped for violating the protocol. */
     default void onPeerRejected(MemberId peer, String reason) {}

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.Neighbor;
@@ -181,5 +182,17 @@ public final class MembershipService implements Membership, Overlay {
   @Override
   public Map<String, Long> getCounters() {
     return parts.self.getCounters();
+  }
+
+  @Override
+  public boolean isRevoked(MemberId member) {
+    return parts.blocklist.isRevoked(member);
+  }
+
+  @Override
+  public MemberId getRoot(ChannelId channel) {
+    return getDescriptor().carriesChannel(channel)
+        ? parts.election.getLeader(channel)
+        : parts.self.getId();
   }
 }

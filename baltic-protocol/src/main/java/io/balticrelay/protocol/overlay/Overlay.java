@@ -67,4 +67,20 @@ public interface Overlay {
    * carriers opens one short-lived link to it.
    */
   default void setArchivedChannels(Collection<ChannelId> channels) {}
+
+  /**
+   * Raises the link target of {@code channel} to {@code linkCount} for the next few seconds. The
+   * attempts run in parallel.
+   */
+  default void requestSources(ChannelId channel, int linkCount) {
+    requestLink(channel);
+  }
+
+  /**
+   * Returns the elected root of this member's component of {@code channel}: this member itself
+   * while it has heard of no other.
+   */
+  default MemberId getRoot(ChannelId channel) {
+    return getDescriptor().id();
+  }
 }

@@ -1,10 +1,12 @@
 package io.balticrelay.protocol.link;
 
+import io.balticrelay.protocol.overlay.CongestionLevel;
+
 /**
  * Notices that this member's own access link is overloaded. Dead peers fall silent for good; under
  * congestion, many peers fall silent and then resume.
  */
-final class CongestionDetector {
+public final class CongestionMonitor {
   private static final int WINDOW_MILLIS = 10_000;
 
   /** Starved peers fall silent and resume too, and a false alarm makes neighbors replace links. */
@@ -23,7 +25,7 @@ final class CongestionDetector {
   private int resumedCount;
   private long congestedUntilMillis;
 
-  CongestionDetector(LocalMember self) {
+  CongestionMonitor(LocalMember self) {
     this.self = self;
   }
 
@@ -48,7 +50,11 @@ final class CongestionDetector {
     congestedUntilMillis = self.getTimeMillis() + HOLD_MILLIS;
   }
 
-  boolean isCongested() {
+  public CongestionLevel getLevel() {
+    return isCongested() ? CongestionLevel.OVERLOADED : CongestionLevel.NORMAL;
+  }
+
+  public boolean isCongested() {
     return self.getTimeMillis() < congestedUntilMillis;
   }
 }
