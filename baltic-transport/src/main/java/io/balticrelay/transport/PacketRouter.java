@@ -105,14 +105,14 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
         && ConnectionIds.isInitial(packet)) {
       connection = acceptor.acceptSignaling(receiverId);
     }
-    if (connection == null || !connection.getPath().acceptsSource(source)) {
+    if (connection == null || !connection.getPeerPath().acceptsSource(source)) {
       return;
     }
     if (ConnectionIds.isPunch(packet)) {
-      connection.getPath().onPunch(source);
+      connection.getPeerPath().onPunch(source);
     } else if (connection.isConnecting()) {
       receiveHandshakePacket(connection, packet, source);
-    } else if (connection.getPath().isCurrentAddress(source)) {
+    } else if (connection.getPeerPath().isCurrentAddress(source)) {
       if (!ConnectionIds.hasLongHeader(packet)) {
         connection.confirmHandshake();
       }
@@ -129,7 +129,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
     passToCodec(connection, packet.retain());
     boolean isAccepted = connection.getAcceptedPacketCount() > previousCount;
     if (isAccepted) {
-      connection.getPath().setAddress(source);
+      connection.getPeerPath().setAddress(source);
     }
     return isAccepted;
   }
@@ -142,7 +142,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
     }
     if (!receiveAndFollow(connection, packet, source)) {
       if (isInitial && ConnectionIds.isAcceptor(connection.getLocalId())) {
-        connection.getPath().onRepeatedInitial(source);
+        connection.getPeerPath().onRepeatedInitial(source);
       }
       return;
     }
@@ -219,7 +219,7 @@ final class PacketRouter extends ChannelDuplexHandler implements PacketSender {
     if (connection == null || !packet.content().isReadable()) {
       packet.release();
     } else {
-      connection.getPath().sendPacket(packet.content());
+      connection.getPeerPath().sendPacket(packet.content());
     }
     promise.trySuccess();
   }

@@ -1,7 +1,9 @@
 package io.balticrelay.transport;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.netty.channel.ChannelHandlerContext;
@@ -48,6 +50,8 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
 
     void onEstablished(QuicConnection connection);
 
+    void onWritable(QuicConnection connection);
+
     void onFrameBytes(QuicConnection connection, ByteBuffer frame);
 
     /** Reports the end; {@code isReported} tells whether the listener must hear of it. */
@@ -78,8 +82,12 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
 
   private boolean isKnownToListener;
   private boolean isFlushRequested;
+  boolean isRelayed;
+  private boolean isBlocked;
+  private long reportedBytes;
   private boolean isHandshakeConfirmed;
   private int streamCount;
+  private long bandwidthBytesPerSecond;
   private int roundTripMillis;
   private int minRoundTripMillis;
   private long roundTripExpiryNanos = System.nanoTime();
@@ -103,7 +111,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     return virtualAddress;
   }
 
-  PeerPath getPath() {
+  PeerPath getPeerPath() {
     return path;
   }
 
@@ -167,6 +175,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
       return;
     }
     if (lanes[frame.getLane().ordinal()].offerFrame(frame)) {
+      isBlocked |= !isWritable();
       requestFlush();
     } else {
       failConnection("the send queue of lane " + frame.getLane() + " is full");
@@ -186,6 +195,7 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
       QuicConnectionPathStats stats = channel.collectPathStats(0).getNow();
       if (stats != null) {
         roundTripMillis = (int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(stats.rtt()));
+        bandwidthBytesPerSecond = stats.deliveryRate();
         minRoundTripMillis = Math.min(minRoundTripMillis, roundTripMillis);
       }
     }
@@ -195,6 +205,35 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
   /** Returns the lowest estimate so far. The first includes the handshake's CPU time. */
   int getMinRoundTripMillis() {
     return minRoundTripMillis;
+  }
+
+  @Override
+  public PathStatistics getPathStatistics() {
+    int smoothedMillis = getRoundTripMillis();
+    int minMillis = Math.min(smoothedMillis, minRoundTripMillis);
+    int queueMillis = smoothedMillis - minMillis;
+    return new PathStatistics(
+        smoothedMillis, minMillis, queueMillis, queueMillis, bandwidthBytesPerSecond);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return getQueuedBytes(Lane.CONTROL) + getQueuedBytes(Lane.LIVE) + getQueuedBytes(Lane.BULK)
+        < (64 << 10);
+  }
+
+  @Override
+  public Candidate getPath() {
+    return new Candidate(
+        isRelayed ? Candidate.Kind.RELAY : Candidate.Kind.DIRECT, getRemoteAddress());
+  }
+
+  /** Returns the bytes that were delivered since the last call. */
+  long takeDeliveredBytes() {
+    long previousBytes = reportedBytes;
+    QuicConnectionStats stats = channel == null ? null : channel.collectStats().getNow();
+    reportedBytes = stats == null ? reportedBytes : stats.sentBytes() - stats.lostBytes();
+    return reportedBytes - previousBytes;
   }
 
   @Override
@@ -265,6 +304,10 @@ final class QuicConnection extends ChannelInboundHandlerAdapter implements Conne
     boolean hasData = false;
     for (int index = 0; index < lanes.length; index++) {
       hasData |= writeLane(index);
+    }
+    if (isBlocked && isWritable()) {
+      isBlocked = false;
+      owner.onWritable(this);
     }
     return hasData;
   }

@@ -2,10 +2,13 @@ package io.balticrelay.transport;
 
 import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +49,8 @@ public final class QuicTransport implements Transport {
   private final PacketRouter router;
   private final ConnectionEvents events = new ConnectionEvents();
   private final SecureRandom random = new SecureRandom();
+  private final UplinkEstimator uplink = new UplinkEstimator();
+  private long deliveredBytes;
   private @Nullable Listener listener;
   private List<InetSocketAddress> localAddresses = List.of();
   private long localAddressesNanos;
@@ -149,24 +155,33 @@ public final class QuicTransport implements Transport {
   }
 
   @Override
-  public Connection dialContact(InetSocketAddress address) {
+  public Connection dialContact(List<Candidate> candidates) {
     long localId = ConnectionIds.createSignalingId(random.nextLong());
-    return openConnection(localId, new PeerPath(router, localId, List.of(address), false), null);
+    return openConnection(
+        localId, new PeerPath(router, localId, getUdpAddresses(candidates), false), null);
   }
 
   @Override
   public Connection openLink(Ticket ticket) {
     long dialerId = ConnectionIds.fromNonce(ticket.nonce());
     long localId = ticket.isDialer() ? dialerId : ConnectionIds.toPeerId(dialerId);
-    InetSocketAddress relay = ticket.relay();
+    InetSocketAddress relay =
+        ticket.candidates().stream()
+            .filter(Candidate::isRelayed)
+            .map(Candidate::address)
+            .findFirst()
+            .orElse(null);
     InetSocketAddress earlySource = router.removeEarlySource(localId);
     List<InetSocketAddress> candidates =
-        new ArrayList<>(relay == null ? ticket.addresses() : List.of(relay));
+        new ArrayList<>(relay == null ? getUdpAddresses(ticket.candidates()) : List.of(relay));
     if (relay == null && earlySource != null) {
       candidates.add(0, earlySource);
     }
-    return openConnection(
-        localId, new PeerPath(router, localId, candidates, relay != null), ticket.peer());
+    QuicConnection connection =
+        openConnection(
+            localId, new PeerPath(router, localId, candidates, relay != null), ticket.peer());
+    connection.isRelayed = relay != null;
+    return connection;
   }
 
   @Override
@@ -174,12 +189,40 @@ public final class QuicTransport implements Transport {
     return router.openRelay(ConnectionIds.fromNonce(nonce));
   }
 
+  private static List<InetSocketAddress> getUdpAddresses(List<Candidate> candidates) {
+    return candidates.stream()
+        .filter(candidate -> !candidate.isTcp())
+        .map(Candidate::address)
+        .collect(Collectors.toList());
+  }
+
+  @Override
+  public UplinkStatus getUplinkStatus() {
+    int queueMillis = Integer.MAX_VALUE;
+    long urgentBytes = Long.MAX_VALUE;
+    for (var connection : connections.getAll()) {
+      deliveredBytes += connection.takeDeliveredBytes();
+      if (connection.getRoundTripMillis() > 0) {
+        queueMillis = Math.min(queueMillis, connection.getPathStatistics().outboundQueueMillis());
+        urgentBytes =
+            Math.min(
+                urgentBytes,
+                connection.getQueuedBytes(Lane.CONTROL) + connection.getQueuedBytes(Lane.LIVE));
+      }
+    }
+    return queueMillis == Integer.MAX_VALUE
+        ? UplinkStatus.IDLE
+        : uplink.updateStatus(
+            System.nanoTime() / 1_000_000, deliveredBytes, queueMillis, urgentBytes);
+  }
+
   @Override
   public void closeRelays() {
     router.closeRelays();
   }
 
-  private Connection openConnection(long localId, PeerPath path, @Nullable MemberId expectedPeer) {
+  private QuicConnection openConnection(
+      long localId, PeerPath path, @Nullable MemberId expectedPeer) {
     QuicConnection connection = new QuicConnection(events, localId, path, expectedPeer);
     if (!socket.isOpen() || !connections.admitRequested(localId)) {
       connection.failConnection("the nonce is used, or the transport is full or closed");
@@ -259,6 +302,11 @@ public final class QuicTransport implements Transport {
     public void onEstablished(QuicConnection connection) {
       connections.markEstablished(connection);
       notifyListener(connection, receiver -> receiver.onConnected(connection));
+    }
+
+    @Override
+    public void onWritable(QuicConnection connection) {
+      notifyListener(connection, receiver -> receiver.onWritable(connection));
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.wire.Frame;
@@ -380,7 +381,9 @@ class QuicTransportTest {
   void refusesAcceptorThatIsAnotherMember() throws InterruptedException {
     acceptor.openLink(NONCE, dialer, false);
 
-    dialer.openLink(new Ticket(NONCE, new MemberId(1), List.of(acceptor.address), null, true));
+    dialer.openLink(
+        new Ticket(
+            NONCE, new MemberId(1), List.of(Candidate.createDirect(acceptor.address)), true));
 
     takeNext(dialer.closed);
     assertThat(dialer.connected).isEmpty();
@@ -408,7 +411,7 @@ class QuicTransportTest {
     takeNext(acceptorTap.sources);
     assertThat(dialerTap.sources).isEmpty();
 
-    acceptor.openLink(new Ticket(NONCE, dialer.id, List.of(), null, false));
+    acceptor.openLink(new Ticket(NONCE, dialer.id, List.of(), false));
 
     assertExchangesFrames(connection);
   }
@@ -419,12 +422,12 @@ class QuicTransportTest {
     takeNext(dialerTap.sources);
     acceptorTap.isDropped = packet -> ConnectionIds.isPunch(packet.content());
 
-    assertExchangesFrames(dialer.openLink(new Ticket(NONCE, acceptor.id, List.of(), null, true)));
+    assertExchangesFrames(dialer.openLink(new Ticket(NONCE, acceptor.id, List.of(), true)));
   }
 
   @Test
   void dialsSourceOfLatePunch() throws InterruptedException {
-    Connection connection = dialer.openLink(new Ticket(NONCE, acceptor.id, List.of(), null, true));
+    Connection connection = dialer.openLink(new Ticket(NONCE, acceptor.id, List.of(), true));
     acceptor.openLink(NONCE, dialer, false);
 
     assertExchangesFrames(connection);
@@ -446,9 +449,16 @@ class QuicTransportTest {
   void linksThroughRelayThatOpensLate() throws InterruptedException {
     PacketTap relayTap = new PacketTap();
     TestEndpoint relay = createEndpoint(createKeys(DEPLOYMENT), relayTap);
-    acceptor.openLink(new Ticket(NONCE, dialer.id, List.of(), relay.address, false));
+    acceptor.openLink(
+        new Ticket(
+            NONCE, dialer.id, List.of(new Candidate(Candidate.Kind.RELAY, relay.address)), false));
     Connection connection =
-        dialer.openLink(new Ticket(NONCE, acceptor.id, List.of(), relay.address, true));
+        dialer.openLink(
+            new Ticket(
+                NONCE,
+                acceptor.id,
+                List.of(new Candidate(Candidate.Kind.RELAY, relay.address)),
+                true));
     takeNext(relayTap.sources);
     takeNext(relayTap.sources);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
@@ -83,7 +84,8 @@ final class TestEndpoint implements Transport.Listener {
   }
 
   Connection openLink(long nonce, TestEndpoint peer, boolean isDialer) {
-    return openLink(new Ticket(nonce, peer.id, List.of(peer.address), null, isDialer));
+    return openLink(
+        new Ticket(nonce, peer.id, List.of(Candidate.createDirect(peer.address)), isDialer));
   }
 
   Connection openLink(Ticket ticket) {

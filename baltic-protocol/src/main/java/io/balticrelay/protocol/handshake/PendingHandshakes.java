@@ -6,6 +6,7 @@ import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import java.net.InetSocketAddress;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,8 +132,11 @@ public final class PendingHandshakes {
                 new Ticket(
                     handshake.offer.nonce(),
                     handshake.getPeerId(),
-                    remote.addresses(),
-                    relay,
+                    relay == null
+                        ? remote.addresses().stream()
+                            .map(Candidate::createDirect)
+                            .collect(Collectors.toList())
+                        : List.of(new Candidate(Candidate.Kind.RELAY, relay)),
                     handshake.isOfferer));
   }
 

@@ -3,10 +3,25 @@ package io.balticrelay.protocol.port;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An encrypted connection to a member whose credential the transport has verified. */
 public interface Connection {
+  /** Why an attempt has not succeeded. */
+  enum Failure {
+    /** The address answers in another version of the transport, such as that of release 0.1.0. */
+    VERSION_MISMATCH,
+    /** The peer has no valid credential of this deployment, or is not the ticket's peer. */
+    UNTRUSTED_PEER,
+    /** This device cannot send to any of the candidates. */
+    NO_ROUTE,
+    /** The peer does not accept this device's credential. */
+    REFUSED
+  }
+
   /** Returns the authenticated peer. Valid from {@link Transport.Listener#onConnected}. */
   MemberId getPeer();
 
@@ -21,6 +36,44 @@ public interface Connection {
 
   /** Returns the smoothed round-trip time, which includes queueing delay in the network. */
   int getRoundTripMillis();
+
+  default PathStatistics getPathStatistics() {
+    return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0);
+  }
+
+  /**
+   * Returns false while the lanes hold enough to keep the path busy for some tens of milliseconds.
+   * {@link Transport.Listener#onWritable} follows. {@link #sendFrame} works regardless.
+   */
+  default boolean isWritable() {
+    return true;
+  }
+
+  /** Returns the path in use; during an attempt, the first candidate. */
+  default Candidate getPath() {
+    return Candidate.createDirect(getRemoteAddress());
+  }
+
+  /**
+   * Races further paths for some seconds, during the attempt or later. The connection moves to one
+   * that works if it is better than the current path, or if the current path has stopped working.
+   */
+  default void addCandidates(List<Candidate> candidates) {}
+
+  /**
+   * Starts the symmetric end's half of a birthday punch: sends to {@code conePeer} from many new
+   * sockets. The connection moves if a probe of the peer reaches one. The transport bounds the
+   * sockets, the rate and the duration, and queues the punches of all connections.
+   */
+  default void openPunchSockets(InetSocketAddress conePeer) {}
+
+  /** Starts the cone end's half of a birthday punch: probes random ports of the peer's NAT. */
+  default void probePorts(InetAddress symmetricPeer) {}
+
+  /** Returns what is known to prevent the attempt, while it lasts and after it closed, or null. */
+  default @Nullable Failure getFailure() {
+    return null;
+  }
 
   /**
    * Closes the connection, or abandons the attempt. Control frames that are already queued are

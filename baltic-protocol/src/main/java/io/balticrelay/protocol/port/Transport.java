@@ -1,12 +1,13 @@
 package io.balticrelay.protocol.port;
 
 import io.balticrelay.protocol.wire.Frame;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 
 /**
- * Connections over one datagram socket. The protocol sets all timeouts: an attempt continues, and a
- * silent connection stays open for at least 30 s, until {@link Connection#close}.
+ * Connections to other members. The protocol sets all timeouts: an attempt continues, and a silent
+ * connection stays open for at least 30 s, until {@link Connection#close}.
  */
 public interface Transport {
   /** Sets the receiver of all events. Called once, before any other method. */
@@ -15,8 +16,31 @@ public interface Transport {
   /** Returns the addresses of the local socket, without wildcards. */
   List<InetSocketAddress> getLocalAddresses();
 
-  /** Opens a signaling connection, without a ticket, to whichever member has {@code address}. */
-  Connection dialContact(InetSocketAddress address);
+  /** Tells whether {@code address} is in the prefix of a local interface other than loopback. */
+  default boolean isOnLink(InetAddress address) {
+    return false;
+  }
+
+  /**
+   * Opens a signaling connection, without a ticket, to the first member that answers at one of
+   * {@code candidates}. Here and in a ticket, all UDP candidates start at once. TCP candidates
+   * start if those have not answered within a fraction of a second, or at once if one is listed
+   * first.
+   */
+  Connection dialContact(List<Candidate> candidates);
+
+  /** Opens a signaling connection over UDP. */
+  default Connection dialContact(InetSocketAddress address) {
+    return dialContact(List.of(Candidate.createDirect(address)));
+  }
+
+  /**
+   * Opens a signaling connection from a new UDP socket, which closes with it. No NAT or firewall
+   * has state for that socket, so success proves that {@code address} accepts unsolicited packets.
+   */
+  default Connection dialFromFreshPort(InetSocketAddress address) {
+    return dialContact(address);
+  }
 
   /**
    * Punches towards the ticket's peer, and dials it or accepts one connection from it. Both ends
@@ -27,7 +51,8 @@ public interface Transport {
 
   /**
    * Forwards packets between the two ends of the ticket with {@code nonce}, within the transport's
-   * byte budget, until they fall silent.
+   * byte budget, until they fall silent. Each end may use any address of this device, over UDP or
+   * TCP.
    *
    * @return false if the relay has no capacity left
    */
@@ -35,6 +60,11 @@ public interface Transport {
 
   /** Stops forwarding the packets of every link that {@link #openRelay} has opened. */
   void closeRelays();
+
+  /** Returns the state of this device's uplink. */
+  default UplinkStatus getUplinkStatus() {
+    return UplinkStatus.IDLE;
+  }
 
   /** Receives events on the protocol thread, never from within a call to the transport. */
   interface Listener {
@@ -45,6 +75,12 @@ public interface Transport {
     void onConnected(Connection connection);
 
     void onFrame(Connection connection, Frame frame);
+
+    /** Reports that {@link Connection#isWritable} has changed to true. */
+    default void onWritable(Connection connection) {}
+
+    /** Reports that {@link Connection#getPath} of an established connection has changed. */
+    default void onPathChanged(Connection connection) {}
 
     /** Reports that the peer closed the connection, that it failed, or that a frame was invalid. */
     void onClosed(Connection connection);

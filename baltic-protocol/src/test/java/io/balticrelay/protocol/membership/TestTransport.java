@@ -3,6 +3,7 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
@@ -44,9 +45,9 @@ final class TestTransport implements Transport {
   }
 
   @Override
-  public Connection dialContact(InetSocketAddress address) {
+  public Connection dialContact(List<Candidate> candidates) {
     TestConnection dialer = new TestConnection();
-    TestMember contact = findMember(address);
+    TestMember contact = findMember(candidates.get(0).address());
     network.schedule(
         2 * TestNetwork.DELAY_MILLIS,
         () -> {
@@ -92,8 +93,10 @@ final class TestTransport implements Transport {
   }
 
   private boolean hasPath(TestMember peer, Ticket ticket) {
-    if (ticket.relay() != null) {
-      return findMember(ticket.relay()).transport.relayedNonces.contains(ticket.nonce());
+    for (Candidate candidate : ticket.candidates()) {
+      if (candidate.isRelayed()) {
+        return findMember(candidate.address()).transport.relayedNonces.contains(ticket.nonce());
+      }
     }
     return owner.natType == NatType.PUBLIC
         || peer.natType == NatType.PUBLIC

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.membership.MembershipConfig;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.Ticket;
@@ -90,7 +91,7 @@ final class LinkedPair {
     }
 
     @Override
-    public Connection dialContact(InetSocketAddress address) {
+    public Connection dialContact(List<Candidate> candidates) {
       return new MemoryConnection(this);
     }
 

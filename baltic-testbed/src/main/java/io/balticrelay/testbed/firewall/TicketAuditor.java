@@ -4,13 +4,17 @@ import io.balticrelay.protocol.handshake.Answer;
 import io.balticrelay.protocol.handshake.LinkOpen;
 import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testbed.firewall.TicketLedger.Carrier;
 import io.balticrelay.testbed.firewall.TicketLedger.Exchange;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -75,8 +79,23 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
-  public Connection dialContact(InetSocketAddress address) {
-    return registerConnection(transport.dialContact(address), true);
+  public Connection dialContact(List<Candidate> candidates) {
+    return registerConnection(transport.dialContact(candidates), true);
+  }
+
+  @Override
+  public Connection dialFromFreshPort(InetSocketAddress address) {
+    return registerConnection(transport.dialFromFreshPort(address), true);
+  }
+
+  @Override
+  public boolean isOnLink(InetAddress address) {
+    return transport.isOnLink(address);
+  }
+
+  @Override
+  public UplinkStatus getUplinkStatus() {
+    return transport.getUplinkStatus();
   }
 
   @Override
@@ -185,6 +204,41 @@ public final class TicketAuditor implements Transport {
     }
 
     @Override
+    public PathStatistics getPathStatistics() {
+      return inner.getPathStatistics();
+    }
+
+    @Override
+    public boolean isWritable() {
+      return inner.isWritable();
+    }
+
+    @Override
+    public Candidate getPath() {
+      return inner.getPath();
+    }
+
+    @Override
+    public void addCandidates(List<Candidate> candidates) {
+      inner.addCandidates(candidates);
+    }
+
+    @Override
+    public void openPunchSockets(InetSocketAddress conePeer) {
+      inner.openPunchSockets(conePeer);
+    }
+
+    @Override
+    public void probePorts(InetAddress symmetricPeer) {
+      inner.probePorts(symmetricPeer);
+    }
+
+    @Override
+    public @Nullable Failure getFailure() {
+      return inner.getFailure();
+    }
+
+    @Override
     public void close() {
       unregisterConnection();
       inner.close();
@@ -212,6 +266,16 @@ public final class TicketAuditor implements Transport {
       payloadCounts[frame.getLane().ordinal()] += frame.getPayloadCount();
       connection.auditFrame(frame, false);
       listener.onFrame(connection, frame);
+    }
+
+    @Override
+    public void onWritable(Connection inner) {
+      listener.onWritable(getRegistered(inner));
+    }
+
+    @Override
+    public void onPathChanged(Connection inner) {
+      listener.onPathChanged(getRegistered(inner));
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
@@ -90,7 +91,15 @@ final class FirewalledEndpoint implements Transport.Listener {
       long nonce, FirewalledEndpoint peer, InetSocketAddress relay, boolean isDialer) {
     return callOnEventLoop(
         () ->
-            transport.openLink(new Ticket(nonce, peer.id, List.of(peer.address), relay, isDialer)));
+            transport.openLink(
+                new Ticket(
+                    nonce,
+                    peer.id,
+                    List.of(
+                        relay == null
+                            ? Candidate.createDirect(peer.address)
+                            : new Candidate(Candidate.Kind.RELAY, relay)),
+                    isDialer)));
   }
 
   @Override

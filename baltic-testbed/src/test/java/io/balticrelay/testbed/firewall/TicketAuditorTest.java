@@ -10,6 +10,7 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
@@ -88,7 +89,7 @@ class TicketAuditorTest {
   }
 
   private void openLink(boolean isDialer) {
-    auditor.openLink(new Ticket(NONCE, PEER, List.of(), null, isDialer));
+    auditor.openLink(new Ticket(NONCE, PEER, List.of(), isDialer));
   }
 
   @Test
@@ -206,7 +207,7 @@ class TicketAuditorTest {
     }
 
     @Override
-    public Connection dialContact(InetSocketAddress address) {
+    public Connection dialContact(List<Candidate> candidates) {
       return new FakeConnection(BROKER);
     }
 

@@ -26,6 +26,10 @@ final class CongestionControl {
     return windowBytes;
   }
 
+  long getMinRoundTripMicros() {
+    return minRoundTripMicros;
+  }
+
   long getRoundTripMicros() {
     return smoothedRoundTripMicros;
   }

@@ -2,7 +2,9 @@ package io.balticrelay.testbed.simulator.network;
 
 import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import java.net.InetSocketAddress;
@@ -48,6 +50,9 @@ final class SimulatedConnection implements Connection {
   private State state = State.CONNECTING;
   private boolean isKnownToListener;
   private boolean isFlushRequested;
+  boolean isRelayed;
+  private boolean isBlocked;
+  private long reportedBytes;
   private long lastFlightMicros;
 
   /** The other end, which belongs to another thread: only its final fields may be read. */
@@ -103,6 +108,7 @@ final class SimulatedConnection implements Connection {
     if (lane.getQueuedBytes() > MAX_QUEUED_BYTES[laneIndex]) {
       failConnection();
     } else {
+      isBlocked |= !isWritable();
       requestFlush();
     }
   }
@@ -115,6 +121,39 @@ final class SimulatedConnection implements Connection {
   @Override
   public int getRoundTripMillis() {
     return (int) ((streamSender.congestion.getRoundTripMicros() + 999) / 1000);
+  }
+
+  @Override
+  public PathStatistics getPathStatistics() {
+    int smoothedMillis = getRoundTripMillis();
+    int minMillis =
+        (int) Math.min(smoothedMillis, streamSender.congestion.getMinRoundTripMicros() / 1000);
+    int queueMillis = smoothedMillis - minMillis;
+    return new PathStatistics(
+        smoothedMillis,
+        minMillis,
+        queueMillis,
+        queueMillis,
+        Math.round(streamSender.congestion.getWindowBytes()) * 1000 / Math.max(1, smoothedMillis));
+  }
+
+  @Override
+  public boolean isWritable() {
+    return getQueuedBytes(Lane.CONTROL) + getQueuedBytes(Lane.LIVE) + getQueuedBytes(Lane.BULK)
+        < (64 << 10);
+  }
+
+  @Override
+  public Candidate getPath() {
+    return new Candidate(
+        isRelayed ? Candidate.Kind.RELAY : Candidate.Kind.DIRECT, getRemoteAddress());
+  }
+
+  /** Returns the bytes that were delivered since the last call. */
+  long takeDeliveredBytes() {
+    long previousBytes = reportedBytes;
+    reportedBytes = streamSender.deliveredBytes;
+    return reportedBytes - previousBytes;
   }
 
   @Override
@@ -260,6 +299,20 @@ final class SimulatedConnection implements Connection {
     isFlushRequested = false;
     if (state == State.ESTABLISHED) {
       streamSender.sendQueuedBytes(LANE_COUNT);
+      reportIfWritable();
+    }
+  }
+
+  void reportIfWritable() {
+    if (isBlocked && isEstablished() && isWritable()) {
+      isBlocked = false;
+      transport.process.schedule(
+          0,
+          () -> {
+            if (isEstablished()) {
+              transport.getListener().onWritable(this);
+            }
+          });
     }
   }
 }

@@ -1,12 +1,15 @@
 package io.balticrelay.testbed.simulator.network;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
+import io.balticrelay.transport.UplinkEstimator;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One process's socket and its connections. */
@@ -26,6 +30,8 @@ public final class SimulatedTransport implements Transport {
   private final Map<Long, SimulatedConnection> connections = new HashMap<>();
   private final List<SimulatedConnection> connectionsToFlush = new ArrayList<>();
   private final RelayTable relayTable;
+  private final UplinkEstimator uplink = new UplinkEstimator();
+  private long deliveredBytes;
   private @Nullable Listener listener;
 
   public SimulatedTransport(Host host, VirtualProcess process, MemberId member, TrafficTap tap) {
@@ -65,26 +71,61 @@ public final class SimulatedTransport implements Transport {
   }
 
   @Override
-  public Connection dialContact(InetSocketAddress address) {
-    tap.onConnectionEvent(null, () -> "dials contact " + address);
-    NetworkPath path = new NetworkPath(host, List.of(address), true, false);
+  public Connection dialContact(List<Candidate> candidates) {
+    tap.onConnectionEvent(null, () -> "dials contact " + candidates);
+    NetworkPath path = new NetworkPath(host, getUdpAddresses(candidates), true, false);
     return addConnection(new SimulatedConnection(this, host.random.nextLong(), true, null, path));
   }
 
   @Override
   public Connection openLink(Ticket ticket) {
     tap.onConnectionEvent(ticket.peer(), () -> "opens " + ticket);
-    InetSocketAddress relay = ticket.relay();
-    List<InetSocketAddress> addresses = relay == null ? ticket.addresses() : List.of(relay);
+    InetSocketAddress relay =
+        ticket.candidates().stream()
+            .filter(Candidate::isRelayed)
+            .map(Candidate::address)
+            .findFirst()
+            .orElse(null);
+    List<InetSocketAddress> addresses =
+        relay == null ? getUdpAddresses(ticket.candidates()) : List.of(relay);
     NetworkPath path = new NetworkPath(host, addresses, ticket.isDialer(), relay != null);
-    return addConnection(
-        new SimulatedConnection(this, ticket.nonce(), ticket.isDialer(), ticket.peer(), path));
+    SimulatedConnection connection =
+        new SimulatedConnection(this, ticket.nonce(), ticket.isDialer(), ticket.peer(), path);
+    connection.isRelayed = relay != null;
+    return addConnection(connection);
   }
 
   @Override
   public boolean openRelay(long nonce) {
     tap.onConnectionEvent(null, () -> "relays nonce " + nonce);
     return relayTable.openRelay(nonce);
+  }
+
+  private static List<InetSocketAddress> getUdpAddresses(List<Candidate> candidates) {
+    return candidates.stream()
+        .filter(candidate -> !candidate.isTcp())
+        .map(Candidate::address)
+        .collect(Collectors.toList());
+  }
+
+  @Override
+  public UplinkStatus getUplinkStatus() {
+    int queueMillis = Integer.MAX_VALUE;
+    long urgentBytes = Long.MAX_VALUE;
+    for (var connection : connections.values()) {
+      deliveredBytes += connection.takeDeliveredBytes();
+      if (connection.getRoundTripMillis() > 0) {
+        queueMillis = Math.min(queueMillis, connection.getPathStatistics().outboundQueueMillis());
+        urgentBytes =
+            Math.min(
+                urgentBytes,
+                connection.getQueuedBytes(Lane.CONTROL) + connection.getQueuedBytes(Lane.LIVE));
+      }
+    }
+    return queueMillis == Integer.MAX_VALUE
+        ? UplinkStatus.IDLE
+        : uplink.updateStatus(
+            process.getVirtualTimeMicros() / 1000, deliveredBytes, queueMillis, urgentBytes);
   }
 
   @Override
@@ -173,7 +214,7 @@ public final class SimulatedTransport implements Transport {
     connectionsToFlush.clear();
   }
 
-  private Listener getListener() {
+  Listener getListener() {
     return Objects.requireNonNull(listener, "setListener was not called");
   }
 }

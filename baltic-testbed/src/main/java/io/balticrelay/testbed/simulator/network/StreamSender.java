@@ -24,6 +24,7 @@ final class StreamSender {
   private final SimulatedConnection connection;
   private final SendLane[] lanes = {new SendLane(), new SendLane(), new SendLane()};
   private final List<Segment> lostSegments = new ArrayList<>();
+  long deliveredBytes;
   private long inFlightBytes;
   private int probeCount;
   private Scheduler.@Nullable Timer probeTimer;
@@ -77,6 +78,8 @@ final class StreamSender {
       restartProbeTimer();
     }
     sendQueuedBytes(lanes.length);
+    deliveredBytes += segment.windowBytes;
+    connection.reportIfWritable();
   }
 
   void onLost(Segment segment) {

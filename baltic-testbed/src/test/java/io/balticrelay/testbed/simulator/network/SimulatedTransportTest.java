@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.wire.Lane;
@@ -197,10 +198,24 @@ class SimulatedTransportTest {
     InetSocketAddress relay = isRelayed ? contact.host.getInitialAddress() : null;
     contact.transport.openRelay(nonce);
     acceptor.transport.openLink(
-        new Ticket(nonce, dialer.transport.member, List.of(dialerAddress), relay, false));
+        new Ticket(
+            nonce,
+            dialer.transport.member,
+            List.of(
+                relay == null
+                    ? Candidate.createDirect(dialerAddress)
+                    : new Candidate(Candidate.Kind.RELAY, relay)),
+            false));
     Connection link =
         dialer.transport.openLink(
-            new Ticket(nonce, acceptor.transport.member, List.of(acceptorAddress), relay, true));
+            new Ticket(
+                nonce,
+                acceptor.transport.member,
+                List.of(
+                    relay == null
+                        ? Candidate.createDirect(acceptorAddress)
+                        : new Candidate(Candidate.Kind.RELAY, relay)),
+                true));
     runFor(2000);
     return link;
   }
