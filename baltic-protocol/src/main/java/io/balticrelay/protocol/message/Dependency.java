@@ -5,6 +5,9 @@ import io.balticrelay.protocol.identity.ChannelId;
 /**
  * An earlier message of the same author: in another channel, or on another branch of the same feed.
  *
+ * @param sequence exact within one feed. For another channel it is a lower bound, since that post
+ *     may not have been sequenced yet: the dependency is the first message from there on with the
+ *     tag.
  * @param tag the {@link Post#getTag} of that message. It selects among the author's own branches,
  *     and is no identity: a collision can misorder only that author's messages.
  */

@@ -1,0 +1,288 @@
+package io.balticrelay.protocol.reconciliation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a set with one peer's by range-based reconciliation, over a reliable, ordered lane.
+ * Bytes and time follow the difference, times the logarithm of the set's size.
+ *
+ * <p>The <i>requester</i> opens with the hashes of equal parts of the key space. The ends then take
+ * turns, and answer each part whose hash differs from their own:
+ *
+ * <pre>
+ * the peer's part is empty          either end sends its items
+ * the own part is large             either end sends the hashes of smaller parts
+ * the own part is small, requester  it sends its hash of the part
+ * the own part is small, responder  it lists its items; the requester returns the others
+ * </pre>
+ *
+ * A turn without a range ends the comparison. If the first two openings cross, the end with the
+ * higher weight responds, so a returning device uploads hashes and no outdated items.
+ */
+public final class SetReconciler<T> {
+  /** Small enough that a receiver can act on the first items of a long list. */
+  private static final int STEP_BYTES = 6 * 1024;
+
+  private static final int OPENING_PART_SIZE = 16;
+  private static final int REFINED_PART_SIZE = 4;
+
+  /** Almost no part of an opening exceeds this, so a set of moderate size needs one round trip. */
+  private static final int MAX_LISTED_COUNT = 3 * OPENING_PART_SIZE;
+
+  private static final int MAX_PENDING_COUNT = 1 << 19;
+
+  private final ReconciledSet<T> set;
+  private final Peer<T> peer;
+  private final Random random;
+  private @Nullable Comparison requested;
+  private @Nullable Comparison answered;
+  private boolean hasBegun;
+
+  /** The link, and the receiver of the results. */
+  public interface Peer<T> {
+    void sendStep(SetStep<T> step);
+
+    /** Returns false to delay further steps. The caller then calls {@link #sendSteps} later. */
+    boolean isWritable();
+
+    /** Delivers items of the peer: all that the set lacks, and possibly some that it has. */
+    void onItems(List<T> items);
+
+    /** Reports that the peer has delivered every item that the set lacked. */
+    void onCompared();
+
+    /** Reports a peer that has asked for more than a comparison needs. */
+    void onOverflow(String reason);
+  }
+
+  public SetReconciler(ReconciledSet<T> set, Peer<T> peer, Random random) {
+    this.set = set;
+    this.peer = peer;
+    this.random = random;
+  }
+
+  /** Opens a comparison. Those that are running no longer report their completion. */
+  public void startComparison() {
+    if (answered != null) {
+      answered.isSuperseded = true;
+    }
+    Comparison comparison = new Comparison(random.nextInt(), hasBegun);
+    comparison.unansweredWeight = hasBegun ? null : set.getWeight();
+    requested = comparison;
+    hasBegun = true;
+    List<SetStep.Range> opening = List.of(hashParts(KeyRange.ALL, OPENING_PART_SIZE));
+    peer.sendStep(
+        new SetStep<>(
+            comparison.id, comparison.isRepeat, set.getWeight(), true, opening, List.of()));
+  }
+
+  public boolean isRunning() {
+    return requested != null || (answered != null && !answered.isSuperseded);
+  }
+
+  public void onStep(SetStep<T> step) {
+    Long peerWeight = step.weight();
+    if (peerWeight != null) {
+      Long ownWeight = requested == null || step.isRepeat() ? null : requested.unansweredWeight;
+      if (ownWeight != null && ownWeight < peerWeight) {
+        return;
+      }
+      if (ownWeight != null && ownWeight > peerWeight) {
+        requested = null;
+      }
+      answered = new Comparison(step.comparisonId(), step.isRepeat());
+      hasBegun = true;
+    }
+    if (answered != null && answered.id == step.comparisonId()) {
+      answered.onStep(step);
+    } else if (requested != null && requested.id == step.comparisonId()) {
+      requested.onStep(step);
+    }
+    sendSteps();
+  }
+
+  /** Sends the pending answers while the peer is writable. */
+  public void sendSteps() {
+    if (answered != null) {
+      answered.sendSteps();
+    }
+    if (requested != null) {
+      requested.sendSteps();
+    }
+  }
+
+  private int countItems(KeyRange keys) {
+    return set.summarizeItems(keys.fromKey(), keys.getToKey()).count();
+  }
+
+  private long getHash(KeyRange keys) {
+    return set.summarizeItems(keys.fromKey(), keys.getToKey()).hash();
+  }
+
+  private SetStep.Range hashParts(KeyRange keys, int partSize) {
+    int itemCount = countItems(keys);
+    int maxBitCount = Math.min(SetStep.MAX_PART_BIT_COUNT, Long.SIZE - keys.prefixBitCount());
+    int bitCount = 0;
+    while (bitCount < maxBitCount && itemCount > partSize << bitCount) {
+      bitCount++;
+    }
+    List<Long> hashes = new ArrayList<>(1 << bitCount);
+    for (int index = 0; index < 1 << bitCount; index++) {
+      hashes.add(getHash(keys.getPart(bitCount, index)));
+    }
+    return new SetStep.Range(keys, hashes);
+  }
+
+  /**
+   * A range that this end has yet to answer.
+   *
+   * @param isCovered selects the items that the peer has there, or null if they are unknown
+   */
+  private record PendingRange<T>(KeyRange keys, @Nullable Predicate<T> isCovered) {}
+
+  private final class Comparison {
+    final int id;
+    final boolean isRepeat;
+    boolean isSuperseded;
+
+    /** The weight in the first opening, until the peer's first step. */
+    @Nullable Long unansweredWeight;
+
+    private final ArrayDeque<PendingRange<T>> pendingRanges = new ArrayDeque<>();
+    private final ArrayDeque<T> unsentItems = new ArrayDeque<>();
+    private int receivedEntryCount;
+    private boolean isAnswerDue;
+    private boolean hasPeerTurnEnded;
+    private boolean hasSentRange;
+
+    Comparison(int id, boolean isRepeat) {
+      this.isRepeat = isRepeat;
+      this.id = id;
+    }
+
+    void onStep(SetStep<T> step) {
+      unansweredWeight = null;
+      hasPeerTurnEnded = step.endsTurn();
+      if (!step.ranges().isEmpty()) {
+        isAnswerDue = true;
+        queueRanges(step);
+      }
+      if (isOpen() && !step.items().isEmpty()) {
+        peer.onItems(step.items());
+      }
+      if (hasPeerTurnEnded && !isAnswerDue) {
+        finish();
+      }
+    }
+
+    private void queueRanges(SetStep<T> step) {
+      Predicate<T> isCovered = set.selectCoveredItems(step.items());
+      receivedEntryCount += step.items().size();
+      for (SetStep.Range range : step.ranges()) {
+        if (range.partHashes().isEmpty()) {
+          pendingRanges.add(new PendingRange<>(range.keys(), isCovered));
+        }
+        for (int index = 0; index < range.partHashes().size(); index++) {
+          KeyRange part = range.keys().getPart(range.getPartBitCount(), index);
+          long peerHash = range.partHashes().get(index);
+          if (peerHash != getHash(part)) {
+            pendingRanges.add(new PendingRange<T>(part, peerHash == 0 ? item -> false : null));
+          }
+        }
+      }
+      // A correct peer splits or lists only ranges in which this end has an item.
+      long limit =
+          Math.min(MAX_PENDING_COUNT, (countItems(KeyRange.ALL) + 1L) * SetStep.MAX_ENTRY_COUNT);
+      if (pendingRanges.size() + receivedEntryCount > limit) {
+        close();
+        peer.onOverflow("a comparison has more than " + limit + " unanswered entries");
+      }
+    }
+
+    void sendSteps() {
+      while (isOpen() && isAnswerDue && (hasPeerTurnEnded || hasBacklog()) && peer.isWritable()) {
+        SetStep<T> step = createStep();
+        hasSentRange |= !step.ranges().isEmpty();
+        peer.sendStep(step);
+        if (step.endsTurn()) {
+          if (!hasSentRange) {
+            finish();
+          }
+          isAnswerDue = false;
+          hasSentRange = false;
+        }
+      }
+      if (!hasBacklog()) {
+        receivedEntryCount = 0;
+      }
+    }
+
+    private boolean hasBacklog() {
+      return !pendingRanges.isEmpty() || !unsentItems.isEmpty();
+    }
+
+    private SetStep<T> createStep() {
+      List<SetStep.Range> ranges = new ArrayList<>();
+      List<T> items = new ArrayList<>();
+      int byteCount = 0;
+      while (hasBacklog() && byteCount < STEP_BYTES && items.size() < SetStep.MAX_ENTRY_COUNT) {
+        T item = unsentItems.poll();
+        if (item != null) {
+          items.add(item);
+          byteCount += set.getItemBytes(item);
+        } else {
+          SetStep.Range range = answerRange(pendingRanges.remove());
+          if (range != null) {
+            ranges.add(range);
+            byteCount += Long.BYTES * (1 + range.partHashes().size());
+          }
+        }
+      }
+      return new SetStep<>(id, isRepeat, null, hasPeerTurnEnded && !hasBacklog(), ranges, items);
+    }
+
+    /** Queues the items that answer {@code pending}, and returns the range that does, if any. */
+    private SetStep.@Nullable Range answerRange(PendingRange<T> pending) {
+      KeyRange keys = pending.keys();
+      Predicate<T> isCovered = pending.isCovered();
+      boolean isLarge = countItems(keys) > MAX_LISTED_COUNT && keys.prefixBitCount() < Long.SIZE;
+      if (isCovered == null && (isLarge || this == requested)) {
+        return hashParts(keys, isLarge ? REFINED_PART_SIZE : MAX_LISTED_COUNT);
+      }
+      if (isLarge) {
+        pendingRanges.addFirst(new PendingRange<>(keys.getPart(1, 1), isCovered));
+        pendingRanges.addFirst(new PendingRange<>(keys.getPart(1, 0), isCovered));
+        return null;
+      }
+      for (T item : set.getItems(keys.fromKey(), keys.getToKey())) {
+        if (isCovered == null || !isCovered.test(item)) {
+          unsentItems.add(item);
+        }
+      }
+      return isCovered == null ? new SetStep.Range(keys, List.of()) : null;
+    }
+
+    private boolean isOpen() {
+      return this == requested || this == answered;
+    }
+
+    private void close() {
+      requested = this == requested ? null : requested;
+      answered = this == answered ? null : answered;
+    }
+
+    private void finish() {
+      if (isOpen()) {
+        close();
+        if (!isSuperseded) {
+          peer.onCompared();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.balticrelay.protocol.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class MessageHeaderTest {
+  private static final long NOW_MILLIS = 1_800_000_000_000L;
+  private static final long DECADE_MILLIS = 315_360_000_000L;
+
+  private static byte[] encodeRange(List<Post> posts) {
+    return WireWriter.encodeValue(
+        new MessageRange(new MemberId(1), 2, Hash.ZERO, null, posts, new byte[64])::writeTo);
+  }
+
+  private static MessageHeader createReply(long timestampMillis, MessageHeader newest) {
+    return new MessageHeader(
+        timestampMillis, MessageHeader.computeClock(timestampMillis, newest), List.of());
+  }
+
+  @Test
+  void rangeKeepsAnyMixOfHeadersAndFormats() {
+    Random random = new Random(1);
+    for (int run = 0; run < 500; run++) {
+      List<Post> posts = new ArrayList<>();
+      for (int count = random.nextInt(10); count >= 0; count--) {
+        List<Dependency> dependencies =
+            random
+                .longs(random.nextInt(12), 0, 5)
+                .mapToObj(
+                    id -> new Dependency(new ChannelId(id), drawClock(random), random.nextInt()))
+                .toList();
+        ByteString extension = ByteString.copyFrom(new byte[random.nextInt(3)]);
+        MessageHeader header =
+            new MessageHeader(
+                drawClock(random), drawClock(random), dependencies, random.nextInt(3), extension);
+        posts.add(
+            new Post(
+                random.nextLong(),
+                random.nextInt(4) == 0 ? null : header,
+                ByteBuffer.allocate(count)));
+      }
+
+      MessageRange decoded =
+          WireReader.decodeValue(ByteBuffer.wrap(encodeRange(posts)), MessageRange::readFrom);
+
+      assertThat(decoded.posts()).isEqualTo(posts);
+    }
+  }
+
+  private static long drawClock(Random random) {
+    return MessageHeader.MAX_CLOCK >>> random.nextInt(54);
+  }
+
+  @Test
+  void usualHeaderInARangeTakesElevenBytesOrFewer() {
+    List<Post> posts = new ArrayList<>();
+    for (int index = 1; index <= 100; index++) {
+      long timeMillis = NOW_MILLIS + 60_000L * index;
+      List<Dependency> dependencies =
+          List.of(new Dependency(new ChannelId(index % 2), index, index));
+      posts.add(
+          new Post(
+              index,
+              new MessageHeader(timeMillis, timeMillis, dependencies),
+              ByteBuffer.allocate(0)));
+    }
+
+    int plainBytes = encodeRange(posts.stream().map(post -> post.withHeader(null)).toList()).length;
+
+    assertThat(encodeRange(posts).length - plainBytes).isLessThan(10 * posts.size());
+  }
+
+  @Test
+  void replySortsAfterItsCauseWhateverTheClocks() {
+    MessageHeader newest = createReply(NOW_MILLIS, null);
+    for (long errorMillis : new long[] {-DECADE_MILLIS, 0, 3 * DECADE_MILLIS, 0, -DECADE_MILLIS}) {
+      MessageHeader reply = createReply(NOW_MILLIS + errorMillis, newest);
+      assertThat(reply.clock()).isGreaterThan(newest.clock());
+      newest = reply;
+    }
+  }
+
+  @Test
+  void concurrentMessagesStayInTimeOrderAfterAWrongClock() {
+    MessageHeader common = createReply(NOW_MILLIS, createReply(NOW_MILLIS + DECADE_MILLIS, null));
+
+    MessageHeader earlier =
+        createReply(NOW_MILLIS + 2_000, createReply(NOW_MILLIS + 1_000, common));
+    MessageHeader later = createReply(NOW_MILLIS + 3_000, common);
+
+    assertThat(later.clock()).isGreaterThan(earlier.clock());
+  }
+}

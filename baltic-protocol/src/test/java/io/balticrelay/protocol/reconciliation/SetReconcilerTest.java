@@ -1,0 +1,166 @@
+package io.balticrelay.protocol.reconciliation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.message.PrefixIndex;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SetReconcilerTest {
+  private final Random random = new Random(1);
+  private Endpoint left = new Endpoint();
+  private Endpoint right = new Endpoint();
+
+  private final class Endpoint extends PrefixIndex<Long>
+      implements ReconciledSet<Long>, SetReconciler.Peer<Long> {
+    final SetReconciler<Long> reconciler = new SetReconciler<>(this, this, random);
+    final ArrayDeque<byte[]> sentSteps = new ArrayDeque<>();
+    final Set<Long> missingItems = new HashSet<>();
+    final List<String> overflows = new ArrayList<>();
+    int sentBytes;
+    int turnCount;
+    boolean isCompared;
+
+    Endpoint() {
+      super(item -> item, Identifiers::mixBits);
+    }
+
+    @Override
+    public int getItemBytes(Long item) {
+      return Long.BYTES;
+    }
+
+    @Override
+    public void sendStep(SetStep<Long> step) {
+      byte[] bytes =
+          WireWriter.encodeValue(
+              writer -> step.writeTo(writer, (item, target) -> target.writeLong(item)));
+      sentSteps.add(bytes);
+      sentBytes += bytes.length;
+      turnCount += step.endsTurn() ? 1 : 0;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return sentSteps.size() < 2;
+    }
+
+    @Override
+    public void onItems(List<Long> items) {
+      items.forEach(missingItems::remove);
+    }
+
+    @Override
+    public void onCompared() {
+      assertThat(missingItems).isEmpty();
+      isCompared = true;
+    }
+
+    @Override
+    public void onOverflow(String reason) {
+      overflows.add(reason);
+    }
+
+    void deliverStep(Endpoint target) {
+      if (!sentSteps.isEmpty()) {
+        target.reconciler.onStep(
+            WireReader.decodeValue(
+                ByteBuffer.wrap(sentSteps.remove()),
+                reader -> SetStep.readFrom(reader, WireReader::readLong)));
+        reconciler.sendSteps();
+      }
+    }
+  }
+
+  private void createSets(int commonCount, int leftCount, int rightCount) {
+    left = new Endpoint();
+    right = new Endpoint();
+    random.longs(commonCount).boxed().peek(left::addItem).forEach(right::addItem);
+    random.longs(leftCount).boxed().peek(left::addItem).forEach(right.missingItems::add);
+    random.longs(rightCount).boxed().peek(right::addItem).forEach(left.missingItems::add);
+  }
+
+  private void deliverSteps(int maxCount) {
+    for (int count = 0;
+        count < maxCount && left.sentSteps.size() + right.sentSteps.size() > 0;
+        count++) {
+      if (random.nextBoolean()) {
+        left.deliverStep(right);
+      } else {
+        right.deliverStep(left);
+      }
+    }
+  }
+
+  private void assertComparisonEnds() {
+    deliverSteps(100_000);
+    for (Endpoint endpoint : List.of(left, right)) {
+      assertThat(endpoint.overflows).isEmpty();
+      assertThat(endpoint.isCompared).isTrue();
+      assertThat(endpoint.reconciler.isRunning()).isFalse();
+    }
+  }
+
+  private int drawSize() {
+    return random.nextInt(1 << random.nextInt(15));
+  }
+
+  @Test
+  void deliversTheDifferenceWhicheverEndsOpenOrRestart() {
+    for (int run = 0; run < 1_000; run++) {
+      createSets(drawSize(), drawSize(), drawSize());
+      for (int count = random.nextInt(4); count >= 0; count--) {
+        Endpoint opener = random.nextBoolean() ? left : right;
+        opener.isCompared = false;
+        opener.reconciler.startComparison();
+        deliverSteps(random.nextInt(5));
+      }
+      assertComparisonEnds();
+    }
+  }
+
+  @Test
+  void bytesFollowTheDifferenceAndNotTheSize() {
+    createSets(200_000, 10, 0);
+
+    right.reconciler.startComparison();
+
+    assertComparisonEnds();
+    assertThat(left.sentBytes + right.sentBytes).isLessThan(30_000);
+  }
+
+  @Test
+  void returningDeviceGetsTheDifferenceInOneTurn() {
+    createSets(1_000, 300, 0);
+
+    right.reconciler.startComparison();
+
+    assertComparisonEnds();
+    assertThat(left.turnCount).isEqualTo(1);
+  }
+
+  @Test
+  void reportsPeerThatAsksWithoutReading() {
+    createSets(10, 0, 0);
+    List<SetStep.Range> ranges =
+        Collections.nCopies(1_000, new SetStep.Range(KeyRange.ALL, List.of()));
+
+    for (int index = 0; index < 100; index++) {
+      left.reconciler.onStep(
+          new SetStep<>(7, false, index == 0 ? 0L : null, false, ranges, List.of()));
+    }
+
+    assertThat(left.overflows).hasSize(1);
+    assertThat(left.reconciler.isRunning()).isFalse();
+  }
+}
