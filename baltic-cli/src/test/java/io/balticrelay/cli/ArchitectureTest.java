@@ -119,6 +119,9 @@ class ArchitectureTest {
         // Generated messages declare stream parsers, which the protocol cannot call without
         // java.io.
         .resideOutsideOfPackage("..wire.schema")
+        // The default clock of a class that only applications instantiate.
+        .and()
+        .doNotHaveFullyQualifiedName("io.balticrelay.protocol.sync.LastWriterWinsMap$SystemClock")
         .should()
         .dependOnClassesThat(
             describe("perform I/O or use threads", ArchitectureTest::isImpureClass))

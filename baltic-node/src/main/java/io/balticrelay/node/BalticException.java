@@ -34,6 +34,8 @@ public final class BalticException extends RuntimeException {
     /** The next message is damaged on the disk. Retry when a peer has supplied it again. */
     DAMAGED,
     /** The node or the subscription is closed. */
-    CLOSED
+    CLOSED,
+    /** The channel already has another digest. */
+    DIGEST_ATTACHED
   }
 }

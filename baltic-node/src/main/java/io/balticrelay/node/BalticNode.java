@@ -13,7 +13,9 @@ import io.balticrelay.protocol.sync.Digest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -48,6 +50,9 @@ public final class BalticNode implements AutoCloseable {
   private final NodeEngine engine;
   private final Membership membership;
   private final Messaging messaging;
+
+  /** Confined to the protocol thread. */
+  private final Map<ChannelId, Digest> attachedDigests = new HashMap<>();
 
   /** The end of the chain that keeps the changes of the followed set in call order. */
   private CompletableFuture<?> lastChannelChange = CompletableFuture.completedFuture(null);
@@ -127,12 +132,12 @@ public final class BalticNode implements AutoCloseable {
 
   /** Returns the state of an own post, or fails with {@link Reason#UNKNOWN_MESSAGE}. */
   public CompletableFuture<PostStatus> getPostStatus(String channel, MessageId id) {
-    return engine.posts.getPostStatus(ChannelNames.toChannelId(channel), id);
+    return engine.posts.getPostStatus(resolveId(channel), id);
   }
 
   /** Returns {@link PostReceipt#saved} of an own post, which may precede a restart. */
   public CompletableFuture<List<MemberId>> awaitSaved(String channel, MessageId id) {
-    return engine.posts.awaitSaved(ChannelNames.toChannelId(channel), id);
+    return engine.posts.awaitSaved(resolveId(channel), id);
   }
 
   /**
@@ -181,11 +186,25 @@ public final class BalticNode implements AutoCloseable {
 
   /** Follows {@code channel} and fetches its history. Completes when the change is durable. */
   public CompletableFuture<Void> followChannel(String channel) {
-    ChannelId id = ChannelNames.toChannelId(channel);
+    return followChannel(channel, ChannelOptions.DEFAULT);
+  }
+
+  /** Like {@link #followChannel(String)}. It also changes the options of a followed channel. */
+  public CompletableFuture<Void> followChannel(String channel, ChannelOptions options) {
+    String name = options.isExactName ? ChannelNames.checkExactName(channel) : resolveName(channel);
+    ChannelId id = ChannelId.fromName(name);
     return changeChannels(
         () -> checkCapacity(id),
-        () -> engine.followedChannels.addAll(List.of(channel)),
+        () -> engine.followedChannels.addAll(List.of(name)),
         () -> messaging.followChannel(id));
+  }
+
+  private String resolveName(String channel) {
+    return engine.followedChannels.resolveName(channel);
+  }
+
+  private ChannelId resolveId(String channel) {
+    return ChannelId.fromName(resolveName(channel));
   }
 
   private void checkCapacity(ChannelId channel) {
@@ -203,15 +222,19 @@ public final class BalticNode implements AutoCloseable {
    * the node keeps serving them while other members may depend on its copy.
    */
   public CompletableFuture<Void> unfollowChannel(String channel) {
-    ChannelId id = ChannelNames.toChannelId(channel);
+    String name = resolveName(channel);
+    ChannelId id = ChannelId.fromName(name);
     return changeChannels(
         () -> {},
         () -> {
-          engine.followedChannels.removeChannel(channel);
+          engine.followedChannels.removeChannel(name);
           engine.subscriptions.terminateChannel(
-              id, FollowedChannels.createNotFollowedException(channel));
+              id, FollowedChannels.createNotFollowedException(name));
         },
-        () -> messaging.unfollowChannel(id));
+        () -> {
+          attachedDigests.remove(id);
+          messaging.unfollowChannel(id);
+        });
   }
 
   private synchronized CompletableFuture<Void> changeChannels(
@@ -230,24 +253,34 @@ public final class BalticNode implements AutoCloseable {
   /**
    * Reconciles the application's own state, beside the messages, with the followers of {@code
    * channel} that attach the same kind of digest. The node calls {@code digest} on its protocol
-   * thread, and does not persist it: attach it again after a restart.
+   * thread, and does not persist it: attach it again after a restart. A channel has one digest
+   * until it is unfollowed, and a second fails with {@link Reason#DIGEST_ATTACHED}.
    */
   public CompletableFuture<Void> attachDigest(String channel, Digest digest) {
-    ChannelId id = ChannelNames.toChannelId(channel);
+    ChannelId id = resolveId(channel);
     Objects.requireNonNull(digest, "digest");
-    return runIfFollowed(channel, () -> messaging.attachDigest(id, digest));
+    return runIfFollowed(
+        channel,
+        () -> {
+          if (!attachedDigests.computeIfAbsent(id, key -> digest).equals(digest)) {
+            throw new BalticException(
+                Reason.DIGEST_ATTACHED,
+                "channel '" + channel + "' already has a digest; use one channel for each digest");
+          }
+          messaging.attachDigest(id, digest);
+        });
   }
 
   /** Tells the neighbors that the application has changed the state of its attached digest. */
   public CompletableFuture<Void> announceDigest(String channel) {
-    ChannelId id = ChannelNames.toChannelId(channel);
+    ChannelId id = resolveId(channel);
     return runIfFollowed(channel, () -> messaging.announceDigest(id));
   }
 
   private CompletableFuture<Void> runIfFollowed(String channel, Runnable call) {
     return engine.calls.runCall(
         () -> {
-          engine.followedChannels.checkFollowed(channel);
+          engine.followedChannels.checkFollowed(resolveName(channel));
           call.run();
         });
   }

@@ -6,16 +6,20 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's protocol thread. The event loop may be shared, and may outlive the node. */
 final class EventLoopScheduler implements Scheduler, Executor {
   private final EventLoop eventLoop;
-  private final long originNanos = System.nanoTime();
+  private final LongSupplier monotonicClock;
+  private final long originNanos;
   private volatile boolean isStopped;
 
-  EventLoopScheduler(EventLoop eventLoop) {
+  EventLoopScheduler(EventLoop eventLoop, LongSupplier monotonicClock) {
     this.eventLoop = eventLoop;
+    this.monotonicClock = monotonicClock;
+    this.originNanos = monotonicClock.getAsLong();
   }
 
   @Override
@@ -25,7 +29,7 @@ final class EventLoopScheduler implements Scheduler, Executor {
 
   @Override
   public long getTimeMillis() {
-    return (System.nanoTime() - originNanos) / 1_000_000;
+    return (monotonicClock.getAsLong() - originNanos) / 1_000_000;
   }
 
   @Override

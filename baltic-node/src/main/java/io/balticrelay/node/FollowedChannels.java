@@ -29,6 +29,16 @@ final class FollowedChannels {
     return new TreeMap<>(idsByName);
   }
 
+  /**
+   * Returns {@code name} if a channel is followed under exactly that name, and else its normalized
+   * form.
+   *
+   * @throws IllegalArgumentException if the name is invalid
+   */
+  String resolveName(String name) {
+    return idsByName.containsKey(name) ? name : ChannelNames.normalizeName(name);
+  }
+
   /** Returns the name of {@code channel}, or null if it is not followed. */
   @Nullable String findName(ChannelId channel) {
     for (Map.Entry<String, ChannelId> entry : idsByName.entrySet()) {

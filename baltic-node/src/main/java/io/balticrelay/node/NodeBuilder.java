@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class NodeBuilder {
   InetSocketAddress listenAddress = new InetSocketAddress(0);
   Reachability reachability = Reachability.UNKNOWN;
   boolean isOffline;
+  LongSupplier monotonicClock = System::nanoTime;
   @Nullable NodeRuntime runtime;
   @Nullable ChannelHandler packetHandler;
   UnaryOperator<Transport> transportDecorator = UnaryOperator.identity();
@@ -54,9 +56,12 @@ public final class NodeBuilder {
     return this;
   }
 
-  /** Follows a channel, persistently, beside those followed before. See {@link ChannelNames}. */
+  /**
+   * Follows a channel, persistently, beside those followed before. Unless it is followed under
+   * exactly this name, {@link #start} applies {@link ChannelNames#normalizeName}.
+   */
   public NodeBuilder addChannel(String name) {
-    ChannelNames.toChannelId(name);
+    ChannelNames.checkExactName(name);
     channels.add(name);
     return this;
   }
@@ -94,6 +99,12 @@ public final class NodeBuilder {
   /** For testbeds: wraps the transport that the protocol uses, such as to audit its tickets. */
   public NodeBuilder setTransportDecorator(UnaryOperator<Transport> decorator) {
     transportDecorator = Objects.requireNonNull(decorator, "decorator");
+    return this;
+  }
+
+  /** For testbeds: replaces {@link System#nanoTime}, such as to stop it during a suspension. */
+  public NodeBuilder setMonotonicClock(LongSupplier nanosSupplier) {
+    monotonicClock = Objects.requireNonNull(nanosSupplier, "nanosSupplier");
     return this;
   }
 

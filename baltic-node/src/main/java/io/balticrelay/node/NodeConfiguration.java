@@ -25,14 +25,9 @@ public final class NodeConfiguration {
     contactsFile = identityDirectory.resolve("contacts");
   }
 
-  /** Returns the names of the followed channels. */
+  /** Returns the exact names of the followed channels, without normalizing them. */
   public List<String> readChannels() throws IOException {
-    return readEntries(
-        channelsFile,
-        name -> {
-          ChannelNames.toChannelId(name);
-          return name;
-        });
+    return readEntries(channelsFile, ChannelNames::checkExactName);
   }
 
   /** Replaces the followed channels. A running node does not notice. */

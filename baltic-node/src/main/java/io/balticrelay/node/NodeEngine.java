@@ -77,7 +77,7 @@ final class NodeEngine {
     }
     runtime.getCryptoExecutor().execute(Crypto::preloadProvider);
     eventLoop = runtime.selectEventLoop();
-    scheduler = new EventLoopScheduler(eventLoop);
+    scheduler = new EventLoopScheduler(eventLoop, settings.monotonicClock);
     calls = new ProtocolCalls(scheduler, runtime.getCallbackExecutor());
 
     // The store's lock guards the whole data directory, so nothing is written before it is held.
@@ -95,7 +95,7 @@ final class NodeEngine {
     List<InetSocketAddress> configuredContacts = new ArrayList<>(settings.contacts);
     configuredContacts.addAll(configuration.readContacts());
     Set<String> channelNames = new HashSet<>(followedChannels.getAll().keySet());
-    channelNames.addAll(settings.channels);
+    settings.channels.forEach(name -> channelNames.add(followedChannels.resolveName(name)));
     runtime.getDiskExecutor().execute(() -> preloadLogs(channelNames));
     MembershipConfig membershipConfig =
         new MembershipConfig(
@@ -106,7 +106,7 @@ final class NodeEngine {
     QuicTransport socket = bindSocket(settings);
     resources.push(() -> socket.close().awaitUninterruptibly());
     transport = settings.transportDecorator.apply(socket);
-    followedChannels.addAll(settings.channels);
+    followedChannels.addAll(channelNames);
 
     Authenticator authenticator =
         new DeviceAuthenticator(identity, scheduler, runtime.getCryptoExecutor());

@@ -50,8 +50,9 @@ final class PostTracker {
   }
 
   /** Stores copies of {@code payloads} in order, and stops at the first that is refused. */
-  BatchReceipt submitPosts(String channelName, List<byte[]> payloads, List<Long> postIds) {
-    ChannelId channel = ChannelNames.toChannelId(channelName);
+  BatchReceipt submitPosts(String name, List<byte[]> payloads, List<Long> postIds) {
+    String channelName = followedChannels.resolveName(name);
+    ChannelId channel = ChannelId.fromName(channelName);
     int byteCount = countBatchBytes(payloads);
     List<MessageId> ids = new ArrayList<>();
     postIds.forEach(postId -> ids.add(new MessageId(self, postId)));

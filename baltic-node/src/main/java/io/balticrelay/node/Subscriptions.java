@@ -69,12 +69,12 @@ final class Subscriptions {
   }
 
   private ChannelId checkArguments(String name, long offset) {
-    ChannelId channel = ChannelNames.toChannelId(name);
+    String resolvedName = followedChannels.resolveName(name);
     if (offset < 0) {
       throw new IllegalArgumentException("an offset must not be negative, got " + offset);
     }
-    followedChannels.checkFollowed(name);
-    return channel;
+    followedChannels.checkFollowed(resolvedName);
+    return ChannelId.fromName(resolvedName);
   }
 
   private Subscription openSubscription(

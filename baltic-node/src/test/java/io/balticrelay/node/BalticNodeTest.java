@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -308,6 +309,20 @@ class BalticNodeTest {
       assertThat(awaitResult(survivor.getPostStatus(CHANNEL, receipt.id())).id())
           .isEqualTo(receipt.id());
     }
+  }
+
+  @Test
+  void refusesASecondDigestUntilTheChannelIsUnfollowed() throws IOException {
+    BalticNode node = startOfflineNode();
+    LastWriterWinsMap first = new LastWriterWinsMap();
+    awaitResult(node.attachDigest(CHANNEL, first));
+    awaitResult(node.attachDigest(CHANNEL, first));
+
+    assertRefused(node.attachDigest(CHANNEL, new LastWriterWinsMap()), Reason.DIGEST_ATTACHED);
+
+    awaitResult(node.unfollowChannel(CHANNEL));
+    awaitResult(node.followChannel(CHANNEL));
+    awaitResult(node.attachDigest(CHANNEL, new LastWriterWinsMap()));
   }
 
   private BalticNode startOfflineNode() throws IOException {

@@ -40,7 +40,7 @@ final class ApiClient {
   }
 
   static String getChannelPath(String channel) {
-    ChannelNames.toChannelId(channel);
+    ChannelNames.checkExactName(channel);
     return "/v1/channels/" + encodeComponent(channel);
   }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that make one call to the running node. */
@@ -42,9 +43,14 @@ public final class ControlCommands {
     @Parameters(paramLabel = "CHANNEL", description = "Any text of up to 255 bytes.")
     String channel = "";
 
+    @Option(
+        names = "--exact",
+        description = "Do not normalize the name: for a channel that release 0.1.0 created.")
+    boolean isExactName;
+
     @Override
     String callNode(ApiClient client) throws IOException {
-      client.sendRequest("PUT", ApiClient.getChannelPath(channel));
+      client.sendRequest("PUT", ApiClient.getChannelPath(channel) + "?exact=" + isExactName);
       return "following " + channel;
     }
   }

@@ -2,6 +2,7 @@ package io.balticrelay.cli.http;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -25,15 +26,19 @@ final class ApiConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_QUEUED_REQUEST_COUNT = 128;
 
   private final Router router;
+  private final ConnectionLimiter limiter;
 
   /** Reading stops while it is not empty, except to complete a request. */
   private final Deque<Runnable> queuedRequests = new ArrayDeque<>();
 
   private boolean isServing;
+  private boolean isInputShutdown;
+  private @Nullable Exchange currentExchange;
   private @Nullable Future<?> closeTimer;
 
-  ApiConnection(Router router) {
+  ApiConnection(Router router, ConnectionLimiter limiter) {
     this.router = router;
+    this.limiter = limiter;
   }
 
   @Override
@@ -50,11 +55,14 @@ final class ApiConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof FullHttpRequest request) {
-      boolean isKeepAlive = HttpUtil.isKeepAlive(request);
+      boolean isAuthorized = AccessPolicy.requiresToken(request);
       Exchange exchange =
-          new Exchange(context.channel(), request, () -> finishRequest(context, isKeepAlive));
+          new Exchange(
+              context.channel(),
+              request,
+              finished -> finishRequest(context, finished.isKeepAlive()));
       request.release();
-      queuedRequests.add(() -> router.routeRequest(exchange));
+      queuedRequests.add(() -> serveRequest(exchange, isAuthorized));
     } else {
       queuedRequests.add(() -> sendRefusal(context, (ApiException) message));
     }
@@ -62,6 +70,19 @@ final class ApiConnection extends ChannelInboundHandlerAdapter {
       context.close();
     } else {
       serveNextRequest(context);
+    }
+  }
+
+  /** A client that closes its sending side still gets the responses to its complete requests. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isInputShutdown = true;
+      if (currentExchange != null) {
+        currentExchange.onInputShutdown();
+      } else if (!isServing && queuedRequests.isEmpty()) {
+        context.close();
+      }
     }
   }
 
@@ -77,11 +98,29 @@ final class ApiConnection extends ChannelInboundHandlerAdapter {
       cancelClose();
       queuedRequests.remove().run();
     }
-    context.channel().config().setAutoRead(queuedRequests.isEmpty());
+    // A read after the end of the input fails, and would close the connection.
+    if (!((DuplexChannel) context.channel()).isInputShutdown()) {
+      context.channel().config().setAutoRead(queuedRequests.isEmpty());
+    }
+  }
+
+  private void serveRequest(Exchange exchange, boolean isAuthorized) {
+    currentExchange = exchange;
+    if (isAuthorized && !limiter.tryStartRequest(exchange.getConnection())) {
+      String message =
+          "the API serves " + ConnectionLimiter.MAX_REQUEST_COUNT + " requests at once";
+      exchange.sendLast(new ApiException(503, "too_many_connections", message).toResponse());
+    } else {
+      router.routeRequest(exchange);
+    }
   }
 
   private void finishRequest(ChannelHandlerContext context, boolean isKeepAlive) {
-    if (!isKeepAlive || !context.channel().isActive()) {
+    currentExchange = null;
+    limiter.finishRequest(context.channel());
+    if (!isKeepAlive
+        || !context.channel().isActive()
+        || (isInputShutdown && queuedRequests.isEmpty())) {
       context.close();
       return;
     }

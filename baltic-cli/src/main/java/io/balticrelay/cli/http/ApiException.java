@@ -50,7 +50,7 @@ final class ApiException extends RuntimeException {
   private static int getStatus(BalticException.Reason reason) {
     return switch (reason) {
       case UNKNOWN_MESSAGE -> 404;
-      case NOT_FOLLOWED, TOO_MANY_CHANNELS, OFFLINE -> 409;
+      case NOT_FOLLOWED, TOO_MANY_CHANNELS, OFFLINE, DIGEST_ATTACHED -> 409;
       case OFFSET_MISMATCH -> 410;
       case KEY_CONFLICT -> 422;
       case OVERLOADED -> 429;

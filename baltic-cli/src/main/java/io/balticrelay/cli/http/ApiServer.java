@@ -22,7 +22,6 @@ public final class ApiServer implements AutoCloseable {
   /** The limit on the messages of one request that posts lines. */
   public static final int MAX_LINE_COUNT = 1024;
 
-  static final int MAX_CONNECTION_COUNT = 512;
   private static final int MAX_REQUEST_LINE_BYTES = 4096;
   private static final int MAX_HEADER_BYTES = 16 * 1024;
 
@@ -44,6 +43,7 @@ public final class ApiServer implements AutoCloseable {
             .group(eventLoop)
             .channelFactory(Sockets.getServerChannelFactory())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ConnectionInitializer(
                     createRouter(node), new AccessPolicy(address.getHostString(), token)))
@@ -86,7 +86,7 @@ public final class ApiServer implements AutoCloseable {
   private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
     private final Router router;
     private final AccessPolicy accessPolicy;
-    private int connectionCount;
+    private final ConnectionLimiter limiter = new ConnectionLimiter();
 
     ConnectionInitializer(Router router, AccessPolicy accessPolicy) {
       this.router = router;
@@ -94,23 +94,15 @@ public final class ApiServer implements AutoCloseable {
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.
     protected void initChannel(Channel connection) {
-      // Connections above the limit are answered with 503, and those above twice the limit not at
-      // all.
-      if (connectionCount >= 2 * MAX_CONNECTION_COUNT) {
-        connection.close();
-        return;
-      }
-      connectionCount++;
-      connection.closeFuture().addListener(closed -> connectionCount--);
+      limiter.addConnection(connection);
       connection
           .pipeline()
           .addLast(
               new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, Post.MAX_PAYLOAD_BYTES),
-              new RequestFilter(accessPolicy, connectionCount > MAX_CONNECTION_COUNT),
+              new RequestFilter(accessPolicy, router),
               new HttpObjectAggregator(Post.MAX_PAYLOAD_BYTES),
-              new ApiConnection(router));
+              new ApiConnection(router, limiter));
     }
   }
 }

@@ -4,12 +4,19 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request, and the means to answer it once, from any thread. */
@@ -19,15 +26,20 @@ final class Exchange {
   private final QueryStringDecoder target;
   private final HttpHeaders headers;
   private final byte[] body;
-  private final Runnable onFinished;
+  private final HttpVersion version;
+  private final boolean isKeepAlive;
+  private final Consumer<Exchange> onFinished;
+  private Runnable inputShutdownListener = () -> {};
 
   /** Copies {@code request}. {@code onFinished} runs on the event loop after the response. */
-  Exchange(Channel connection, FullHttpRequest request, Runnable onFinished) {
+  Exchange(Channel connection, FullHttpRequest request, Consumer<Exchange> onFinished) {
     this.connection = connection;
     this.method = request.method().name();
     this.target = new QueryStringDecoder(request.uri());
     this.headers = request.headers();
     this.body = ByteBufUtil.getBytes(request.content());
+    this.version = request.protocolVersion();
+    this.isKeepAlive = supportsChunks() && HttpUtil.isKeepAlive(request);
     this.onFinished = onFinished;
   }
 
@@ -48,14 +60,48 @@ final class Exchange {
     return body;
   }
 
-  @Nullable String getHeader(CharSequence name) {
-    return headers.get(name);
+  /** Returns the body as UTF-8, without a byte-order mark or surrounding white space. */
+  String getBodyText() {
+    return new String(body, StandardCharsets.UTF_8).replace("\uFEFF", "").strip();
+  }
+
+  /** HTTP/1.0 has no chunks: closing the connection ends a body of unknown length. */
+  boolean supportsChunks() {
+    return !version.equals(HttpVersion.HTTP_1_0);
+  }
+
+  boolean isKeepAlive() {
+    return isKeepAlive;
+  }
+
+  /** Sets the task that runs on the event loop when the client closes its sending side. */
+  void setInputShutdownListener(Runnable listener) {
+    inputShutdownListener = listener;
+  }
+
+  void onInputShutdown() {
+    inputShutdownListener.run();
+  }
+
+  String getAcceptedTypes() {
+    return String.join(",", headers.getAll(HttpHeaderNames.ACCEPT));
+  }
+
+  @Nullable String getHeader(String name) {
+    return getSingleValue("header " + name, headers.getAll(name));
+  }
+
+  Set<String> getParameterNames() {
+    return target.parameters().keySet();
   }
 
   @Nullable String getParameter(String name) {
-    List<String> values = target.parameters().getOrDefault(name, List.of());
+    return getSingleValue("parameter " + name, target.parameters().getOrDefault(name, List.of()));
+  }
+
+  private static @Nullable String getSingleValue(String description, List<String> values) {
     if (values.size() > 1) {
-      throw new IllegalArgumentException("parameter " + name + " must not be repeated");
+      throw new IllegalArgumentException(description + " must not be repeated");
     }
     return values.isEmpty() ? null : values.get(0);
   }
@@ -68,6 +114,11 @@ final class Exchange {
           name + " must be " + defaultValue + " or " + otherValue + ", got '" + value + "'");
     }
     return value;
+  }
+
+  boolean getBooleanParameter(String name, boolean defaultValue) {
+    return getChoiceParameter(name, String.valueOf(defaultValue), String.valueOf(!defaultValue))
+        .equals("true");
   }
 
   /** Returns a parameter that must be an integer from 0 to {@code maxValue}. */
@@ -103,8 +154,20 @@ final class Exchange {
         value.thenApply(result -> Responses.createJson(HttpResponseStatus.OK, result)));
   }
 
-  /** Sends a whole response, or the last part of a chunked one. */
+  /** Sends the head of a 200 response of unknown length. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The write of the body reports a failure.
+  void sendStreamHead(String contentType) {
+    HttpResponse head = Responses.createHead(contentType);
+    HttpUtil.setTransferEncodingChunked(head, supportsChunks());
+    HttpUtil.setKeepAlive(head, isKeepAlive);
+    connection.write(head);
+  }
+
+  /** Sends a whole response, or the last part of a streamed one. */
   void sendLast(Object message) {
-    connection.writeAndFlush(message).addListener(written -> onFinished.run());
+    if (message instanceof HttpResponse response) {
+      HttpUtil.setKeepAlive(response, isKeepAlive);
+    }
+    connection.writeAndFlush(message).addListener(written -> onFinished.accept(this));
   }
 }

@@ -8,7 +8,6 @@ import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.PostStatus;
 import io.balticrelay.node.Subscription;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -37,9 +36,10 @@ final class MessageRoutes {
 
   void addRoutes(Router router) {
     String path = "/v1/channels/{channel}/messages";
-    router.addRoute("POST", path, this::postMessage);
-    router.addRoute("POST", "/v1/channels/{channel}/lines", this::postLines);
-    router.addRoute("GET", path, this::streamMessages);
+    router.addBodyRoute(path + "?wait&timeout_ms", this::postMessage);
+    router.addBodyRoute(
+        "/v1/channels/{channel}/lines?wait&timeout_ms&first_index", this::postLines);
+    router.addRoute("GET", path + "?cursor&after&after_id&follow", this::streamMessages);
     router.addRoute("GET", path + "/{id}", this::getPostStatus);
   }
 
@@ -151,11 +151,8 @@ final class MessageRoutes {
   }
 
   private void streamMessages(Exchange exchange, List<String> pathParameters) {
-    StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getHeader(HttpHeaderNames.ACCEPT));
-    boolean follows =
-        exchange.getParameter("follow") == null
-            ? format == StreamFormat.EVENTS
-            : exchange.getChoiceParameter("follow", "false", "true").equals("true");
+    StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getAcceptedTypes());
+    boolean follows = exchange.getBooleanParameter("follow", format == StreamFormat.EVENTS);
     new MessageStream(exchange, openSubscription(exchange, pathParameters.get(0)), format, follows)
         .startResponse();
   }

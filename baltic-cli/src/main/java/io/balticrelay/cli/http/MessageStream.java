@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class MessageStream {
   private static final int KEEP_ALIVE_SECONDS = 5;
+  private static final int PROBE_DELAY_MILLIS = 100;
 
   private final Exchange exchange;
   private final Channel connection;
@@ -42,6 +43,7 @@ final class MessageStream {
   /** The first read never waits: it decides the status, which is sent at once. */
   void startResponse() {
     connection.closeFuture().addListener(closeListener);
+    exchange.setInputShutdownListener(this::probeClient);
     awaitBatch(subscription.readAvailable());
   }
 
@@ -68,7 +70,7 @@ final class MessageStream {
     if (!hasSentHead) {
       sendHead();
     }
-    if (messages.isEmpty() && !follows) {
+    if ((messages.isEmpty() && !follows) || exchange.getMethod().equals("HEAD")) {
       releaseResources();
       exchange.sendLast(LastHttpContent.EMPTY_LAST_CONTENT);
       return;
@@ -90,7 +92,7 @@ final class MessageStream {
 
   private void sendHead() {
     hasSentHead = true;
-    connection.write(Responses.createChunked(format.getContentType()));
+    exchange.sendStreamHead(format.getContentType());
     if (follows) {
       keepAliveTimer =
           connection
@@ -100,9 +102,17 @@ final class MessageStream {
     }
   }
 
+  /** A close and a half-close look alike, until the write after the one that drew a reset fails. */
+  private void probeClient() {
+    sendKeepAlive();
+    connection.eventLoop().schedule(this::sendKeepAlive, PROBE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
   private void sendKeepAlive() {
-    if (connection.isWritable()) {
-      connection.writeAndFlush(new DefaultHttpContent(format.encodeKeepAlive()));
+    if (keepAliveTimer != null && !keepAliveTimer.isCancelled() && connection.isWritable()) {
+      connection
+          .writeAndFlush(new DefaultHttpContent(format.encodeKeepAlive()))
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
   }
 

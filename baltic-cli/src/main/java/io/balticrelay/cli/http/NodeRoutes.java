@@ -2,13 +2,13 @@ package io.balticrelay.cli.http;
 
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.ChannelOptions;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.Revocations;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,10 +32,7 @@ final class NodeRoutes {
         (exchange, path) ->
             exchange.sendJsonWhenComplete(node.getStatus().thenApply(NodeRoutes::describeStatus)));
     String channelPath = "/v1/channels/{channel}";
-    router.addRoute(
-        "PUT",
-        channelPath,
-        (exchange, path) -> sendResult(exchange, node.followChannel(path.get(0))));
+    router.addRoute("PUT", channelPath + "?exact", this::followChannel);
     router.addRoute(
         "DELETE",
         channelPath,
@@ -48,23 +45,25 @@ final class NodeRoutes {
         "POST",
         "/v1/invites",
         (exchange, path) -> sendText(exchange, "offer", node.createInvite()));
-    router.addRoute(
-        "POST",
+    router.addBodyRoute(
         "/v1/invites/accept",
-        (exchange, path) -> sendText(exchange, "answer", node.acceptInvite(getText(exchange))));
-    router.addRoute(
-        "POST",
+        (exchange, path) ->
+            sendText(exchange, "answer", node.acceptInvite(exchange.getBodyText())));
+    router.addBodyRoute(
         "/v1/invites/complete",
-        (exchange, path) -> sendResult(exchange, node.completeInvite(getText(exchange))));
-    router.addRoute(
-        "POST",
+        (exchange, path) -> sendResult(exchange, node.completeInvite(exchange.getBodyText())));
+    router.addBodyRoute(
         "/v1/revocations",
         (exchange, path) ->
-            sendResult(exchange, node.applyRevocation(Revocations.parse(getText(exchange)))));
+            sendResult(exchange, node.applyRevocation(Revocations.parse(exchange.getBodyText()))));
   }
 
-  private static String getText(Exchange exchange) {
-    return new String(exchange.getBody(), StandardCharsets.UTF_8).replace("\uFEFF", "").strip();
+  private void followChannel(Exchange exchange, List<String> pathParameters) {
+    ChannelOptions options = ChannelOptions.DEFAULT;
+    if (exchange.getBooleanParameter("exact", false)) {
+      options = options.withExactName();
+    }
+    sendResult(exchange, node.followChannel(pathParameters.get(0), options));
   }
 
   private static void sendResult(Exchange exchange, CompletableFuture<Void> result) {

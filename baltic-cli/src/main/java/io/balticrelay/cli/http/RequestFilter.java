@@ -4,28 +4,35 @@ import io.balticrelay.protocol.message.Post;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Refuses a malformed, unauthorized or oversized request before its body is buffered. It passes an
  * {@link ApiException} down the pipeline in place of the request, and discards all later input.
  */
 final class RequestFilter extends ChannelInboundHandlerAdapter {
+  private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)http://([^/?]*)/?(.*)");
+
   private final AccessPolicy accessPolicy;
-  private final boolean isOverConnectionLimit;
+  private final Router router;
   private int maxBodyBytes;
   private long bodyByteCount;
   private boolean hasRefused;
 
-  RequestFilter(AccessPolicy accessPolicy, boolean isOverConnectionLimit) {
+  RequestFilter(AccessPolicy accessPolicy, Router router) {
     this.accessPolicy = accessPolicy;
-    this.isOverConnectionLimit = isOverConnectionLimit;
+    this.router = router;
   }
 
   @Override
@@ -46,12 +53,7 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
   }
 
   private void checkMessage(HttpObject message, InetSocketAddress localAddress) {
-    if (isOverConnectionLimit) {
-      throw new ApiException(
-          503,
-          "too_many_connections",
-          "the API accepts " + ApiServer.MAX_CONNECTION_COUNT + " connections");
-    }
+
     if (message.decoderResult().isFailure()) {
       Throwable cause = message.decoderResult().cause();
       int status =
@@ -61,7 +63,9 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
       throw new ApiException(status, "malformed_request", cause.getMessage());
     }
     if (message instanceof HttpRequest request) {
+      normalizeTarget(request);
       accessPolicy.checkRequest(request, localAddress.getAddress());
+      checkFraming(request);
       // A client without the token cannot make the node buffer a body.
       maxBodyBytes = AccessPolicy.requiresToken(request) ? Post.MAX_PAYLOAD_BYTES : 0;
       checkBodySize(HttpUtil.getContentLength(request, 0L));
@@ -70,6 +74,52 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
     if (message instanceof HttpContent content) {
       bodyByteCount += content.content().readableBytes();
       checkBodySize(bodyByteCount);
+    }
+  }
+
+  /** Leaves an origin-form target and one Host header (RFC 9112, section 3.2). */
+  private static void normalizeTarget(HttpRequest request) {
+    HttpHeaders headers = request.headers();
+    int hostCount = headers.getAll(HttpHeaderNames.HOST).size();
+    if (hostCount == 0 && request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+      // The Host check guards against browsers, which always send the header.
+      headers.set(HttpHeaderNames.HOST, "localhost");
+    } else if (hostCount != 1) {
+      throw new ApiException(400, "malformed_request", "expected 1 Host header, got " + hostCount);
+    }
+    Matcher target = ABSOLUTE_TARGET.matcher(request.uri());
+    if (target.matches()) {
+      headers.set(HttpHeaderNames.HOST, target.group(1));
+      request.setUri("/" + target.group(2));
+    }
+  }
+
+  /** Refuses a request whose body would be read as other bytes than the client meant. */
+  private void checkFraming(HttpRequest request) {
+    if (request.protocolVersion().majorVersion() != 1) {
+      throw new ApiException(
+          505,
+          "malformed_request",
+          "expected HTTP/1.0 or HTTP/1.1, got " + request.protocolVersion());
+    }
+    checkEncoding(request, HttpHeaderNames.TRANSFER_ENCODING, "chunked", 501);
+    checkEncoding(request, HttpHeaderNames.CONTENT_ENCODING, "identity", 415);
+    if (!HttpUtil.isContentLengthSet(request)
+        && !HttpUtil.isTransferEncodingChunked(request)
+        && router.requiresBody(request)) {
+      throw new ApiException(
+          411, "length_required", "expected Content-Length or 'Transfer-Encoding: chunked'");
+    }
+  }
+
+  private static void checkEncoding(
+      HttpRequest request, CharSequence header, String expectedValue, int refusalStatus) {
+    String value = String.join(", ", request.headers().getAll(header));
+    if (!value.isEmpty() && !value.equalsIgnoreCase(expectedValue)) {
+      throw new ApiException(
+          refusalStatus,
+          "unsupported_encoding",
+          header + " must be " + expectedValue + ", got '" + value + "'");
     }
   }
 

@@ -31,10 +31,10 @@ final class Responses {
     return response;
   }
 
-  /** Returns the head of a 200 response whose body follows in chunks. */
-  static HttpResponse createChunked(String contentType) {
+  /** Returns the head of a 200 response whose body follows. */
+  static HttpResponse createHead(String contentType) {
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-    HttpUtil.setTransferEncodingChunked(response, true);
+
     addHeaders(response, contentType);
     return response;
   }

@@ -2,25 +2,51 @@ package io.balticrelay.cli.http;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Selects a request's handler by method and path. */
 final class Router {
   private final List<Route> routes = new ArrayList<>();
 
-  /** Adds a route. A segment of {@code pathTemplate} in braces matches any one segment. */
-  void addRoute(String method, String pathTemplate, Handler handler) {
-    routes.add(new Route(method, List.of(pathTemplate.split("/", -1)), handler));
+  /**
+   * Adds a route without a request body. {@code template} is {@code PATH} or {@code
+   * PATH?NAME&NAME}, with the names of all query parameters. A path segment in braces matches any
+   * one segment. A GET route also answers HEAD.
+   */
+  void addRoute(String method, String template, Handler handler) {
+    routes.add(Route.parseTemplate(method, template, false, handler));
   }
 
-  /** Returns each route as its method, a space and its path template. */
-  List<String> getRouteNames() {
+  /** Adds a POST route that reads the request body. */
+  void addBodyRoute(String template, Handler handler) {
+    routes.add(Route.parseTemplate("POST", template, true, handler));
+  }
+
+  /** Returns the query parameters of each route, by its method, a space and its path template. */
+  Map<String, Set<String>> getParametersByRoute() {
     return routes.stream()
-        .map(route -> route.method() + " " + String.join("/", route.segments()))
-        .toList();
+        .collect(
+            Collectors.toMap(
+                route -> route.method() + " " + String.join("/", route.segments()),
+                route -> Set.copyOf(route.parameterNames())));
+  }
+
+  /** Returns whether the handler of {@code request} reads its body. */
+  boolean requiresBody(HttpRequest request) {
+    String[] segments = new QueryStringDecoder(request.uri()).rawPath().split("/", -1);
+    return routes.stream()
+        .anyMatch(
+            route ->
+                route.hasBody()
+                    && route.method().equals(request.method().name())
+                    && route.matchesPath(segments));
   }
 
   void routeRequest(Exchange exchange) {
@@ -28,15 +54,17 @@ final class Router {
       String[] segments = exchange.getRawPath().split("/", -1);
       List<String> allowedMethods = new ArrayList<>();
       for (Route route : routes) {
-        List<String> pathParameters = route.matchPath(segments);
-        if (pathParameters == null) {
+        if (!route.matchesPath(segments)) {
           continue;
         }
-        if (route.method().equals(exchange.getMethod())) {
-          route.handler().handleRequest(exchange, pathParameters);
+        List<String> methods =
+            route.method().equals("GET") ? List.of("GET", "HEAD") : List.of(route.method());
+        if (methods.contains(exchange.getMethod())) {
+          route.checkInput(exchange);
+          route.handler().handleRequest(exchange, route.decodePathParameters(segments));
           return;
         }
-        allowedMethods.add(route.method());
+        allowedMethods.addAll(methods);
       }
       exchange.sendLast(createNoRouteResponse(String.join(", ", allowedMethods)));
     } catch (RuntimeException e) {
@@ -59,21 +87,58 @@ final class Router {
     void handleRequest(Exchange exchange, List<String> pathParameters);
   }
 
-  private record Route(String method, List<String> segments, Handler handler) {
-    /** Returns the decoded path parameters, or null if the path does not match. */
-    @Nullable List<String> matchPath(String[] rawSegments) {
-      if (rawSegments.length != segments.size()) {
-        return null;
-      }
-      List<String> parameters = new ArrayList<>();
-      for (int index = 0; index < rawSegments.length; index++) {
-        if (segments.get(index).startsWith("{")) {
-          parameters.add(decodeSegment(rawSegments[index]));
-        } else if (!segments.get(index).equals(rawSegments[index])) {
-          return null;
+  private record Route(
+      String method,
+      List<String> segments,
+      List<String> parameterNames,
+      boolean hasBody,
+      Handler handler) {
+    static Route parseTemplate(String method, String template, boolean hasBody, Handler handler) {
+      List<String> parts = List.of(template.split("[?&]", -1));
+      return new Route(
+          method,
+          List.of(parts.get(0).split("/", -1)),
+          parts.subList(1, parts.size()),
+          hasBody,
+          handler);
+    }
+
+    boolean matchesPath(String[] rawSegments) {
+      return rawSegments.length == segments.size()
+          && IntStream.range(0, rawSegments.length)
+              .allMatch(
+                  index ->
+                      isPathParameter(index) || segments.get(index).equals(rawSegments[index]));
+    }
+
+    List<String> decodePathParameters(String[] rawSegments) {
+      return IntStream.range(0, rawSegments.length)
+          .filter(this::isPathParameter)
+          .mapToObj(index -> decodeSegment(rawSegments[index]))
+          .toList();
+    }
+
+    private boolean isPathParameter(int index) {
+      return segments.get(index).startsWith("{");
+    }
+
+    /** Refuses input that the handler would ignore. Some clients send {@code {}} for no body. */
+    void checkInput(Exchange exchange) {
+      for (String name : exchange.getParameterNames()) {
+        if (!parameterNames.contains(name)) {
+          throw new IllegalArgumentException(
+              "unknown parameter '"
+                  + name
+                  + "'; expected "
+                  + (parameterNames.isEmpty() ? "none" : String.join(", ", parameterNames)));
         }
       }
-      return parameters;
+      if (!hasBody && !Set.of("", "{}").contains(exchange.getBodyText())) {
+        throw new IllegalArgumentException(
+            "this call takes no body, got "
+                + exchange.getBody().length
+                + " bytes; pass parameters in the URL");
+      }
     }
 
     private static String decodeSegment(String rawSegment) {

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The encodings of a message stream. No field needs escaping: all are numbers, hex or base64. */
 enum StreamFormat {
@@ -28,9 +27,9 @@ enum StreamFormat {
   }
 
   /** Returns the format that an {@code Accept} header asks for. */
-  static StreamFormat fromAcceptHeader(@Nullable String acceptedTypes) {
+  static StreamFormat fromAcceptHeader(String acceptedTypes) {
     for (StreamFormat format : List.of(EVENTS, RAW)) {
-      if (acceptedTypes != null && acceptedTypes.contains(format.contentType)) {
+      if (acceptedTypes.contains(format.contentType)) {
         return format;
       }
     }

@@ -1,6 +1,7 @@
 package io.balticrelay.cli.http;
 
 import static io.balticrelay.cli.TestClient.parseJson;
+import static io.balticrelay.cli.TestClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,15 +23,19 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the API of one of four nodes. Each test that posts has its own channel. */
 class ApiServerTest {
@@ -38,7 +43,17 @@ class ApiServerTest {
   private static final String HEADERS =
       "Host: localhost\r\nAuthorization: Bearer " + TOKEN + "\r\n";
   private static final List<String> CHANNELS =
-      List.of("limits", "keys", "events", "stalled", "resume", "lines", "raw", "empty");
+      List.of(
+          "limits",
+          "keys",
+          "events",
+          "stalled",
+          "resume",
+          "lines",
+          "raw",
+          "empty",
+          "http10",
+          "half-close");
   private static final List<BalticNode> nodes = new ArrayList<>();
   private static ApiServer server;
   private static TestClient client;
@@ -74,10 +89,12 @@ class ApiServerTest {
     "/v1/unknown, Host: localhost, 401",
     "/v1/status, Host: localhost|Authorization: Bearer other-token, 401",
     "/%76%31/status, Host: localhost, 404",
-    "http://localhost/v1/status, Host: localhost, 404",
+    "http://localhost/v1/status, Host: localhost, 401",
+    "http://localhost/healthz, Host: foreign.example, 200",
+    "http://foreign.example/healthz, Host: localhost, 403",
     "/healthz, Host: localhost:1, 200",
     "/healthz, Host: [::1]:80, 200",
-    "/healthz, Accept: */*, 403",
+    "/healthz, Accept: */*, 400",
     "/healthz, Host: foreign.example, 403",
     "/metrics, Host: 127.0.0.1.foreign.example, 403",
     "/, Host: 192.0.2.1, 403",
@@ -101,6 +118,10 @@ class ApiServerTest {
     "POST, /v1/channels/empty/messages?wait=never, 400, invalid_request",
     "POST, /v1/channels/empty/messages?timeout_ms=-1, 400, invalid_request",
     "GET, /v1/channels/empty/messages?after=x, 400, invalid_request",
+    "GET, /v1/channels/empty/messages?afer=2, 400, invalid_request",
+    "POST, /v1/channels/empty/messages?timeout=1, 400, invalid_request",
+    "GET, /v1/status?wait, 400, invalid_request",
+    "PUT, /v1/channels/a%E2%80%8B, 400, invalid_request",
     "GET, /v1/channels/empty/messages?after=1&after=2, 400, invalid_request",
     "GET, /v1/channels/empty/messages/00000000000000000000000000000000, 404, unknown_message",
     "GET, /v1/channels/empty/messages?after=1, 410, offset_mismatch",
@@ -261,6 +282,12 @@ class ApiServerTest {
                   .limit(messageCount)
                   .map(TestClient::parseJson))
           .containsExactlyElementsOf(expectedMessages);
+      assertThat(
+              readUntilClosed("GET /v1/channels/stalled/messages HTTP/1.1\r\n" + HEADERS + "\r\n")
+                  .lines()
+                  .filter(line -> line.startsWith("{"))
+                  .count())
+          .isEqualTo(messageCount);
     }
   }
 
@@ -277,25 +304,102 @@ class ApiServerTest {
   }
 
   @Test
-  void answers503AboveTheConnectionLimit() throws IOException {
+  void answers503AboveTheRequestLimitAndStaysHealthy() throws IOException {
+    String request = "GET /v1/channels/empty/messages?follow=true HTTP/1.1\r\n" + HEADERS + "\r\n";
     List<Socket> sockets = new ArrayList<>();
     try (ApiServer fullServer =
         ApiServer.start(nodes.get(0), Addresses.parse("127.0.0.1:0"), TOKEN)) {
-      InetSocketAddress address = fullServer.getAddress();
-      for (int index = 0; index < ApiServer.MAX_CONNECTION_COUNT; index++) {
-        sockets.add(new Socket(address.getAddress(), address.getPort()));
+      TestClient otherClient = new TestClient(Addresses.format(fullServer.getAddress()), TOKEN);
+      for (int index = 0; index < ConnectionLimiter.MAX_REQUEST_COUNT; index++) {
+        sockets.add(sendText(fullServer, request));
+        assertThat(createReader(sockets.get(index)).readLine()).contains("200");
       }
 
-      HttpResponse<String> response =
-          new TestClient(Addresses.format(address), TOKEN).sendRequest("GET", "/healthz");
+      HttpResponse<String> response = otherClient.sendRequest("GET", "/v1/status");
 
       assertThat(response.statusCode()).isEqualTo(503);
       assertThat(response.headers().firstValue("Retry-After")).contains("1");
+      assertThat(otherClient.sendRequest("GET", "/healthz").statusCode()).isEqualTo(200);
+      closeSockets(sockets);
+      waitUntil(
+          "closed streams are released",
+          () -> otherClient.sendRequest("GET", "/v1/status").statusCode() == 200);
     } finally {
-      for (Socket socket : sockets) {
-        socket.close();
-      }
+      closeSockets(sockets);
     }
+  }
+
+  @Test
+  void closesTheOldestSlowClientForANewOne() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try (ApiServer fullServer =
+        ApiServer.start(nodes.get(0), Addresses.parse("127.0.0.1:0"), TOKEN)) {
+      for (int index = 0; index < ConnectionLimiter.MAX_CONNECTION_COUNT; index++) {
+        sockets.add(sendText(fullServer, index == 0 ? "" : "GET /healthz HT"));
+      }
+      TestClient otherClient = new TestClient(Addresses.format(fullServer.getAddress()), TOKEN);
+
+      assertThat(otherClient.sendRequest("GET", "/v1/status").statusCode()).isEqualTo(200);
+      assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
+    } finally {
+      closeSockets(sockets);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POST /v1/channels/empty/messages, Accept: */*, 411",
+    "POST /v1/channels/empty/lines, Accept: */*, 411",
+    "POST /v1/channels/empty/messages, Content-Length: 4|Content-Encoding: gzip, 415",
+    "POST /v1/channels/empty/messages, Content-Length: 4|Idempotency-Key: a|Idempotency-Key: b, 400",
+    "PUT /v1/channels/empty, Content-Length: 4, 400",
+    "POST /v1/connect, Accept: */*, 200"
+  })
+  void refusesInputThatItWouldMisread(String call, String headers, int expectedStatus)
+      throws IOException {
+    String request =
+        call + " HTTP/1.1\r\n" + HEADERS + headers.replace("|", "\r\n") + "\r\n\r\nbody";
+
+    assertThat(readStatusLine(request)).startsWith("HTTP/1.1 " + expectedStatus);
+    assertThat(client.readMessages("empty")).isEmpty();
+  }
+
+  @Test
+  void streamsWithoutChunksToHttp10() throws IOException {
+    client.saveMessage("http10", new byte[1]);
+    JsonNode expectedMessage = client.awaitMessages("http10", 1).get(0);
+
+    assertThat(
+            readUntilClosed(
+                "GET /v1/channels/http10/messages HTTP/1.0\r\nAuthorization: Bearer "
+                    + TOKEN
+                    + "\r\n\r\n"))
+        .doesNotContain("chunked")
+        .endsWith("\r\n\r\n" + expectedMessage + "\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/healthz", "/v1/status", "/v1/channels/empty/messages?follow=true"})
+  void answersHeadWithoutABody(String target) throws IOException {
+    String response = readUntilClosed("HEAD " + target + " HTTP/1.1\r\n" + HEADERS + "\r\n");
+
+    assertThat(response)
+        .startsWith("HTTP/1.1 200")
+        .containsOnlyOnce("\r\n\r\n")
+        .endsWith("\r\n\r\n");
+  }
+
+  @Test
+  void answersCompleteRequestsAfterAHalfCloseAndDropsATruncatedOne() throws IOException {
+    String head =
+        "POST /v1/channels/half-close/messages?timeout_ms=60000 HTTP/1.1\r\n"
+            + HEADERS
+            + "Content-Length: 2\r\n\r\n";
+
+    String responses = readUntilClosed(head + "ab" + head + "cd" + head + "e");
+
+    assertThat(responses.lines().filter(line -> line.contains("\"saved\""))).hasSize(2);
+    assertThat(client.awaitMessages("half-close", 2)).hasSize(2);
   }
 
   @Test
@@ -316,17 +420,24 @@ class ApiServerTest {
   @Test
   void openApiFileDescribesEveryRouteAndStatusField() {
     JsonNode document = parseJson(client.sendRequest("GET", "/openapi.json").body());
-    List<String> routes =
-        new ArrayList<>(
-            List.of("GET /", "GET /dashboard.css", "GET /dashboard.js", "GET /openapi.json"));
+    Map<String, Set<String>> routes = new HashMap<>();
+    List.of("/", "/dashboard.css", "/dashboard.js", "/openapi.json")
+        .forEach(path -> routes.put("GET " + path, Set.of()));
     for (Map.Entry<String, JsonNode> path : document.path("paths").properties()) {
-      path.getValue()
-          .fieldNames()
-          .forEachRemaining(
-              method -> routes.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey()));
+      for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {
+        routes.put(
+            operation.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey(),
+            operation
+                .getValue()
+                .path("parameters")
+                .valueStream()
+                .filter(parameter -> parameter.path("in").asText().equals("query"))
+                .map(parameter -> parameter.path("name").asText())
+                .collect(Collectors.toSet()));
+      }
     }
 
-    assertThat(routes).hasSameElementsAs(ApiServer.createRouter(nodes.get(3)).getRouteNames());
+    assertThat(routes).isEqualTo(ApiServer.createRouter(nodes.get(3)).getParametersByRoute());
     assertThat(
             document.at("/components/schemas/Status/properties").properties().stream()
                 .map(Map.Entry::getKey))
@@ -340,8 +451,26 @@ class ApiServerTest {
     }
   }
 
+  /** Sends {@code requests}, closes the sending side, and returns all responses. */
+  private static String readUntilClosed(String requests) throws IOException {
+    try (Socket socket = sendText(requests)) {
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  private static void closeSockets(List<Socket> sockets) throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
   private static Socket sendText(String text) throws IOException {
-    Socket socket = new Socket(server.getAddress().getAddress(), server.getAddress().getPort());
+    return sendText(server, text);
+  }
+
+  private static Socket sendText(ApiServer target, String text) throws IOException {
+    Socket socket = new Socket(target.getAddress().getAddress(), target.getAddress().getPort());
     socket.setSoTimeout((int) TestClient.TIMEOUT.toMillis());
     socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
     return socket;

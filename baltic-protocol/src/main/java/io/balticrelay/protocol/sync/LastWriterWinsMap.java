@@ -10,11 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replicated map in memory, as an example of a {@link Digest}. For each key the write with the
- * highest logical clock wins, and a hash of the write breaks a tie. Thread-safe.
+ * highest hybrid logical clock wins, and a hash of the write breaks a tie. Thread-safe.
+ *
+ * <p>A write always beats the value that it replaces in this map. Writes that have not seen each
+ * other, such as those before and after a restart, are ordered by their devices' wall clocks.
  *
  * <p>The summary has a hash for each of a fixed number of key buckets. A request lists the
  * requester's versions in the buckets that differ, and the delta holds the entries that beat them.
@@ -26,7 +31,27 @@ public final class LastWriterWinsMap implements Digest {
   private static final int BUCKET_COUNT = Long.SIZE;
 
   private final Map<String, Entry> entries = new TreeMap<>();
-  private long clock;
+  private final LongSupplier wallClock;
+
+  /** Creates an empty map that reads the system's wall clock. */
+  public LastWriterWinsMap() {
+    this(SystemClock::getTimeMicros);
+  }
+
+  /** Creates an empty map that reads epoch microseconds from {@code wallClock}. */
+  public LastWriterWinsMap(LongSupplier wallClock) {
+    this.wallClock = wallClock;
+  }
+
+  /** Strictly increasing within a process, so that writes in one millisecond keep their order. */
+  private static final class SystemClock {
+    private static long lastTimeMicros;
+
+    static synchronized long getTimeMicros() {
+      lastTimeMicros = Math.max(lastTimeMicros + 1, System.currentTimeMillis() * 1_000);
+      return lastTimeMicros;
+    }
+  }
 
   private static final class Entry {
     final String key;
@@ -88,7 +113,10 @@ public final class LastWriterWinsMap implements Digest {
               + " and "
               + value.length);
     }
-    if (!applyEntry(new Entry(key, clock + 1, value.clone()))) {
+    Entry current = entries.get(key);
+    long clock =
+        Math.max(wallClock.getAsLong(), current == null ? 0 : Math.addExact(current.clock, 1));
+    if (!applyEntry(new Entry(key, clock, value.clone()))) {
       throw new IllegalArgumentException("the map already has " + MAX_ENTRY_COUNT + " keys");
     }
   }
@@ -120,7 +148,10 @@ public final class LastWriterWinsMap implements Digest {
   }
 
   private byte[] encodeRequest(long bucketMask) {
-    List<Entry> listed = entries.values().stream().filter(e -> e.isInBuckets(bucketMask)).toList();
+    List<Entry> listed =
+        entries.values().stream()
+            .filter(e -> e.isInBuckets(bucketMask))
+            .collect(Collectors.toList());
     return WireWriter.encodeValue(
         writer -> {
           writer.writeLong(bucketMask);
@@ -176,7 +207,6 @@ public final class LastWriterWinsMap implements Digest {
             : entry.isNewerThan(current.clock, current.fingerprint);
     if (isAccepted) {
       entries.put(entry.key, entry);
-      clock = Math.max(clock, entry.clock);
     }
     return isAccepted;
   }
