@@ -3,8 +3,11 @@ package io.balticrelay.protocol.overlay;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.OverlaySchema;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeSet;
@@ -13,14 +16,65 @@ import java.util.TreeSet;
  * What a member says about itself.
  *
  * @param channels the channels that it follows or replicates, sorted
+ * @param revocations the summary of the revocations that it has
  */
 public record PeerDescriptor(
-    MemberId id, DeviceClass deviceClass, NatType natType, List<ChannelId> channels) {
+    MemberId id,
+    DeviceClass deviceClass,
+    NatType natType,
+    List<ChannelId> channels,
+    SetSummary revocations) {
   public static final int MAX_CHANNEL_COUNT = 1024;
 
   /** The channels from which a member is a hub. */
   public static final int HUB_CHANNEL_COUNT = 8;
 
+  private static final SetSummary NO_REVOCATIONS = new SetSummary(0, 0);
+
+  /** Describes a member that has no revocation. */
+  public PeerDescriptor(
+      MemberId id, DeviceClass deviceClass, NatType natType, List<ChannelId> channels) {
+    this(id, deviceClass, natType, channels, NO_REVOCATIONS);
+  }
+
+  public static PeerDescriptor fromProto(OverlaySchema.PeerDescriptor fields) {
+    int revocationCount =
+        WireReader.requireCount("revocation_count", fields.getRevocationCount(), Integer.MAX_VALUE);
+    return new PeerDescriptor(
+        new MemberId(fields.getId()),
+        fields.getIsLaptop() ? DeviceClass.LAPTOP : DeviceClass.PHONE,
+        switch (fields.getNatType()) {
+          case PUBLIC -> NatType.PUBLIC;
+          case SYMMETRIC -> NatType.SYMMETRIC;
+          case CONE, UNRECOGNIZED -> NatType.CONE;
+        },
+        Collections.unmodifiableList(
+            new ArrayList<>(
+                new TreeSet<>(
+                    WireReader.decodePacked(
+                        fields.getChannels(), MAX_CHANNEL_COUNT, ChannelId::readFrom)))),
+        revocationCount == 0
+            ? NO_REVOCATIONS
+            : new SetSummary(revocationCount, fields.getRevocationHash()));
+  }
+
+  public OverlaySchema.PeerDescriptor toProto() {
+    return OverlaySchema.PeerDescriptor.newBuilder()
+        .setId(id.value())
+        .setIsLaptop(isLaptop())
+        .setNatType(
+            switch (natType) {
+              case PUBLIC -> OverlaySchema.PeerDescriptor.NatType.PUBLIC;
+              case CONE -> OverlaySchema.PeerDescriptor.NatType.CONE;
+              case SYMMETRIC -> OverlaySchema.PeerDescriptor.NatType.SYMMETRIC;
+            })
+        .setChannels(WireWriter.encodePacked(channels, ChannelId::writeTo))
+        .setRevocationCount(revocations.count())
+        .setRevocationHash(revocations.hash())
+        .build();
+  }
+
+  /** Reads the encoding in which release 0.1.0 stored its contacts. */
   public static PeerDescriptor readFrom(WireReader reader) {
     MemberId id = MemberId.readFrom(reader);
     DeviceClass deviceClass = reader.readEnum(DeviceClass.values());
@@ -38,7 +92,7 @@ public record PeerDescriptor(
 
   /** Returns this descriptor with only {@code subset}, where the other channels do not matter. */
   public PeerDescriptor withChannels(List<ChannelId> subset) {
-    return new PeerDescriptor(id, deviceClass, natType, subset);
+    return new PeerDescriptor(id, deviceClass, natType, subset, revocations);
   }
 
   public boolean carriesChannel(ChannelId channel) {
