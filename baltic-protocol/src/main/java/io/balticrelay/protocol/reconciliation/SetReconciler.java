@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * the own part is small, responder  it lists its items; the requester returns the others
  * </pre>
  *
- * A turn without a range ends the comparison. If the first two openings cross, the end with the
- * higher weight responds, so a returning device uploads hashes and no outdated items.
+ * Answers leave at once, and only the end of a turn waits for the peer. A turn without a range ends
+ * the comparison. If the first two openings cross, the end with the higher weight responds, so a
+ * returning device uploads hashes and no outdated items.
  */
 public final class SetReconciler<T> {
   /** Small enough that a receiver can act on the first items of a long list. */
@@ -42,6 +43,9 @@ public final class SetReconciler<T> {
   private @Nullable Comparison requested;
   private @Nullable Comparison answered;
   private boolean hasBegun;
+
+  /** The weight in this end's opening, if it had received none before. */
+  private @Nullable Long firstWeight;
 
   /** The link, and the receiver of the results. */
   public interface Peer<T> {
@@ -72,13 +76,20 @@ public final class SetReconciler<T> {
       answered.isSuperseded = true;
     }
     Comparison comparison = new Comparison(random.nextInt(), hasBegun);
-    comparison.unansweredWeight = hasBegun ? null : set.getWeight();
+    if (!hasBegun) {
+      firstWeight = set.getWeight();
+    }
     requested = comparison;
     hasBegun = true;
     List<SetStep.Range> opening = List.of(hashParts(KeyRange.ALL, OPENING_PART_SIZE));
     peer.sendStep(
         new SetStep<>(
             comparison.id, comparison.isRepeat, set.getWeight(), true, opening, List.of()));
+  }
+
+  /** Returns whether a comparison that this end has opened is running. */
+  boolean isRequesting() {
+    return requested != null;
   }
 
   public boolean isRunning() {
@@ -88,11 +99,11 @@ public final class SetReconciler<T> {
   public void onStep(SetStep<T> step) {
     Long peerWeight = step.weight();
     if (peerWeight != null) {
-      Long ownWeight = requested == null || step.isRepeat() ? null : requested.unansweredWeight;
+      Long ownWeight = step.isRepeat() ? null : firstWeight;
       if (ownWeight != null && ownWeight < peerWeight) {
         return;
       }
-      if (ownWeight != null && ownWeight > peerWeight) {
+      if (ownWeight != null && ownWeight > peerWeight && requested != null && !requested.isRepeat) {
         requested = null;
       }
       answered = new Comparison(step.comparisonId(), step.isRepeat());
@@ -150,14 +161,11 @@ public final class SetReconciler<T> {
     final boolean isRepeat;
     boolean isSuperseded;
 
-    /** The weight in the first opening, until the peer's first step. */
-    @Nullable Long unansweredWeight;
-
     private final ArrayDeque<PendingRange<T>> pendingRanges = new ArrayDeque<>();
     private final ArrayDeque<T> unsentItems = new ArrayDeque<>();
     private int receivedEntryCount;
-    private boolean isAnswerDue;
-    private boolean hasPeerTurnEnded;
+    private boolean hasReceivedRange;
+    private boolean hasTurn;
     private boolean hasSentRange;
 
     Comparison(int id, boolean isRepeat) {
@@ -166,17 +174,19 @@ public final class SetReconciler<T> {
     }
 
     void onStep(SetStep<T> step) {
-      unansweredWeight = null;
-      hasPeerTurnEnded = step.endsTurn();
       if (!step.ranges().isEmpty()) {
-        isAnswerDue = true;
+        hasReceivedRange = true;
         queueRanges(step);
       }
       if (isOpen() && !step.items().isEmpty()) {
         peer.onItems(step.items());
       }
-      if (hasPeerTurnEnded && !isAnswerDue) {
-        finish();
+      if (step.endsTurn()) {
+        hasTurn = true;
+        if (!hasReceivedRange) {
+          finish();
+        }
+        hasReceivedRange = false;
       }
     }
 
@@ -205,7 +215,7 @@ public final class SetReconciler<T> {
     }
 
     void sendSteps() {
-      while (isOpen() && isAnswerDue && (hasPeerTurnEnded || hasBacklog()) && peer.isWritable()) {
+      while (isOpen() && (hasTurn || hasBacklog()) && peer.isWritable()) {
         SetStep<T> step = createStep();
         hasSentRange |= !step.ranges().isEmpty();
         peer.sendStep(step);
@@ -213,7 +223,7 @@ public final class SetReconciler<T> {
           if (!hasSentRange) {
             finish();
           }
-          isAnswerDue = false;
+          hasTurn = false;
           hasSentRange = false;
         }
       }
@@ -243,7 +253,7 @@ public final class SetReconciler<T> {
           }
         }
       }
-      return new SetStep<>(id, isRepeat, null, hasPeerTurnEnded && !hasBacklog(), ranges, items);
+      return new SetStep<>(id, isRepeat, null, hasTurn && !hasBacklog(), ranges, items);
     }
 
     /** Queues the items that answer {@code pending}, and returns the range that does, if any. */
