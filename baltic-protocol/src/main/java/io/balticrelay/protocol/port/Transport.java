@@ -16,6 +16,11 @@ public interface Transport {
   /** Returns the addresses of the local socket, without wildcards. */
   List<InetSocketAddress> getLocalAddresses();
 
+  /** Returns the TCP port on which this device listens beside that of its UDP socket, or 0. */
+  default int getExtraTcpPort() {
+    return 0;
+  }
+
   /** Tells whether {@code address} is in the prefix of a local interface other than loopback. */
   default boolean isOnLink(InetAddress address) {
     return false;

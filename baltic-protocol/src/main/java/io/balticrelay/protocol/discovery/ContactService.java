@@ -1,0 +1,164 @@
+package io.balticrelay.protocol.discovery;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.FrameDispatcher;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.RateLimiter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What a contact does for others: it admits joins and proposes members that it can broker. */
+final class ContactService implements SessionTable.Listener {
+  static final int MAX_REPLY_BYTES = 32 * 1024;
+  private static final int JOINS_PER_SECOND = 100;
+
+  /** As many connections again may stay just long enough to be refused. */
+  private static final int MAX_ADMITTED_COUNT = 512;
+
+  private static final int MAX_STANDBY_COUNT = 96;
+  private static final int MIN_RETRY_MILLIS = 1000;
+  private static final int MAX_RETRY_MILLIS = 10_000;
+  private static final int CANDIDATES_PER_CHANNEL = 6;
+
+  /**
+   * A joiner with many channels gets fewer candidates for each, so that it gets about this many.
+   */
+  private static final int TARGET_CANDIDATE_COUNT = 30;
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final ContactExchange exchange;
+  private final Connectivity.Listener listener;
+  private final RateLimiter joinLimiter = new RateLimiter(JOINS_PER_SECOND, 2 * JOINS_PER_SECOND);
+  private final Set<Session> admittedSessions = new HashSet<>();
+  private final Set<Session> standbySessions = new HashSet<>();
+  private long lastRetryMillis;
+
+  ContactService(
+      LocalMember self,
+      SessionTable sessions,
+      FrameDispatcher dispatcher,
+      ContactExchange exchange,
+      Connectivity.Listener listener) {
+    this.self = self;
+    this.sessions = sessions;
+    this.exchange = exchange;
+    this.listener = listener;
+    sessions.addListener(this);
+    dispatcher.registerHandler(Join.class, this::onJoin);
+  }
+
+  boolean hasCapacity() {
+    return sessions.getAuxiliaries().size() < 2 * MAX_ADMITTED_COUNT;
+  }
+
+  @Override
+  public void onSessionClosed(Session session) {
+    standbySessions.remove(session);
+    admittedSessions.remove(session);
+  }
+
+  private void onJoin(Session session, Join join) {
+    if (session.isInitiator()
+        || session.getRole() != Session.Role.SIGNALING
+        || admittedSessions.contains(session)) {
+      return;
+    }
+    standbySessions.removeIf(other -> other.getRole() != Session.Role.SIGNALING);
+    admittedSessions.removeIf(other -> other.getRole() != Session.Role.SIGNALING);
+    boolean isPrivileged = join.purpose() == Join.Purpose.ENTER && join.refusalCount() > 0;
+    if (join.purpose() == Join.Purpose.STANDBY && standbySessions.size() >= MAX_STANDBY_COUNT) {
+      refuseJoin(session, self.addJitter(ContactClient.STANDBY_MILLIS));
+    } else if (admittedSessions.size() >= MAX_ADMITTED_COUNT
+        || !joinLimiter.tryAcquire(self.getTimeMillis(), isPrivileged)) {
+      refuseJoin(session, reserveRetryMillis());
+    } else {
+      self.incrementCounter(MembershipCounter.JOINS_ACCEPTED);
+      admittedSessions.add(session);
+      if (join.purpose() == Join.Purpose.STANDBY) {
+        standbySessions.add(session);
+        session.keepOpenUntil(self.getTimeMillis() + 3L * ContactClient.STANDBY_MILLIS);
+      }
+      session.sendFrame(new JoinReply(0, selectCandidates(session.requireDescriptor())));
+      listener.onJoinAccepted(session);
+    }
+  }
+
+  /**
+   * Returns a delay that spreads the refused joiners out at the rate at which they are admitted.
+   */
+  private int reserveRetryMillis() {
+    long nowMillis = self.getTimeMillis();
+    lastRetryMillis =
+        Math.min(
+            nowMillis + MAX_RETRY_MILLIS,
+            Math.max(nowMillis, lastRetryMillis) + 1000 / JOINS_PER_SECOND);
+    return self.addJitter(Math.max(MIN_RETRY_MILLIS, (int) (lastRetryMillis - nowMillis)));
+  }
+
+  /** Refuses a join, and names a few other contacts. */
+  private void refuseJoin(Session session, int retryAfterMillis) {
+    self.incrementCounter(MembershipCounter.JOINS_REFUSED);
+    exchange.onContactQuery(session, new ContactQuery(List.of(), ContactExchange.BATCH_SIZE));
+    session.sendFrame(new JoinReply(retryAfterMillis, List.of()));
+    sessions.closeSession(session);
+  }
+
+  /** Returns a few connected members overall and for each channel, the most suitable first. */
+  private List<PeerDescriptor> selectCandidates(PeerDescriptor joiner) {
+    List<Session> peers = new ArrayList<>(sessions.getAll());
+    peers.removeIf(
+        session ->
+            session.getDescriptor() == null
+                || session.getRole() == Session.Role.TRANSIT
+                || !session.isAlive()
+                || session.getPeer().equals(joiner.id()));
+    Collections.shuffle(peers, self.getRandom());
+    peers.sort(Comparator.comparingInt(ContactService::getCandidateCost));
+    int limit =
+        Math.max(
+            1,
+            Math.min(
+                CANDIDATES_PER_CHANNEL,
+                TARGET_CANDIDATE_COUNT / Math.max(1, joiner.channels().size())));
+    Map<MemberId, PeerDescriptor> selected = new LinkedHashMap<>();
+    Map<ChannelId, Integer> countsByChannel = new HashMap<>();
+    int byteCount = 0;
+    for (Session session : peers) {
+      PeerDescriptor member = session.requireDescriptor();
+      if (selected.containsKey(member.id())) {
+        continue;
+      }
+      boolean isNeeded = selected.size() < limit;
+      for (ChannelId channel : member.channels()) {
+        isNeeded |=
+            joiner.carriesChannel(channel)
+                && countsByChannel.merge(channel, 1, Integer::sum) <= limit;
+      }
+      if (isNeeded
+          && byteCount < MAX_REPLY_BYTES
+          && selected.size() < JoinReply.MAX_CANDIDATE_COUNT) {
+        selected.put(member.id(), member);
+        byteCount += Long.BYTES * (1 + member.channels().size());
+      }
+    }
+    return new ArrayList<>(selected.values());
+  }
+
+  private static int getCandidateCost(Session session) {
+    PeerDescriptor member = session.requireDescriptor();
+    return (member.isSymmetric() ? 2 : 0) + (member.isLaptop() ? 0 : 1);
+  }
+}

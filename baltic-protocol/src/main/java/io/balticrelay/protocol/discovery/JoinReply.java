@@ -1,0 +1,43 @@
+package io.balticrelay.protocol.discovery;
+
+import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.signaling.ProtoFields;
+import io.balticrelay.protocol.signaling.Refusal;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.DiscoverySchema;
+import java.util.List;
+
+/**
+ * A contact's reply to {@link Join}.
+ *
+ * @param retryAfterMillis positive if the join is refused
+ * @param candidates members that the contact can broker
+ */
+public record JoinReply(int retryAfterMillis, List<PeerDescriptor> candidates)
+    implements ControlFrame {
+  static final int TYPE = 20;
+  static final int MAX_CANDIDATE_COUNT = 256;
+
+  static JoinReply readFrom(WireReader reader) {
+    DiscoverySchema.JoinReply proto = reader.readProto(DiscoverySchema.JoinReply.parser());
+    return new JoinReply(
+        WireReader.requireCount(
+            "retry_after_millis", proto.getRetryAfterMillis(), Refusal.MAX_RETRY_MILLIS),
+        ProtoFields.decodeDescriptors(proto.getCandidatesList(), MAX_CANDIDATE_COUNT));
+  }
+
+  @Override
+  public int getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void writeTo(WireWriter writer) {
+    DiscoverySchema.JoinReply.Builder builder =
+        DiscoverySchema.JoinReply.newBuilder().setRetryAfterMillis(retryAfterMillis);
+    candidates.forEach(candidate -> builder.addCandidates(candidate.toProto()));
+    writer.writeProto(builder.build());
+  }
+}

@@ -1,0 +1,67 @@
+package io.balticrelay.protocol.signaling;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One ticket, from its offer until its connection is up or it is abandoned. Never persisted. */
+final class Handshake {
+  /** Receives the end of a handshake. */
+  interface Callback {
+    void onConnected(Session session);
+
+    /** Takes the refusal, or null after a timeout or a lost connection. */
+    void onFailed(@Nullable Refusal refusal);
+  }
+
+  final Offer offer;
+  final boolean isOfferer;
+
+  /** The connection that carries the ticket; null for an invite. */
+  final @Nullable Session broker;
+
+  /** The relays that either end has allocated, and that have not refused. */
+  final Map<MemberId, Relay> relays = new LinkedHashMap<>();
+
+  long startMillis;
+  @Nullable Callback callback;
+  Scheduler.@Nullable Timer timeout;
+  Scheduler.@Nullable Timer relayTimer;
+
+  /** With {@link #remote}, known to the offerer from the answer on. */
+  @Nullable PeerDescriptor peer;
+
+  @Nullable Endpoint remote;
+
+  /** Null before the answer, and if an existing connection becomes the link. */
+  @Nullable Connection connection;
+
+  Handshake(Offer offer, boolean isOfferer, @Nullable Session broker) {
+    this.offer = offer;
+    this.isOfferer = isOfferer;
+    this.broker = broker;
+    this.peer = isOfferer ? null : offer.offerer();
+    this.remote = isOfferer ? null : offer.endpoint();
+  }
+
+  MemberId getPeerId() {
+    return peer == null ? offer.target() : peer.id();
+  }
+
+  boolean isTransit() {
+    return offer.purpose() == Offer.Purpose.TRANSIT;
+  }
+
+  /** Returns the id of the member that carried the ticket, "self" or "invite". */
+  String getBrokerName() {
+    if (broker == null) {
+      return "invite";
+    }
+    return broker.getPeer().equals(getPeerId()) ? "self" : broker.getPeer().toString();
+  }
+}

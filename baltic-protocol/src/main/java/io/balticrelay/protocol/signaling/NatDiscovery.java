@@ -1,0 +1,250 @@
+package io.balticrelay.protocol.signaling;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ExpiringSet;
+import io.balticrelay.protocol.link.FrameDispatcher;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.link.StateFile;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.wire.WireReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges {@link AddressReport}s with all peers, and infers from them this member's mapped
+ * addresses, its NAT type, whether UDP is blocked, and whether another device has its identity.
+ */
+public final class NatDiscovery implements SessionTable.Listener {
+  private static final int MAX_PROCESS_COUNT = 256;
+
+  /** How long a peer's processes are remembered, and a duplicate identity is reported. */
+  private static final int PROCESS_MEMORY_MILLIS = 300_000;
+
+  /** The reports of one session, in both directions. */
+  private static final class Reports {
+    @Nullable InetSocketAddress sentAddress;
+    @Nullable InetSocketAddress receivedAddress;
+    boolean hasReceived;
+  }
+
+  private record PeerProcess(MemberId peer, int nonce) {}
+
+  private final LocalMember self;
+  private final StateFile file;
+  private final int processNonce;
+  private final Map<Session, Reports> reportsBySession = new LinkedHashMap<>();
+
+  /** At most one for each address family, the latest first. */
+  private final List<InetSocketAddress> mappedAddresses = new ArrayList<>();
+
+  private final Map<MemberId, Integer> processNoncesByPeer = new LinkedHashMap<>();
+  private final ExpiringSet<PeerProcess> replacedProcesses;
+  private final Runnable changeListener;
+  private boolean isSymmetric;
+
+  /** Whether two observers have shown {@link #isSymmetric} on the present network. */
+  private boolean isConfirmed;
+
+  private boolean isUdpBlocked;
+  private long duplicatedUntilMillis;
+
+  /** Creates a discovery that runs {@code changeListener} when the NAT type may have changed. */
+  public NatDiscovery(
+      LocalMember self,
+      SessionTable sessions,
+      FrameDispatcher dispatcher,
+      Runnable changeListener) {
+    this.self = self;
+    this.changeListener = changeListener;
+    file = new StateFile(self.getPorts().store(), "nat");
+    // The last network is the best estimate for this one.
+    isSymmetric = Objects.equals(file.readState(WireReader::readBoolean), true);
+    processNonce = self.getRandom().nextInt();
+    replacedProcesses = new ExpiringSet<>(self.getPorts().scheduler(), MAX_PROCESS_COUNT);
+    sessions.addListener(this);
+    dispatcher.registerHandler(AddressReport.class, this::onAddressReport);
+  }
+
+  /** Returns the address of the peer's UDP socket, or null if the path is relayed or TCP. */
+  public static @Nullable InetSocketAddress getUdpAddress(Session session) {
+    Candidate path = session.getConnection().getPath();
+    return path.kind() == Candidate.Kind.DIRECT ? path.address() : null;
+  }
+
+  /** Returns CONE or SYMMETRIC. Without UDP a member needs relays, like a symmetric one. */
+  public NatType getNatType() {
+    return isSymmetric || isUdpBlocked ? NatType.SYMMETRIC : NatType.CONE;
+  }
+
+  /** Returns whether all the latest connections beyond the LAN have used TCP. */
+  public boolean isUdpBlocked() {
+    return isUdpBlocked;
+  }
+
+  public boolean isIdentityDuplicated() {
+    return self.getTimeMillis() < duplicatedUntilMillis;
+  }
+
+  public List<InetSocketAddress> getMappedAddresses() {
+    return List.copyOf(mappedAddresses);
+  }
+
+  /** Returns where the peer of {@code session} sees this member, or null. */
+  public @Nullable InetSocketAddress getObservedAddress(Session session) {
+    Reports reports = reportsBySession.get(session);
+    return reports == null ? null : reports.receivedAddress;
+  }
+
+  /** Returns the address at which each live peer sees this member. */
+  public Map<MemberId, InetSocketAddress> getObservations() {
+    Map<MemberId, InetSocketAddress> addressesByPeer = new LinkedHashMap<>();
+    reportsBySession.forEach(
+        (session, reports) -> {
+          if (reports.receivedAddress != null && session.isAlive()) {
+            addressesByPeer.put(session.getPeer(), reports.receivedAddress);
+          }
+        });
+    return addressesByPeer;
+  }
+
+  public void onNetworkChanged() {
+    isConfirmed = false;
+    isUdpBlocked = false;
+  }
+
+  /** Tells peers their new addresses, and repeats the inference: a rebind mixes observations. */
+  public void onTick() {
+    reportsBySession.forEach(
+        (session, reports) -> {
+          if (!Objects.equals(reports.sentAddress, getUdpAddress(session))) {
+            sendReport(session, reports, false);
+          }
+        });
+    inferNatType();
+  }
+
+  @Override
+  public void onSessionOpened(Session session) {
+    Reports reports = new Reports();
+    reportsBySession.put(session, reports);
+    sendReport(session, reports, false);
+  }
+
+  @Override
+  public void onSessionClosed(Session session) {
+    reportsBySession.remove(session);
+  }
+
+  private void sendReport(Session session, Reports reports, boolean isIdentityDuplicated) {
+    reports.sentAddress = getUdpAddress(session);
+    session.sendFrame(new AddressReport(reports.sentAddress, processNonce, isIdentityDuplicated));
+  }
+
+  private void onAddressReport(Session session, AddressReport report) {
+    Reports reports = Objects.requireNonNull(reportsBySession.get(session));
+    if (!reports.hasReceived && recordProcess(session.getPeer(), report.processNonce())) {
+      sendReport(session, reports, true);
+    }
+    reports.hasReceived = true;
+    if (report.isIdentityDuplicated()) {
+      duplicatedUntilMillis = self.getTimeMillis() + PROCESS_MEMORY_MILLIS;
+    }
+    InetSocketAddress address = report.observedAddress();
+    // A peer on the LAN sees nothing of the NAT.
+    boolean isInside =
+        address != null
+            && PathSelector.isOnLan(self, session)
+            && self.getPorts().transport().getLocalAddresses().contains(address);
+    reports.receivedAddress = isInside ? null : address;
+    if (address != null && !isInside) {
+      mappedAddresses.removeIf(other -> PathSelector.isIpv4(other) == PathSelector.isIpv4(address));
+      mappedAddresses.add(0, address);
+    }
+    inferNatType();
+    changeListener.run();
+  }
+
+  /**
+   * Records the process behind a new connection of {@code peer}. Returns whether another process
+   * had replaced it: a restarted process never returns, so both are running.
+   */
+  private boolean recordProcess(MemberId peer, int nonce) {
+    Integer previous = processNoncesByPeer.remove(peer);
+    processNoncesByPeer.put(peer, nonce);
+    if (processNoncesByPeer.size() > MAX_PROCESS_COUNT) {
+      processNoncesByPeer.remove(processNoncesByPeer.keySet().iterator().next());
+    }
+    if (previous == null || previous == nonce) {
+      return false;
+    }
+    replacedProcesses.add(new PeerProcess(peer, previous), PROCESS_MEMORY_MILLIS);
+    return replacedProcesses.contains(new PeerProcess(peer, nonce));
+  }
+
+  private void inferNatType() {
+    if (self.getDescriptor().isPublic()) {
+      return;
+    }
+    boolean hasUdp = false;
+    boolean hasTcp = false;
+    boolean hasFailedPunch = false;
+    for (Session session : reportsBySession.keySet()) {
+      if (session.isAlive() && !PathSelector.isOnLan(self, session)) {
+        Candidate path = session.getConnection().getPath();
+        PeerDescriptor peer = session.getDescriptor();
+        hasTcp |= path.isTcp();
+        hasUdp |= !path.isTcp();
+        hasFailedPunch |= path.isRelayed() && peer != null && peer.natType() == NatType.CONE;
+      }
+    }
+    isUdpBlocked = !hasUdp && (hasTcp || isUdpBlocked);
+    for (InetSocketAddress mapped : mappedAddresses) {
+      // NATs are an IPv4 matter, unless the member has no IPv4.
+      if (PathSelector.isIpv4(mapped) || mappedAddresses.size() == 1) {
+        comparePorts(mapped.getAddress(), hasFailedPunch);
+      }
+    }
+  }
+
+  /** Compares the ports at which the live peers see this member on {@code mappedHost}. */
+  private void comparePorts(InetAddress mappedHost, boolean hasFailedPunch) {
+    int observerCount = 0;
+    Set<Integer> ports = new HashSet<>();
+    for (InetSocketAddress address : getObservations().values()) {
+      if (address.getAddress().equals(mappedHost)) {
+        observerCount++;
+        ports.add(address.getPort());
+      }
+    }
+    // Partial agreement proves nothing: a symmetric NAT may map two destinations to the same port.
+    if (observerCount > 1 && (ports.size() == 1 || ports.size() == observerCount)) {
+      isConfirmed = true;
+      setSymmetric(ports.size() > 1);
+    } else if (observerCount == 1 && !isConfirmed) {
+      boolean isPortPreserved = false;
+      for (InetSocketAddress local : self.getPorts().transport().getLocalAddresses()) {
+        isPortPreserved |= ports.contains(local.getPort());
+      }
+      setSymmetric(!isPortPreserved && (isSymmetric || hasFailedPunch));
+    }
+  }
+
+  private void setSymmetric(boolean value) {
+    if (value != isSymmetric) {
+      isSymmetric = value;
+      file.writeState(writer -> writer.writeBoolean(value));
+    }
+  }
+}

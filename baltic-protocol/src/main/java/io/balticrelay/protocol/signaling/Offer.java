@@ -1,0 +1,92 @@
+package io.balticrelay.protocol.signaling;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.SignalingSchema;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first half of a ticket, which is also HyParView's NEIGHBOR request.
+ *
+ * @param refusalCount how many refusals the offerer has had since its last success
+ * @param timeoutMillis how long the offerer keeps the ticket valid
+ */
+public record Offer(
+    long nonce,
+    PeerDescriptor offerer,
+    MemberId target,
+    Purpose purpose,
+    int refusalCount,
+    int timeoutMillis,
+    Endpoint endpoint)
+    implements ControlFrame {
+  public static final int TYPE = 2;
+
+  /** The bound on the duration of every brokered handshake, at both ends. */
+  public static final int MAX_TIMEOUT_MILLIS = 12_000;
+
+  public static final int MAX_REFUSAL_COUNT = 100;
+
+  /** What the connection is for. */
+  public enum Purpose {
+    /** A link that needs a free slot. */
+    LOW_PRIORITY,
+    /** A link for a member that has none, overall or in a channel. It may evict another. */
+    HIGH_PRIORITY,
+    /** A link that joins two components. It may evict another, and is itself exempt for a while. */
+    MERGE,
+    /** One hop of a walk: the peer only brokers the next hop. */
+    TRANSIT
+  }
+
+  static Offer readFrom(WireReader reader) {
+    SignalingSchema.Offer proto = reader.readProto(SignalingSchema.Offer.parser());
+    return new Offer(
+        proto.getNonce(),
+        PeerDescriptor.fromProto(proto.getOfferer()),
+        new MemberId(proto.getTarget()),
+        ProtoFields.decodeEnum(Purpose.values(), proto.getPurposeValue()),
+        WireReader.requireCount("refusal_count", proto.getRefusalCount(), MAX_REFUSAL_COUNT),
+        WireReader.requireCount("timeout_millis", proto.getTimeoutMillis(), MAX_TIMEOUT_MILLIS),
+        Endpoint.fromProto(proto.getEndpoint()));
+  }
+
+  @Override
+  public int getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void writeTo(WireWriter writer) {
+    writer.writeProto(
+        SignalingSchema.Offer.newBuilder()
+            .setNonce(nonce)
+            .setOfferer(offerer.toProto())
+            .setTarget(target.value())
+            .setPurposeValue(ProtoFields.encodeEnum(purpose))
+            .setRefusalCount(refusalCount)
+            .setTimeoutMillis(timeoutMillis)
+            .setEndpoint(endpoint.toProto())
+            .build());
+  }
+
+  /** Returns whether the offer may use the tokens that admission control holds in reserve. */
+  boolean isPrivileged() {
+    return purpose != Purpose.LOW_PRIORITY || refusalCount > 1;
+  }
+
+  Offer withObservedAddress(@Nullable InetSocketAddress observed) {
+    return new Offer(
+        nonce,
+        offerer,
+        target,
+        purpose,
+        refusalCount,
+        timeoutMillis,
+        endpoint.withObservedAddress(observed));
+  }
+}

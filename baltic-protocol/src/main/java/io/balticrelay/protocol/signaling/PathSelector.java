@@ -1,0 +1,282 @@
+package io.balticrelay.protocol.signaling;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ExpiringSet;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Candidate;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the candidate paths of a ticket, and allocates its relays at connected public members.
+ */
+public final class PathSelector {
+  static final int RELAY_RETRY_MILLIS = 2000;
+  private static final int MAX_AVOIDED_COUNT = 64;
+
+  /** The public members that this one knows. */
+  public interface Contacts {
+    /** Returns the paths to the contact {@code member}, which may be none. */
+    List<Candidate> getCandidates(MemberId member);
+
+    /** Connects to a public member that is not connected. Returns false if none is expected. */
+    boolean requestRelay();
+  }
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final NatDiscovery nat;
+  private final Contacts contacts;
+
+  /** They have refused a request, and get no other until their retry delay ends. */
+  private final ExpiringSet<MemberId> fullRelays;
+
+  /** A handshake through them has timed out, so they are the last choice. */
+  private final ExpiringSet<MemberId> suspectedRelays;
+
+  public PathSelector(
+      LocalMember self, SessionTable sessions, NatDiscovery nat, Contacts contacts) {
+    this.self = self;
+    this.sessions = sessions;
+    this.nat = nat;
+    this.contacts = contacts;
+    fullRelays = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
+    suspectedRelays = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
+  }
+
+  /** Returns whether the path of {@code session} stays within a network that {@code self} is on. */
+  public static boolean isOnLan(LocalMember self, Session session) {
+    Candidate path = session.getConnection().getPath();
+    return !path.isRelayed() && self.getPorts().transport().isOnLink(path.address().getAddress());
+  }
+
+  /** Returns whether {@code session} is a live connection to a public member, without a relay. */
+  public static boolean isPublicSession(Session session) {
+    PeerDescriptor peer = session.getDescriptor();
+    return peer != null
+        && peer.isPublic()
+        && session.isAlive()
+        && !session.getConnection().getPath().isRelayed();
+  }
+
+  /**
+   * Returns whether {@code address} can be a member's: unicast, not link-local, and with a port.
+   */
+  public static boolean isUnicast(InetSocketAddress address) {
+    InetAddress host = address.getAddress();
+    return address.getPort() != 0
+        && !host.isAnyLocalAddress()
+        && !host.isMulticastAddress()
+        && !host.isLinkLocalAddress();
+  }
+
+  static boolean isIpv4(InetSocketAddress address) {
+    return address.getAddress() instanceof Inet4Address;
+  }
+
+  /** Returns whether the NAT types of two members rule out an ordinary punch. */
+  static boolean needsRelay(PeerDescriptor first, PeerDescriptor second) {
+    return !first.isPublic() && !second.isPublic() && (first.isSymmetric() || second.isSymmetric());
+  }
+
+  Refusal createRelayRefusal(long nonce, MemberId target) {
+    return new Refusal(
+        nonce, target, Refusal.Reason.NO_RELAY, self.addJitter(RELAY_RETRY_MILLIS), List.of());
+  }
+
+  Endpoint createEndpoint(@Nullable Relay relay, boolean reusesConnection) {
+    return new Endpoint(
+        nat.getMappedAddresses(), truncateAddresses(getLocalAddresses()), relay, reusesConnection);
+  }
+
+  /**
+   * Returns the direct paths to {@code remote}. They leave out what cannot be the peer's address
+   * from here: loopback unless this member uses it too, and the private addresses of another site.
+   */
+  List<Candidate> getDirectCandidates(Endpoint remote) {
+    Set<InetSocketAddress> addresses = new LinkedHashSet<>(remote.mappedAddresses());
+    boolean isOtherSite = isOtherSite(remote);
+    for (InetSocketAddress address : remote.localAddresses()) {
+      if (!isOtherSite || !address.getAddress().isSiteLocalAddress() || isOnLink(address)) {
+        addresses.add(address);
+      }
+    }
+    List<Candidate> candidates = new ArrayList<>();
+    for (InetSocketAddress address : addresses) {
+      if (isDialable(address)) {
+        candidates.add(isOnLink(address) ? 0 : candidates.size(), Candidate.createDirect(address));
+      }
+    }
+    return candidates;
+  }
+
+  /** Returns whether a path that crosses no NAT may lead to {@code remote}: a LAN, or IPv6. */
+  boolean mayBypassNat(Endpoint remote) {
+    if (remote.localAddresses().stream().anyMatch(this::isOnLink) && !isOtherSite(remote)) {
+      return true;
+    }
+    return !remote.localAddresses().stream().allMatch(PathSelector::isIpv4)
+        && !getLocalAddresses().stream().allMatch(PathSelector::isIpv4);
+  }
+
+  /** Returns this end's paths through {@code relay}: the one in use, or else all that are known. */
+  List<Candidate> getRelayCandidates(Relay relay) {
+    Session session = sessions.findByPeer(relay.member());
+    List<Candidate> paths = new ArrayList<>();
+    if (session != null && isPublicSession(session)) {
+      paths.add(session.getConnection().getPath());
+    } else {
+      for (InetSocketAddress address : relay.addresses()) {
+        if (isDialable(address)) {
+          paths.add(Candidate.createDirect(address));
+        }
+      }
+      paths = addContactPaths(relay.member(), paths);
+    }
+    List<Candidate> candidates = new ArrayList<>();
+    for (Candidate path : paths) {
+      candidates.add(
+          new Candidate(
+              path.isTcp() ? Candidate.Kind.RELAY_TCP : Candidate.Kind.RELAY, path.address()));
+    }
+    return orderCandidates(candidates);
+  }
+
+  /** Returns the {@code direct} paths to a public member, their TCP forms, and its known paths. */
+  List<Candidate> addContactPaths(MemberId member, List<Candidate> direct) {
+    Set<Candidate> paths = new LinkedHashSet<>();
+    for (Candidate path : direct) {
+      paths.add(path);
+      paths.add(new Candidate(Candidate.Kind.TCP, path.address()));
+    }
+    paths.addAll(contacts.getCandidates(member));
+    return new ArrayList<>(paths);
+  }
+
+  /** Returns {@code candidates} with TCP first, which starts it at once, only if UDP is blocked. */
+  public List<Candidate> orderCandidates(List<Candidate> candidates) {
+    List<Candidate> ordered = new ArrayList<>(candidates.size());
+    int preferredCount = 0;
+    for (Candidate candidate : candidates) {
+      ordered.add(
+          candidate.isTcp() == nat.isUdpBlocked() ? preferredCount++ : ordered.size(), candidate);
+    }
+    return ordered;
+  }
+
+  /**
+   * Asks the best connected public member outside {@code excluded} to relay {@code nonce}.
+   *
+   * @param remote the other end of the ticket, if it is known
+   * @return null if there is none
+   */
+  @Nullable Relay allocateRelay(long nonce, @Nullable Endpoint remote, Set<MemberId> excluded) {
+    List<Session> best = new ArrayList<>();
+    int minCost = Integer.MAX_VALUE;
+    for (Session session : sessions.getAll()) {
+      if (isPublicSession(session)
+          && !excluded.contains(session.getPeer())
+          && !fullRelays.contains(session.getPeer())) {
+        int cost = getRelayCost(session, remote);
+        if (cost < minCost) {
+          minCost = cost;
+          best.clear();
+        }
+        if (cost == minCost) {
+          best.add(session);
+        }
+      }
+    }
+    Session relay = self.pickRandom(best);
+    if (relay == null) {
+      return null;
+    }
+    // One relayed link is seldom the last.
+    relay.keepOpenUntil(self.getTimeMillis() + Offer.MAX_TIMEOUT_MILLIS);
+    relay.sendFrame(new RelayRequest(nonce));
+    return new Relay(relay.getPeer(), getRelayAddresses(relay));
+  }
+
+  /** Connects to a further public member. Returns false if none is expected. */
+  boolean requestRelay() {
+    return contacts.requestRelay();
+  }
+
+  void onRelayRefused(MemberId relay, int retryAfterMillis) {
+    fullRelays.add(relay, retryAfterMillis);
+  }
+
+  void onRelayTimedOut(MemberId relay) {
+    suspectedRelays.add(relay, Offer.MAX_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Ranks a relay. From the worst: it has no address family of the other end; it is slow; its
+   * uplink already serves this member.
+   */
+  private int getRelayCost(Session relay, @Nullable Endpoint remote) {
+    boolean sharesFamily = remote == null;
+    if (remote != null) {
+      for (InetSocketAddress address : getRelayAddresses(relay)) {
+        for (InetSocketAddress mapped : remote.mappedAddresses()) {
+          sharesFamily |= isIpv4(address) == isIpv4(mapped);
+        }
+      }
+    }
+    boolean isSlow = relay.isPeerCongested() || suspectedRelays.contains(relay.getPeer());
+    return (sharesFamily ? 0 : 4)
+        + (isSlow ? 2 : 0)
+        + (relay.getRole() == Session.Role.LINK ? 1 : 0);
+  }
+
+  private List<InetSocketAddress> getRelayAddresses(Session relay) {
+    Set<InetSocketAddress> addresses = new LinkedHashSet<>();
+    addresses.add(relay.getConnection().getPath().address());
+    contacts.getCandidates(relay.getPeer()).forEach(path -> addresses.add(path.address()));
+    return truncateAddresses(new ArrayList<>(addresses));
+  }
+
+  /** Returns whether both ends know their mapped addresses, and have no IP address in common. */
+  private boolean isOtherSite(Endpoint remote) {
+    List<InetSocketAddress> own = nat.getMappedAddresses();
+    for (InetSocketAddress address : remote.mappedAddresses()) {
+      for (InetSocketAddress ownAddress : own) {
+        if (address.getAddress().equals(ownAddress.getAddress())) {
+          return false;
+        }
+      }
+    }
+    return !own.isEmpty() && !remote.mappedAddresses().isEmpty();
+  }
+
+  boolean isDialable(InetSocketAddress address) {
+    List<InetSocketAddress> own = new ArrayList<>(getLocalAddresses());
+    if (!isUnicast(address) || own.contains(address)) {
+      return false;
+    }
+    own.addAll(nat.getMappedAddresses());
+    own.removeIf(ownAddress -> !ownAddress.getAddress().isLoopbackAddress());
+    return !address.getAddress().isLoopbackAddress() || !own.isEmpty();
+  }
+
+  private boolean isOnLink(InetSocketAddress address) {
+    return self.getPorts().transport().isOnLink(address.getAddress());
+  }
+
+  private List<InetSocketAddress> getLocalAddresses() {
+    return self.getPorts().transport().getLocalAddresses();
+  }
+
+  private static List<InetSocketAddress> truncateAddresses(List<InetSocketAddress> addresses) {
+    return addresses.subList(0, Math.min(addresses.size(), Endpoint.MAX_ADDRESS_COUNT));
+  }
+}

@@ -1,0 +1,25 @@
+package io.balticrelay.protocol.signaling;
+
+import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.SignalingSchema;
+
+/** Asks a public member to forward the packets of the ticket {@code nonce}. */
+public record RelayRequest(long nonce) implements ControlFrame {
+  public static final int TYPE = 6;
+
+  static RelayRequest readFrom(WireReader reader) {
+    return new RelayRequest(reader.readProto(SignalingSchema.TicketReference.parser()).getNonce());
+  }
+
+  @Override
+  public int getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void writeTo(WireWriter writer) {
+    writer.writeProto(SignalingSchema.TicketReference.newBuilder().setNonce(nonce).build());
+  }
+}

@@ -1,0 +1,251 @@
+package io.balticrelay.protocol.signaling;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.link.ExpiringSet;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens links along routes. A ticket passes one broker only, so a distant member is reached by a
+ * walk: a transit connection to each hop, brokered by the hop before it.
+ */
+public final class RouteDialer {
+  private static final int MAX_ATTEMPT_COUNT = 48;
+  private static final int CONGESTED_ATTEMPT_COUNT = 4;
+  private static final int MAX_AVOIDED_COUNT = 1024;
+  private static final Backoff BACKOFF = new Backoff(2000, 64_000);
+
+  /**
+   * Attempts that overlap for this long without any link share a cause, such as slow brokers or
+   * relays, which further attempts only load. They are then allowed to end before the next starts.
+   */
+  private static final int MAX_ROUND_MILLIS = 30_000;
+
+  /** Receives the result of {@link #startLink}, exactly once and never from within that call. */
+  public interface Callback {
+    default void onLinked(Session session) {}
+
+    /** Takes null after a timeout, a lost connection, or if the target's own offer has won. */
+    default void onFailed(@Nullable Refusal refusal) {}
+  }
+
+  /** Knows which members the connected peers can broker. */
+  public interface Brokers {
+    /** Returns a live session to a third member that can broker {@code target}, or null. */
+    @Nullable Session findBroker(MemberId target);
+  }
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final TicketExchange tickets;
+  private final Brokers brokers;
+  private final Predicate<MemberId> isBlocked;
+  private final ExpiringSet<MemberId> avoidedMembers;
+
+  /** They have refused an offer of low priority, and would accept one of high priority. */
+  private final ExpiringSet<MemberId> fullMembers;
+
+  private final Map<MemberId, Integer> failureCounts = new HashMap<>();
+  private final Map<MemberId, Attempt> attempts = new LinkedHashMap<>();
+  private long roundStartMillis;
+
+  /** The earliest start of the next round, if no attempt is under way. */
+  private long nextRoundMillis;
+
+  public RouteDialer(
+      LocalMember self,
+      SessionTable sessions,
+      TicketExchange tickets,
+      Brokers brokers,
+      Predicate<MemberId> isBlocked) {
+    this.self = self;
+    this.sessions = sessions;
+    this.tickets = tickets;
+    this.brokers = brokers;
+    this.isBlocked = isBlocked;
+    avoidedMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
+    fullMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
+  }
+
+  /** Returns whether {@code member} is neither linked, nor being linked, nor backed off. */
+  public boolean isEligible(MemberId member, Offer.Purpose purpose) {
+    return !member.equals(self.getId())
+        && !sessions.isLinked(member)
+        && !avoidedMembers.contains(member)
+        && !(purpose == Offer.Purpose.LOW_PRIORITY && fullMembers.contains(member))
+        && !isBlocked.test(member)
+        && !isLinking(member);
+  }
+
+  /** Returns whether either end is setting up a link to {@code member}. */
+  public boolean isLinking(MemberId member) {
+    return attempts.containsKey(member) || tickets.isLinkPending(member);
+  }
+
+  public boolean hasAttempts() {
+    return !attempts.isEmpty();
+  }
+
+  /**
+   * Returns the targets of the attempts that are on schedule. An overdue attempt continues, but no
+   * longer counts, so that another peer is tried without waiting for its timeout.
+   */
+  public List<PeerDescriptor> getExpectedPeers() {
+    List<PeerDescriptor> peers = new ArrayList<>();
+    for (Attempt attempt : attempts.values()) {
+      if (attempt.isOnSchedule()) {
+        peers.add(attempt.route.member());
+      }
+    }
+    return peers;
+  }
+
+  /** Returns the smoothed duration of successful handshakes, or 0 if none is recent. */
+  public long getSmoothedHandshakeMillis() {
+    return tickets.getSmoothedMillis();
+  }
+
+  /** Makes no offer to {@code member} for {@code durationMillis}. */
+  public void avoidMember(MemberId member, long durationMillis) {
+    avoidedMembers.add(member, durationMillis);
+  }
+
+  /** Ends all backoffs, because the network has changed. */
+  public void forgetFailures() {
+    avoidedMembers.clear();
+    fullMembers.clear();
+    failureCounts.clear();
+    roundStartMillis = self.getTimeMillis();
+  }
+
+  /**
+   * Starts to link to the member of {@code route}. Returns false if it is not eligible, no broker
+   * of the route is connected, or too many attempts are under way.
+   */
+  public boolean startLink(Route route, Offer.Purpose purpose, Callback callback) {
+    long nowMillis = self.getTimeMillis();
+    if (attempts.isEmpty() && nowMillis >= nextRoundMillis) {
+      roundStartMillis = nowMillis;
+    }
+    boolean isOptional =
+        purpose == Offer.Purpose.LOW_PRIORITY && self.getCongestion().isCongested();
+    if (attempts.size() >= (isOptional ? CONGESTED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)
+        || nowMillis - roundStartMillis > MAX_ROUND_MILLIS
+        || !isEligible(route.member().id(), purpose)) {
+      return false;
+    }
+    Attempt attempt = new Attempt(route, purpose, callback);
+    if (!attempt.sendNextOffer()) {
+      return false;
+    }
+    attempts.put(route.member().id(), attempt);
+    return true;
+  }
+
+  private final class Attempt implements Handshake.Callback {
+    private final Route route;
+    private final MemberId target;
+    private final Offer.Purpose purpose;
+    private final Callback callback;
+    private int brokerIndex = -1;
+    private @Nullable Session currentBroker;
+    private long dueMillis;
+
+    Attempt(Route route, Offer.Purpose purpose, Callback callback) {
+      this.route = route;
+      this.target = route.member().id();
+      this.purpose = purpose;
+      this.callback = callback;
+    }
+
+    /** A stall can inflate a round trip, and so the due time, far beyond a dead broker's lease. */
+    boolean isOnSchedule() {
+      return dueMillis > self.getTimeMillis() && currentBroker != null && currentBroker.isAlive();
+    }
+
+    /** Offers through the last broker of the route that is connected. Returns false if none is. */
+    boolean sendNextOffer() {
+      List<MemberId> hops = route.brokers();
+      for (int index = hops.size() - 1; index > brokerIndex; index--) {
+        Session broker = sessions.findByPeer(hops.get(index));
+        if (broker != null && broker.isAlive()) {
+          brokerIndex = index;
+          sendOffer(broker, index + 1 < hops.size() ? hops.get(index + 1) : null);
+          return true;
+        }
+      }
+      Session broker = hops.isEmpty() ? findBrokerOfContact() : null;
+      if (broker != null) {
+        sendOffer(broker, null);
+      }
+      return broker != null;
+    }
+
+    /** Returns a third member that can broker the target, or else the target as a contact. */
+    private @Nullable Session findBrokerOfContact() {
+      Session third = brokers.findBroker(target);
+      if (third != null) {
+        return third;
+      }
+      Session direct = sessions.findAuxiliary(target);
+      return direct != null && direct.isAlive() && direct.getRole() == Session.Role.SIGNALING
+          ? direct
+          : null;
+    }
+
+    private void sendOffer(Session broker, @Nullable MemberId nextHop) {
+      PeerDescriptor own = self.getDescriptor();
+      currentBroker = broker;
+      dueMillis = self.getTimeMillis() + tickets.getExpectedMillis(broker);
+      if (nextHop == null) {
+        tickets.sendOffer(
+            broker, target, PathSelector.needsRelay(own, route.member()), purpose, this);
+      } else {
+        tickets.sendOffer(broker, nextHop, own.isSymmetric(), Offer.Purpose.TRANSIT, this);
+      }
+    }
+
+    @Override
+    public void onConnected(Session session) {
+      if (session.getRole() == Session.Role.LINK) {
+        attempts.remove(target);
+        failureCounts.remove(target);
+        roundStartMillis = self.getTimeMillis();
+        callback.onLinked(session);
+      } else if (isSuperseded() || !sendNextOffer()) {
+        onFailed(null);
+      }
+    }
+
+    @Override
+    public void onFailed(@Nullable Refusal refusal) {
+      attempts.remove(target);
+      if (refusal != null) {
+        (refusal.reason() == Refusal.Reason.FULL ? fullMembers : avoidedMembers)
+            .add(target, Math.max(Refusal.MIN_RETRY_MILLIS, refusal.retryAfterMillis()));
+      } else if (!isSuperseded()) {
+        if (failureCounts.size() >= MAX_AVOIDED_COUNT) {
+          failureCounts.clear();
+        }
+        int failureCount = failureCounts.merge(target, 1, Integer::sum);
+        avoidMember(target, BACKOFF.getDelayMillis(failureCount, self.getRandom()));
+        nextRoundMillis = self.getTimeMillis() + BACKOFF.initialMillis();
+      }
+      callback.onFailed(refusal);
+    }
+
+    private boolean isSuperseded() {
+      return sessions.isLinked(target) || tickets.isLinkPending(target);
+    }
+  }
+}
