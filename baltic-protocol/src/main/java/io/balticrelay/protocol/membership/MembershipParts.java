@@ -97,6 +97,9 @@ final class MembershipParts {
       maintenance.requestMaintenance();
     }
     heartbeats.triggerHeartbeat();
+    self.getPorts()
+        .scheduler()
+        .schedule(0, () -> linkEvents.getNeighborListener().onRootChanged(scope));
   }
 
   private @Nullable Refusal checkOffer(Offer offer) {

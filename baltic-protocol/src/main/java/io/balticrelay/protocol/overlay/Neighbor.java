@@ -2,6 +2,7 @@ package io.balticrelay.protocol.overlay;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 
@@ -21,6 +22,18 @@ public interface Neighbor {
   int getRoundTripMillis();
 
   boolean isRelayed();
+
+  default PathStatistics getPathStatistics() {
+    return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0);
+  }
+
+  /**
+   * Returns false while enough is queued to keep the path busy; {@link Listener#onWritable}
+   * follows.
+   */
+  default boolean isWritable() {
+    return true;
+  }
 
   /** Returns whether the peer has missed heartbeats, or says that its access link is overloaded. */
   boolean isCongested();
@@ -69,6 +82,9 @@ public interface Neighbor {
 
     /** Reports that {@link Overlay#getResumeCount} has risen. */
     default void onResumed() {}
+
+    /** Reports that {@link Neighbor#isWritable} has become true. */
+    default void onWritable(Neighbor neighbor) {}
 
     /** Reports a new revocation, after the link to {@code member} has gone down. */
     default void onMemberRevoked(MemberId member) {}

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.overlay;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.UplinkStatus;
 import java.util.Collection;
 
 /** What messaging needs from the membership. */
@@ -82,5 +83,9 @@ public interface Overlay {
    */
   default MemberId getRoot(ChannelId channel) {
     return getDescriptor().id();
+  }
+
+  default UplinkStatus getUplinkStatus() {
+    return UplinkStatus.IDLE;
   }
 }
