@@ -217,7 +217,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
         sessions.getAll().stream().anyMatch(this::lacksDirectPath),
         NetworkProblem.Cause.NO_DIRECT_PATH,
         problems);
-    addProblemIf(nat.isIdentityDuplicated(), NetworkProblem.Cause.DUPLICATE_IDENTITY, problems);
+
     String inviteFailure = invites.getLastFailure();
     if (inviteFailure != null) {
       problems.add(

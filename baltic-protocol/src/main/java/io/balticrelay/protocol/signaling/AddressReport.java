@@ -12,21 +12,14 @@ import org.jspecify.annotations.Nullable;
  * Tells a peer how the sender sees it. Sent on each new connection, and when its path changes.
  *
  * @param observedAddress the source of the receiver's packets; null unless the path is direct UDP
- * @param processNonce a random number that lasts as long as the sender's process
- * @param isIdentityDuplicated whether two processes take turns to connect as the receiver
  */
-public record AddressReport(
-    @Nullable InetSocketAddress observedAddress, int processNonce, boolean isIdentityDuplicated)
-    implements ControlFrame {
+public record AddressReport(@Nullable InetSocketAddress observedAddress) implements ControlFrame {
   public static final int TYPE = 8;
 
   static AddressReport readFrom(WireReader reader) {
     SignalingSchema.AddressReport proto = reader.readProto(SignalingSchema.AddressReport.parser());
     List<InetSocketAddress> observed = ProtoFields.decodeAddresses(proto.getObservedAddress(), 1);
-    return new AddressReport(
-        observed.isEmpty() ? null : observed.get(0),
-        proto.getProcessNonce(),
-        proto.getIsIdentityDuplicated());
+    return new AddressReport(observed.isEmpty() ? null : observed.get(0));
   }
 
   @Override
@@ -41,8 +34,6 @@ public record AddressReport(
             .setObservedAddress(
                 ProtoFields.encodeAddresses(
                     observedAddress == null ? List.of() : List.of(observedAddress)))
-            .setProcessNonce(processNonce)
-            .setIsIdentityDuplicated(isIdentityDuplicated)
             .build());
   }
 }

@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
@@ -24,33 +23,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges {@link AddressReport}s with all peers, and infers from them this member's mapped
- * addresses, its NAT type, whether UDP is blocked, and whether another device has its identity.
+ * addresses, its NAT type, and whether UDP is blocked.
  */
 public final class NatDiscovery implements SessionTable.Listener {
-  private static final int MAX_PROCESS_COUNT = 256;
-
-  /** How long a peer's processes are remembered, and a duplicate identity is reported. */
-  private static final int PROCESS_MEMORY_MILLIS = 300_000;
 
   /** The reports of one session, in both directions. */
   private static final class Reports {
     @Nullable InetSocketAddress sentAddress;
     @Nullable InetSocketAddress receivedAddress;
-    boolean hasReceived;
   }
-
-  private record PeerProcess(MemberId peer, int nonce) {}
 
   private final LocalMember self;
   private final StateFile file;
-  private final int processNonce;
+
   private final Map<Session, Reports> reportsBySession = new LinkedHashMap<>();
 
   /** At most one for each address family, the latest first. */
   private final List<InetSocketAddress> mappedAddresses = new ArrayList<>();
 
-  private final Map<MemberId, Integer> processNoncesByPeer = new LinkedHashMap<>();
-  private final ExpiringSet<PeerProcess> replacedProcesses;
   private final Runnable changeListener;
   private boolean isSymmetric;
 
@@ -58,7 +48,6 @@ public final class NatDiscovery implements SessionTable.Listener {
   private boolean isConfirmed;
 
   private boolean isUdpBlocked;
-  private long duplicatedUntilMillis;
 
   /** Creates a discovery that runs {@code changeListener} when the NAT type may have changed. */
   public NatDiscovery(
@@ -71,8 +60,7 @@ public final class NatDiscovery implements SessionTable.Listener {
     file = new StateFile(self.getPorts().store(), "nat");
     // The last network is the best estimate for this one.
     isSymmetric = Objects.equals(file.readState(WireReader::readBoolean), true);
-    processNonce = self.getRandom().nextInt();
-    replacedProcesses = new ExpiringSet<>(self.getPorts().scheduler(), MAX_PROCESS_COUNT);
+
     sessions.addListener(this);
     dispatcher.registerHandler(AddressReport.class, this::onAddressReport);
   }
@@ -91,10 +79,6 @@ public final class NatDiscovery implements SessionTable.Listener {
   /** Returns whether all the latest connections beyond the LAN have used TCP. */
   public boolean isUdpBlocked() {
     return isUdpBlocked;
-  }
-
-  public boolean isIdentityDuplicated() {
-    return self.getTimeMillis() < duplicatedUntilMillis;
   }
 
   public List<InetSocketAddress> getMappedAddresses() {
@@ -129,7 +113,7 @@ public final class NatDiscovery implements SessionTable.Listener {
     reportsBySession.forEach(
         (session, reports) -> {
           if (!Objects.equals(reports.sentAddress, getUdpAddress(session))) {
-            sendReport(session, reports, false);
+            sendReport(session, reports);
           }
         });
     inferNatType();
@@ -139,7 +123,7 @@ public final class NatDiscovery implements SessionTable.Listener {
   public void onSessionOpened(Session session) {
     Reports reports = new Reports();
     reportsBySession.put(session, reports);
-    sendReport(session, reports, false);
+    sendReport(session, reports);
   }
 
   @Override
@@ -147,20 +131,14 @@ public final class NatDiscovery implements SessionTable.Listener {
     reportsBySession.remove(session);
   }
 
-  private void sendReport(Session session, Reports reports, boolean isIdentityDuplicated) {
+  private void sendReport(Session session, Reports reports) {
     reports.sentAddress = getUdpAddress(session);
-    session.sendFrame(new AddressReport(reports.sentAddress, processNonce, isIdentityDuplicated));
+    session.sendFrame(new AddressReport(reports.sentAddress));
   }
 
   private void onAddressReport(Session session, AddressReport report) {
     Reports reports = Objects.requireNonNull(reportsBySession.get(session));
-    if (!reports.hasReceived && recordProcess(session.getPeer(), report.processNonce())) {
-      sendReport(session, reports, true);
-    }
-    reports.hasReceived = true;
-    if (report.isIdentityDuplicated()) {
-      duplicatedUntilMillis = self.getTimeMillis() + PROCESS_MEMORY_MILLIS;
-    }
+
     InetSocketAddress address = report.observedAddress();
     // A peer on the LAN sees nothing of the NAT.
     boolean isInside =
@@ -174,23 +152,6 @@ public final class NatDiscovery implements SessionTable.Listener {
     }
     inferNatType();
     changeListener.run();
-  }
-
-  /**
-   * Records the process behind a new connection of {@code peer}. Returns whether another process
-   * had replaced it: a restarted process never returns, so both are running.
-   */
-  private boolean recordProcess(MemberId peer, int nonce) {
-    Integer previous = processNoncesByPeer.remove(peer);
-    processNoncesByPeer.put(peer, nonce);
-    if (processNoncesByPeer.size() > MAX_PROCESS_COUNT) {
-      processNoncesByPeer.remove(processNoncesByPeer.keySet().iterator().next());
-    }
-    if (previous == null || previous == nonce) {
-      return false;
-    }
-    replacedProcesses.add(new PeerProcess(peer, previous), PROCESS_MEMORY_MILLIS);
-    return replacedProcesses.contains(new PeerProcess(peer, nonce));
   }
 
   private void inferNatType() {
