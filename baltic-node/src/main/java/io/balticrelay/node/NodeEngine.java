@@ -110,7 +110,8 @@ final class NodeEngine {
 
     Authenticator authenticator =
         new DeviceAuthenticator(identity, scheduler, runtime.getCryptoExecutor());
-    Ports ports = new Ports(scheduler, transport, store, authenticator, random);
+    Ports ports =
+        new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
     EventDispatcher events =
         new EventDispatcher(settings.listeners, followedChannels, this::getPosts);
     protocol =

@@ -21,6 +21,7 @@ public final class Channel {
   private final List<ChannelPeer> peers = new ArrayList<>();
   private Role role;
   private SyncState syncState = SyncState.UNKNOWN;
+  private FetchPriority priority = FetchPriority.NORMAL;
   private boolean isOwnFeedIncomplete;
   private boolean isOverQuota;
   private long writeRetryMillis;
@@ -66,6 +67,14 @@ public final class Channel {
 
   public void setRole(Role role) {
     this.role = role;
+  }
+
+  public FetchPriority getPriority() {
+    return priority;
+  }
+
+  public void setPriority(FetchPriority priority) {
+    this.priority = priority;
   }
 
   public SyncState getSyncState() {

@@ -20,6 +20,9 @@ public enum Counter {
   FETCHED_MESSAGES,
   STORED_MESSAGES,
   SERVED_BYTES,
+  COMPRESSION_SAVED_BYTES,
+  /** Announced heads that no longer count as missing, because their peer has failed to deliver. */
+  OFFERS_EXPIRED,
   FORGED_RANGES,
   STORE_FAILURES,
   /** Times that the log was found to lack own messages, for which new posts then wait. */

@@ -19,5 +19,7 @@ public final class FrameTypes {
   public static final int APPLICATION_DIGEST = 78;
   public static final int PROBE = 79;
 
+  public static final int PREVIEW_REQUEST = 96;
+
   private FrameTypes() {}
 }

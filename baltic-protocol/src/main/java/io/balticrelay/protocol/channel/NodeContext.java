@@ -6,12 +6,14 @@ import io.balticrelay.protocol.overlay.Overlay;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /** What all channels of one device share: ports, links and counters. */
@@ -44,6 +46,14 @@ public final class NodeContext {
 
   public Authenticator getAuthenticator() {
     return ports.authenticator();
+  }
+
+  public RangeCompressor getCompressor() {
+    return ports.compressor();
+  }
+
+  public Random getRandom() {
+    return ports.random();
   }
 
   public MemberId getSelf() {

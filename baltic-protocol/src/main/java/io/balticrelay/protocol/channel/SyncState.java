@@ -7,8 +7,5 @@ public enum SyncState {
   /** Verified signatures show that the log lacks messages. */
   BEHIND,
   /** A comparison has finished, and the log has synced every head that it revealed. */
-  CURRENT;
-
-  /** The former name of {@link #CURRENT}. */
-  public static final SyncState CAUGHT_UP = CURRENT;
+  CURRENT
 }

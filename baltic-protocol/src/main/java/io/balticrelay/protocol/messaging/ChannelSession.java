@@ -21,6 +21,11 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.reconciliation.ChannelCatchUp;
+import io.balticrelay.protocol.reconciliation.IncomingRange;
+import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
+import io.balticrelay.protocol.reconciliation.RequestFrame;
+import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import io.balticrelay.protocol.replication.Handover;
 import io.balticrelay.protocol.replication.HoldAckFrame;
 import io.balticrelay.protocol.replication.HoldFrame;
@@ -29,17 +34,10 @@ import io.balticrelay.protocol.replication.ProbeFrame;
 import io.balticrelay.protocol.replication.Publisher;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.replication.Recruiter;
-import io.balticrelay.protocol.sync.CatchUpTracker;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.sync.DigestExchange;
 import io.balticrelay.protocol.sync.DigestFrame;
-import io.balticrelay.protocol.sync.Downloader;
 import io.balticrelay.protocol.sync.HeadsFrame;
-import io.balticrelay.protocol.sync.IncomingRange;
-import io.balticrelay.protocol.sync.MissingFeeds;
-import io.balticrelay.protocol.sync.RangeReceiver;
-import io.balticrelay.protocol.sync.RequestFrame;
-import io.balticrelay.protocol.sync.ResponseFrame;
 import io.balticrelay.protocol.sync.SummaryFrame;
 import io.balticrelay.protocol.sync.VectorExchange;
 import java.util.ArrayList;
@@ -47,16 +45,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the broadcast, catch-up and replication of one carried channel. */
-final class ChannelSession implements Publisher.Host {
+final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
   private final Channel channel;
   private final NodeContext context;
   private final SharedServices shared;
   private final TreePolicy tree;
   private final Broadcaster broadcaster;
-  private final MissingFeeds missingFeeds;
+  private final ChannelCatchUp catchUp;
   private final VectorExchange vectorExchange;
-  private final RangeReceiver receiver;
-  private final CatchUpTracker tracker;
   private final Publisher publisher;
   private final Recruiter recruiter;
   private final Handover handover;
@@ -71,22 +67,21 @@ final class ChannelSession implements Publisher.Host {
     this.shared = shared;
     tree = shared.treeMode().createPolicy(channel, shared.childBudget());
     broadcaster = new Broadcaster(channel, tree, shared.announcementRequest());
-    missingFeeds = new MissingFeeds(channel, shared.downloader());
-    vectorExchange = new VectorExchange(channel, missingFeeds);
-    receiver = new RangeReceiver(channel, missingFeeds, shared.downloader(), this::onAppended);
-    tracker = new CatchUpTracker(channel, missingFeeds, this::onSyncStateChanged);
+    catchUp = new ChannelCatchUp(channel, shared.fetchScheduler(), this);
+    vectorExchange = new VectorExchange(channel, catchUp);
     publisher = new Publisher(channel, this);
 
     recruiter = new Recruiter(channel, publisher, shared.recruitBudget());
     handover = new Handover(channel, publisher, shared.carriedChannels());
     holdResponder = new HoldResponder(channel, shared.carriedChannels(), handover::isRunning);
-    shared
-        .downloader()
-        .addDownload(new Downloader.Download(channel, missingFeeds, receiver, this::onProgress));
   }
 
   Channel getChannel() {
     return channel;
+  }
+
+  ChannelCatchUp getCatchUp() {
+    return catchUp;
   }
 
   void addPost(Post post, MessageStore.SyncCallback onStored) {
@@ -113,21 +108,21 @@ final class ChannelSession implements Publisher.Host {
   }
 
   Messaging.ChannelStatus getStatus() {
-    reportCaughtUp();
     List<MemberId> eagerPeers = new ArrayList<>();
     List<MemberId> lazyPeers = new ArrayList<>();
     channel.getPeers().forEach(peer -> (peer.isEager() ? eagerPeers : lazyPeers).add(peer.getId()));
     return new Messaging.ChannelStatus(
         channel.getLog().getMessageCount(),
-        missingFeeds.getMissingCount(),
-        isReportedCaughtUp,
+        catchUp.getMissingCount(),
+        catchUp.getSyncState(),
+        catchUp.getConfirmedAgeMillis(),
         eagerPeers,
         lazyPeers);
   }
 
   /** Returns the announced messages that the channel lacks and will fetch. */
   long getMissingCount() {
-    return channel.isWritable() ? missingFeeds.getMissingCount() : 0;
+    return channel.isWritable() ? catchUp.getMissingCount() : 0;
   }
 
   /** Opens the channel on {@code link}, unless it is open. */
@@ -138,8 +133,8 @@ final class ChannelSession implements Publisher.Host {
       vectorExchange.sendSummary(peer);
       sendStatus(peer);
       tree.onPeerAdded(peer);
-      tracker.onPeerAdded();
       publisher.onPeerAdded(peer);
+      catchUp.onPeerChanged(peer);
       if (digestExchange != null) {
         digestExchange.queryPeer(peer);
       }
@@ -150,20 +145,17 @@ final class ChannelSession implements Publisher.Host {
   void closePeer(Link link) {
     ChannelPeer peer = channel.findPeer(link);
     if (peer != null) {
-      tracker.onPeerRemoved();
       channel.removePeer(peer);
       tree.onPeerRemoved(peer);
       broadcaster.removePeer(peer);
-      shared.downloader().removePeer(peer);
-      missingFeeds.removePeer(peer);
+      catchUp.removePeer(peer);
       vectorExchange.removePeer(peer);
       publisher.removePeer(peer);
       handover.removePeer(peer);
       holdResponder.removePeer(peer);
     }
     if (channel.getPeers().isEmpty() && (peer != null || context.getLinks().isEmpty())) {
-      tracker.resetState();
-      publisher.sequencePosts();
+      catchUp.restartComparisons();
     }
   }
 
@@ -173,7 +165,7 @@ final class ChannelSession implements Publisher.Host {
       peer.sendFrame(new LeaveFrame(channel.getId()));
       closePeer(peer.getLink());
     }
-    shared.downloader().removeDownload(channel);
+    catchUp.close();
   }
 
   void onFrame(Link link, ChannelFrame frame) {
@@ -189,10 +181,13 @@ final class ChannelSession implements Publisher.Host {
       case FrameTypes.SUMMARY -> vectorExchange.onSummary(peer, (SummaryFrame) frame);
       case FrameTypes.HEADS -> {
         vectorExchange.onHeads(peer, (HeadsFrame) frame);
-        onProgress();
+        catchUp.onPeerChanged(peer);
       }
-      case FrameTypes.REQUEST -> shared.uploader().onRequest(channel, link, (RequestFrame) frame);
-      case FrameTypes.RESPONSE -> shared.downloader().onResponse(peer, (ResponseFrame) frame);
+      case FrameTypes.REQUEST ->
+          shared.rangeServer().onRequest(channel, peer, (RequestFrame) frame);
+      case FrameTypes.PREVIEW_REQUEST ->
+          shared.rangeServer().onPreviewRequest(channel, peer, (PreviewRequestFrame) frame);
+      case FrameTypes.RESPONSE -> catchUp.onResponse(peer, (ResponseFrame) frame);
       case FrameTypes.ROUTE -> tree.onRoute(peer, (RouteFrame) frame);
       case FrameTypes.GRAFT -> {
         tree.onGraft(peer);
@@ -228,12 +223,12 @@ final class ChannelSession implements Publisher.Host {
     boolean isDuplicate = channel.getLog().contains(end);
     context.incrementCounter(Counter.GOSSIP_RECEIVED);
     tree.onGossip(peer, gossip, isDuplicate);
-    missingFeeds.recordPush(end);
+    catchUp.recordPush(end);
     if (isDuplicate) {
       context.incrementCounter(Counter.GOSSIP_DUPLICATES);
       broadcaster.cancelAnnouncement(peer, end);
     } else {
-      receiver.receivePush(peer, gossip.range(), end, gossip.hopCount());
+      catchUp.receivePush(peer, gossip.range(), end, gossip.hopCount());
     }
   }
 
@@ -242,43 +237,44 @@ final class ChannelSession implements Publisher.Host {
       broadcaster.cancelAnnouncement(peer, head);
     }
     tree.onIHave(peer, announcement);
-    missingFeeds.addOffers(peer, announcement.heads(), false);
+    catchUp.addOffers(peer, announcement.heads(), false);
   }
 
   private void onStatus(ChannelPeer peer, StatusFrame status) {
     peer.setStatus(status);
-    if (!receiver.isVerifyingPushes()) {
+    if (!catchUp.isVerifyingPushes()) {
       vectorExchange.checkStatus(peer, status);
     }
-    onProgress();
+    catchUp.onPeerChanged(peer);
   }
 
   private void onHold(ChannelPeer peer, HoldFrame hold) {
     List<FeedPosition> missing = holdResponder.onHold(peer, hold);
-    if (!missing.isEmpty() && !receiver.isVerifyingPushes()) {
-      missingFeeds.addUrgentOffer(peer, missing.get(missing.size() - 1));
+    if (!missing.isEmpty() && !catchUp.isVerifyingPushes()) {
+      catchUp.addUrgentOffer(peer, missing.get(missing.size() - 1));
     }
   }
 
-  private void onAppended(VerifiedRange range, IncomingRange incoming) {
+  @Override
+  public void onAppended(IncomingRange incoming) {
+    VerifiedRange range = incoming.verified();
     FeedPosition end = range.getEnd();
-    ChannelPeer sender = incoming.getSender();
-    boolean isLive = incoming.getOrigin() != IncomingRange.Origin.CATCH_UP;
+    ChannelPeer sender = incoming.sender();
     broadcaster.spreadRange(
         range,
-        incoming.getHopCount(),
-        isLive,
-        peer -> peer == sender || missingFeeds.isOfferedBy(peer, end),
+        incoming.hopCount(),
+        incoming.isLive(),
+        peer -> peer == sender || catchUp.isOfferedBy(peer, end),
         tree::isPushTarget);
     holdResponder.onAppended(end);
-    if (incoming.getOrigin() == IncomingRange.Origin.REPAIR && sender.isOpen()) {
+    if (incoming.origin() == IncomingRange.Origin.REPAIR && sender.isOpen()) {
       tree.onRepaired(sender);
     }
   }
 
   @Override
   public long getMissingOwnSequence() {
-    return missingFeeds.getOfferedSequence(context.getSelf());
+    return catchUp.getOfferedSequence(context.getSelf());
   }
 
   @Override
@@ -296,15 +292,26 @@ final class ChannelSession implements Publisher.Host {
     shared.listener().onSaved(channel.getId(), postId, holders);
   }
 
-  private void onProgress() {
-    tracker.updateState();
+  @Override
+  public void startComparison(ChannelPeer peer) {
+    vectorExchange.sendSummary(peer);
+  }
+
+  @Override
+  public void onPreviewChanged() {
+    shared.listener().onPreviewChanged(channel.getId());
+  }
+
+  @Override
+  public void onProgress() {
     reportCaughtUp();
     publisher.sequencePosts();
   }
 
-  private void onSyncStateChanged(SyncState previous) {
+  @Override
+  public void onSyncStateChanged(SyncState previous) {
     channel.getPeers().forEach(this::sendStatus);
-    if (channel.isCaughtUp() || previous == SyncState.CAUGHT_UP) {
+    if (channel.isCaughtUp() || previous == SyncState.CURRENT) {
       tree.updateTree();
     }
     reportCaughtUp();
@@ -312,7 +319,7 @@ final class ChannelSession implements Publisher.Host {
 
   /** Tells a follower's application of a change, so that its events agree with the status. */
   private void reportCaughtUp() {
-    if (isReportedCaughtUp != tracker.isCaughtUpForApplication()) {
+    if (isReportedCaughtUp != (catchUp.getSyncState() == SyncState.CURRENT)) {
       isReportedCaughtUp = !isReportedCaughtUp;
       if (channel.getRole() == Channel.Role.FOLLOWER) {
         shared.listener().onCaughtUpChanged(channel.getId(), isReportedCaughtUp);
@@ -325,13 +332,8 @@ final class ChannelSession implements Publisher.Host {
   }
 
   void onLogDamaged() {
-    missingFeeds.refreshAllFeeds();
     publisher.onLogDamaged();
-    for (ChannelPeer peer : channel.getPeers()) {
-      peer.setCompared(false);
-      vectorExchange.sendSummary(peer);
-    }
-    tracker.resetState();
+    catchUp.restartComparisons();
   }
 
   void flushAnnouncements() {
@@ -340,10 +342,8 @@ final class ChannelSession implements Publisher.Host {
 
   /** Runs the tasks of each second. Returns true if the channel need no longer be carried. */
   boolean runMaintenance() {
-    onProgress();
-    tracker.checkLag();
+    catchUp.runMaintenance();
     tree.updateTree();
-    tracker.requestSources();
     recruiter.recruitCarriers();
     return handover.advanceHandover();
   }

@@ -86,7 +86,8 @@ public interface Messaging {
    * A channel's progress and tree.
    *
    * @param missingCount the messages that neighbors have announced and the log lacks
-   * @param confirmedAgeMillis the age of the last comparison, or -1 if this process has had none
+   * @param confirmedAgeMillis the age of the last comparison, or -1 if none has finished since a
+   *     start or resume
    */
   record ChannelStatus(
       long messageCount,
@@ -95,20 +96,6 @@ public interface Messaging {
       long confirmedAgeMillis,
       List<MemberId> eagerPeers,
       List<MemberId> lazyPeers) {
-    ChannelStatus(
-        long messageCount,
-        long missingCount,
-        boolean isCaughtUp,
-        List<MemberId> eagerPeers,
-        List<MemberId> lazyPeers) {
-      this(
-          messageCount,
-          missingCount,
-          isCaughtUp ? SyncState.CURRENT : SyncState.UNKNOWN,
-          -1,
-          eagerPeers,
-          lazyPeers);
-    }
 
     public boolean isCaughtUp() {
       return syncState == SyncState.CURRENT;

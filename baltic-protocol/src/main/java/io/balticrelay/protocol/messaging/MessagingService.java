@@ -10,6 +10,7 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.LeaveFrame;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
@@ -21,14 +22,14 @@ import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.reconciliation.FetchScheduler;
+import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.replication.CarriedChannels;
 import io.balticrelay.protocol.replication.ProbeFrame;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.replication.Recruiter;
 import io.balticrelay.protocol.sync.Digest;
-import io.balticrelay.protocol.sync.Downloader;
 import io.balticrelay.protocol.sync.SummaryFrame;
-import io.balticrelay.protocol.sync.Uploader;
 import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -67,8 +68,8 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     shared =
         new SharedServices(
             treeMode,
-            new Downloader(context),
-            new Uploader(context),
+            new FetchScheduler(context),
+            new RangeServer(context),
             new ChildBudget(context),
             new CarriedChannels(context),
             Recruiter.createBudget(),
@@ -108,6 +109,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     if (session != null && session.getChannel().getRole() == Channel.Role.FOLLOWER) {
       shared.carriedChannels().changeRole(session.getChannel(), Channel.Role.FORMER_FOLLOWER);
       session.setDigest(null);
+      session.getCatchUp().setPriority(FetchPriority.NORMAL);
     }
   }
 
@@ -146,23 +148,30 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   public ChannelStatus getChannelStatus(ChannelId channel) {
     ChannelSession session = sessions.get(channel);
     return session == null
-        ? new ChannelStatus(0, 0, false, List.of(), List.of())
+        ? new ChannelStatus(0, 0, SyncState.UNKNOWN, -1, List.of(), List.of())
         : session.getStatus();
   }
 
   @Override
-  public void setPriority(ChannelId channel, FetchPriority priority) {}
-
-  @Override
-  public void setMetered(boolean isMetered) {}
-
-  @Override
-  public List<VerifiedRange> getPreview(ChannelId channel) {
-    return List.of();
+  public void setPriority(ChannelId channel, FetchPriority priority) {
+    getFollowedSession(channel).getCatchUp().setPriority(priority);
   }
 
   @Override
-  public void forgetBacklog(ChannelId channel) {}
+  public void setMetered(boolean isMetered) {
+    shared.rangeServer().setMetered(isMetered);
+  }
+
+  @Override
+  public List<VerifiedRange> getPreview(ChannelId channel) {
+    ChannelSession session = sessions.get(channel);
+    return session == null ? List.of() : session.getCatchUp().getPreview();
+  }
+
+  @Override
+  public void forgetBacklog(ChannelId channel) {
+    getFollowedSession(channel).getCatchUp().forgetBacklog();
+  }
 
   @Override
   public Map<String, Long> getCounters() {
@@ -190,8 +199,8 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     Link link = context.removeLink(neighbor);
     if (link != null) {
       sessions.values().forEach(session -> session.closePeer(link));
-      shared.downloader().removeLink(link);
-      shared.uploader().removeLink(link);
+      shared.fetchScheduler().removeLink(link);
+      shared.rangeServer().removeLink(link);
     }
   }
 
@@ -301,6 +310,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
       context.getOverlay().reportCongestion();
     }
     shared.childBudget().updateLimit();
+    shared.fetchScheduler().runMaintenance();
     shared.carriedChannels().enforceQuota();
     for (ChannelSession session : new ArrayList<>(sessions.values())) {
       if (session.runMaintenance()) {
@@ -313,6 +323,11 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     }
     checkRetiredChannel();
     shared.carriedChannels().writeState();
+  }
+
+  @Override
+  public void onResumed() {
+    sessions.values().forEach(session -> session.getCatchUp().restartComparisons());
   }
 
   @Override

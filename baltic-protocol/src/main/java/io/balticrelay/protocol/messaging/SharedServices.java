@@ -3,9 +3,9 @@ package io.balticrelay.protocol.messaging;
 import io.balticrelay.protocol.broadcast.ChildBudget;
 import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.link.RateLimiter;
+import io.balticrelay.protocol.reconciliation.FetchScheduler;
+import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.replication.CarriedChannels;
-import io.balticrelay.protocol.sync.Downloader;
-import io.balticrelay.protocol.sync.Uploader;
 
 /**
  * The parts of the data plane that span a device's channels.
@@ -14,8 +14,8 @@ import io.balticrelay.protocol.sync.Uploader;
  */
 record SharedServices(
     TreeMode treeMode,
-    Downloader downloader,
-    Uploader uploader,
+    FetchScheduler fetchScheduler,
+    RangeServer rangeServer,
     ChildBudget childBudget,
     CarriedChannels carriedChannels,
     RateLimiter recruitBudget,

@@ -12,4 +12,15 @@ public record Ports(
     Transport transport,
     MessageStore store,
     Authenticator authenticator,
-    Random random) {}
+    Random random,
+    RangeCompressor compressor) {
+  /** Creates ports without compression. */
+  public Ports(
+      Scheduler scheduler,
+      Transport transport,
+      MessageStore store,
+      Authenticator authenticator,
+      Random random) {
+    this(scheduler, transport, store, authenticator, random, RangeCompressor.NONE);
+  }
+}

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.channel.Positions;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.reconciliation.ChannelCatchUp;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -32,11 +33,11 @@ public final class VectorExchange {
   private static final int MAX_SCAN_COUNT = 512;
 
   private final Channel channel;
-  private final MissingFeeds missingFeeds;
+  private final ChannelCatchUp missingFeeds;
   private final Map<ChannelPeer, Long> openSinceMillis = new HashMap<>();
   private final Map<ChannelPeer, Integer> scanCounts = new HashMap<>();
 
-  public VectorExchange(Channel channel, MissingFeeds missingFeeds) {
+  public VectorExchange(Channel channel, ChannelCatchUp missingFeeds) {
     this.channel = channel;
     this.missingFeeds = missingFeeds;
   }

@@ -22,6 +22,7 @@ final class FakeDevice implements Overlay {
   final List<FakeLink> links = new ArrayList<>();
   final List<String> rejections = new ArrayList<>();
   final List<RuntimeException> digestFailures = new ArrayList<>();
+  long resumeCount;
   FakeStore store;
   MessagingService service;
 
@@ -142,6 +143,11 @@ final class FakeDevice implements Overlay {
   @Override
   public boolean isSettled(ChannelId channel) {
     return !links.isEmpty();
+  }
+
+  @Override
+  public long getResumeCount() {
+    return resumeCount;
   }
 
   @Override

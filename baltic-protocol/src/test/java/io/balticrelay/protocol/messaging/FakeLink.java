@@ -21,6 +21,7 @@ final class FakeLink implements Neighbor {
   FakeLink reverse;
   boolean isOpen = true;
   boolean isRelayed;
+  boolean isOnLan;
 
   /** Replaces each frame before it is sent; null drops it. */
   UnaryOperator<Frame> filter = frame -> frame;
@@ -87,6 +88,11 @@ final class FakeLink implements Neighbor {
   @Override
   public boolean isDormant() {
     return false;
+  }
+
+  @Override
+  public boolean isOnLan() {
+    return isOnLan;
   }
 
   @Override

@@ -1,7 +1,6 @@
-package io.balticrelay.protocol.sync;
+package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 
@@ -11,9 +10,7 @@ public record FeedSpan(FeedPosition head, long firstSequence, long lastSequence)
     FeedPosition head = FeedPosition.readFrom(reader);
     long lastSequence = head.sequence() - reader.readVarint();
     long firstSequence = lastSequence - reader.readVarint();
-    if (firstSequence < 1) {
-      throw new MalformedDataException("firstSequence must be positive, got " + firstSequence);
-    }
+    WireReader.requireRange("firstSequence", firstSequence, 1, lastSequence);
     return new FeedSpan(head, firstSequence, lastSequence);
   }
 

@@ -1,0 +1,318 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.RangeCompressor;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Brings one channel's log up to date with the heads that its peers announce. */
+public final class ChannelCatchUp {
+  /** A backlog that outlasts this many ticks gets a preview and persistent evidence. */
+  private static final int EVIDENCE_TICK_COUNT = 1;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final FetchScheduler scheduler;
+  private final Listener listener;
+  private final PushTimeout pushTimeout;
+  private final MissingFeeds missingFeeds;
+  private final RangeVerifier verifier;
+  private final Download download;
+  private final BacklogEvidence evidence;
+  private final PreviewFetcher preview;
+  private final CatchUpState state;
+  private int backlogTickCount;
+
+  /** The other parts of the channel. */
+  public interface Listener {
+    /** Reports a new range, while the peers' offers of it are still recorded. */
+    void onAppended(IncomingRange incoming);
+
+    /** Reports that the missing messages or {@link #getSyncState} may have changed. */
+    void onProgress();
+
+    /** Reports a change of {@link Channel#getSyncState}. */
+    void onSyncStateChanged(SyncState previous);
+
+    void onPreviewChanged();
+
+    /** Begins a new comparison, and discards one that is under way. */
+    void startComparison(ChannelPeer peer);
+
+    /** Reports that {@code peer} has pruned the messages that lead to {@code head}. */
+    default void onPruned(ChannelPeer peer, FeedPosition head) {}
+
+    /** Returns whether announced heads have yet to be passed to {@link #addOffers}. */
+    default boolean hasWithheldOffers() {
+      return false;
+    }
+  }
+
+  public ChannelCatchUp(Channel channel, FetchScheduler scheduler, Listener listener) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.scheduler = scheduler;
+    this.listener = listener;
+    pushTimeout = new PushTimeout(channel);
+    missingFeeds =
+        new MissingFeeds(channel, scheduler.getMemory(), pushTimeout, scheduler::scheduleRequests);
+    verifier = new RangeVerifier(channel, missingFeeds, this::onAppended, this::onDetached);
+    download =
+        new Download(
+            channel, missingFeeds, verifier, pushTimeout, this::updateState, listener::onPruned);
+    evidence = new BacklogEvidence(channel, missingFeeds);
+    preview = new PreviewFetcher(download, scheduler);
+    state =
+        new CatchUpState(
+            channel, missingFeeds, evidence, listener::hasWithheldOffers, this::onSyncStateChanged);
+    scheduler.addDownload(download);
+    if (!evidence.hasMissingPosition()) {
+      preview.recordCompleteLog();
+    }
+  }
+
+  /** Returns the state that the application sees. It reads the clocks, and changes nothing. */
+  public SyncState getSyncState() {
+    return state.getReportedState();
+  }
+
+  /** Returns the age of the last comparison, or -1 if none has finished since a start or resume. */
+  public long getConfirmedAgeMillis() {
+    return state.getConfirmedAgeMillis();
+  }
+
+  public long getMissingCount() {
+    return missingFeeds.getMissingCount();
+  }
+
+  public List<VerifiedRange> getPreview() {
+    return preview.getRanges();
+  }
+
+  /** Returns the highest missing sequence number of {@code author} in an unexpired offer, or 0. */
+  public long getOfferedSequence(MemberId author) {
+    MissingFeed feed = missingFeeds.findFeed(author);
+    return feed == null ? 0 : feed.getOfferedSequence();
+  }
+
+  /** Returns whether {@code peer} is known to have messages that the log lacks. */
+  public boolean hasOffers(ChannelPeer peer) {
+    return peer.isOpen()
+        && (missingFeeds.getAnnouncer(peer).offerCount > 0
+            || missingFeeds.getAnnouncer(peer).isComparisonVoid());
+  }
+
+  /** Returns whether {@code peer} offers the sequence number of {@code position} or a later one. */
+  public boolean isOfferedBy(ChannelPeer peer, FeedPosition position) {
+    return isOffered(position, other -> other == peer);
+  }
+
+  private boolean isOffered(FeedPosition position, Predicate<ChannelPeer> condition) {
+    MissingFeed feed = missingFeeds.findFeed(position.author());
+    if (feed != null) {
+      for (MissingFeed.Offer offer : feed.offers) {
+        if (offer.head.sequence() >= position.sequence() && condition.test(offer.peer)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  public boolean isVerifyingPushes() {
+    return verifier.isVerifyingPushes();
+  }
+
+  /**
+   * Records a peer's heads. Outside a comparison, all heads of an author must be adjacent.
+   *
+   * @return false if heads were dropped for lack of memory. {@link Listener#startComparison}
+   *     follows once most of the others are fetched.
+   */
+  public boolean addOffers(ChannelPeer peer, List<FeedPosition> heads, boolean isFromComparison) {
+    boolean isComplete =
+        missingFeeds.addOffers(
+            peer, heads, isFromComparison, pushTimeout.getOfferMillis(peer, isFromComparison));
+    if (channel.isCaughtUp() && !missingFeeds.isEmpty()) {
+      listener.onProgress();
+    }
+    return isComplete;
+  }
+
+  /** Fetches {@code position} ahead of other feeds, because {@code peer} waits for that. */
+  public void addUrgentOffer(ChannelPeer peer, FeedPosition position) {
+    MissingFeed feed = missingFeeds.addPosition(peer, position, pushTimeout.getUrgentMillis());
+    if (feed != null) {
+      feed.isUrgent = true;
+      missingFeeds.updateFeed(feed);
+    }
+  }
+
+  /** Keeps the channel behind until the log has {@code position}, which two members vouch for. */
+  public void addBacklogEvidence(FeedPosition position) {
+    evidence.addPosition(position);
+    state.updateState();
+  }
+
+  public void forgetBacklog() {
+    evidence.clearPositions();
+    evidence.writeState();
+    updateState();
+  }
+
+  public void setPriority(FetchPriority priority) {
+    channel.setPriority(priority);
+    missingFeeds.requeueOffers();
+    updateState();
+  }
+
+  /** Reports an eager push that ends at {@code end}, whether or not it is new. */
+  public void recordPush(FeedPosition end) {
+    pushTimeout.recordPush(end);
+  }
+
+  /** Takes a pushed range that ends, according to its sender, at {@code end}. */
+  public void receivePush(ChannelPeer sender, MessageRange range, FeedPosition end, int hopCount) {
+    verifier.receivePush(sender, range, end, hopCount);
+  }
+
+  public void onResponse(ChannelPeer peer, ResponseFrame frame) {
+    ResponseFrame response;
+    try {
+      response = decompressResponse(frame);
+    } catch (MalformedDataException e) {
+      context.rejectPeer(peer.getLink(), "invalid compressed ranges: " + e.getMessage());
+      return;
+    }
+    if (!preview.onResponse(peer, response)) {
+      scheduler.getTracker().onResponse(peer, response);
+    }
+  }
+
+  private ResponseFrame decompressResponse(ResponseFrame frame) {
+    RangeCompressor.Block block = frame.block();
+    if (block == null) {
+      return frame;
+    }
+    List<MessageRange> ranges = context.getCompressor().decompressRanges(block);
+    return ranges != null
+        ? frame.withRanges(ranges)
+        : ResponseFrame.createRefusal(
+            frame.channel(), frame.requestId(), ResponseFrame.Status.RETRY, 0);
+  }
+
+  /** Reports a new peer, a new status of {@code peer}, or the end of a comparison with it. */
+  public void onPeerChanged(ChannelPeer peer) {
+    if (peer.isCompared()) {
+      state.recordComparison();
+    }
+    updateState();
+  }
+
+  /** Forgets a peer that the channel has closed. */
+  public void removePeer(ChannelPeer peer) {
+    scheduler.getTracker().removePeer(peer);
+    preview.removePeer(peer);
+    if (missingFeeds.removePeer(peer) && channel.getSyncState() != SyncState.CURRENT) {
+      state.recordLostBacklog();
+    }
+  }
+
+  /** Voids all comparisons, after a suspension or the loss of all peers or of messages. */
+  public void restartComparisons() {
+    missingFeeds.refreshAllFeeds();
+    preview.resetPreview();
+    for (ChannelPeer peer : channel.getPeers()) {
+      missingFeeds.getAnnouncer(peer).openedMillis = context.getTimeMillis();
+      restartComparison(peer);
+    }
+    state.resetState();
+    updateState();
+  }
+
+  private void restartComparison(ChannelPeer peer) {
+    peer.setCompared(false);
+    listener.startComparison(peer);
+  }
+
+  /** Ends the catch-up of a channel whose peers have all been removed. */
+  public void close() {
+    scheduler.removeDownload(download);
+  }
+
+  /** Runs the tasks of each second. */
+  public void runMaintenance() {
+    state.checkOverdueFeeds();
+    evidence.writeState();
+    updateState();
+    boolean hasBacklog = download.getDueBytes() > 0 && getSyncState() != SyncState.CURRENT;
+    backlogTickCount = hasBacklog ? backlogTickCount + 1 : 0;
+    if (backlogTickCount > EVIDENCE_TICK_COUNT
+        || (hasBacklog && download.getDueBytes() > Download.SMALL_BACKLOG_BYTES)) {
+      if (channel.getRole() == Channel.Role.FOLLOWER) {
+        preview.requestPreview();
+      }
+      if (!evidence.hasMissingPosition()) {
+        preview.requestEvidence();
+      }
+    }
+  }
+
+  private void updateState() {
+    for (ChannelPeer peer : channel.getPeers()) {
+      if (missingFeeds.getAnnouncer(peer).tryRestartComparison(context.getTimeMillis())) {
+        restartComparison(peer);
+      }
+    }
+    state.updateState();
+    if (channel.getPriority() == FetchPriority.HIGH && !channel.isCaughtUp()) {
+      preview.requestPreview();
+    }
+    listener.onProgress();
+  }
+
+  private void onSyncStateChanged(SyncState previous) {
+    if (channel.isCaughtUp() || previous == SyncState.CURRENT) {
+      preview.resetPreview();
+      preview.recordCompleteLog();
+    }
+    scheduler.requestSources(download);
+    listener.onSyncStateChanged(previous);
+  }
+
+  private void onAppended(IncomingRange incoming) {
+    ChannelPeer sender = incoming.sender();
+    if (incoming.origin() == IncomingRange.Origin.CATCH_UP && sender.isOpen()) {
+      Announcer announcer = missingFeeds.getAnnouncer(sender);
+      announcer.lastDeliveryMillis = context.getTimeMillis();
+      FeedPosition end = incoming.verified().getEnd();
+      if (!sender.getId().equals(end.author())
+          && !isOffered(end, peer -> peer.isCaughtUp() && peer.isCompared())) {
+        announcer.lastExclusiveDeliveryMillis = announcer.lastDeliveryMillis;
+      }
+      state.recordDelivery();
+    }
+    listener.onAppended(incoming);
+  }
+
+  private void onDetached(IncomingRange incoming) {
+    FeedPosition end = incoming.verified().getEnd();
+    if (incoming.origin() == IncomingRange.Origin.PREVIEW
+        && !incoming.sender().getId().equals(end.author())) {
+      addBacklogEvidence(end);
+    }
+    if (!channel.isCaughtUp() && channel.getRole() == Channel.Role.FOLLOWER) {
+      preview.addRange(incoming.verified());
+      listener.onPreviewChanged();
+    }
+  }
+}

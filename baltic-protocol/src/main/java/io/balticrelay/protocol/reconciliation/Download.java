@@ -1,0 +1,107 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.message.FeedPosition;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One channel's side of the {@link FetchScheduler}. */
+final class Download {
+  /** A smaller backlog is fetched first, whatever the priority of the other channels. */
+  static final int SMALL_BACKLOG_BYTES = 256 * 1024;
+
+  private static final int MIN_RETRY_MILLIS = 100;
+  private static final int MAX_RETRY_MILLIS = 2_000;
+
+  final Channel channel;
+  final MissingFeeds missingFeeds;
+  final RangeVerifier verifier;
+  final PushTimeout pushTimeout;
+
+  /** Runs when requests have ended or feeds have become due. */
+  final Runnable onProgress;
+
+  long requestedBytes;
+
+  private final BiConsumer<ChannelPeer, FeedPosition> onPruned;
+
+  Download(
+      Channel channel,
+      MissingFeeds missingFeeds,
+      RangeVerifier verifier,
+      PushTimeout pushTimeout,
+      Runnable onProgress,
+      BiConsumer<ChannelPeer, FeedPosition> onPruned) {
+    this.channel = channel;
+    this.missingFeeds = missingFeeds;
+    this.verifier = verifier;
+    this.pushTimeout = pushTimeout;
+    this.onProgress = onProgress;
+    this.onPruned = onPruned;
+  }
+
+  /** Returns the bytes that are to be fetched now, the requested ones included. */
+  long getDueBytes() {
+    return channel.isWritable() && channel.getPriority() != FetchPriority.PAUSED
+        ? missingFeeds.getDueBytes()
+        : 0;
+  }
+
+  /** Ends a claim whose response is processed. A null {@code status} means that it was not read. */
+  void completeClaim(
+      MissingFeed.Claim claim, ResponseFrame.@Nullable Status status, int retryMillis) {
+    MissingFeed.Offer offer = claim.offer;
+    boolean isExclusive = missingFeeds.releaseClaim(claim);
+    if (status == null
+        || status == ResponseFrame.Status.METERED
+        || !offer.getFeed().offers.contains(offer)) {
+      return;
+    }
+    if (status == ResponseFrame.Status.PRUNED) {
+      missingFeeds.dropOffer(offer);
+      onPruned.accept(offer.peer, offer.head);
+    } else if (status == ResponseFrame.Status.NOT_FOUND || (isExclusive && !advanceSearch(claim))) {
+      missingFeeds.dropOffer(offer);
+      missingFeeds.getAnnouncer(offer.peer).recordRetraction(channel.getContext().getTimeMillis());
+    } else if (claim.attachedSequence > 0 || claim.detachedSequence > 0) {
+      offer.refusedSinceMillis = -1;
+      if (offer.isExpired) {
+        missingFeeds.setStalled(offer.peer, false);
+      }
+    } else if (channel.hasRoom()) {
+      recordRefusal(offer, retryMillis);
+    }
+  }
+
+  private boolean advanceSearch(MissingFeed.Claim claim) {
+    ForkResolver resolver = claim.forkResolver;
+    long resumeSequence = claim.blockedSequence > 0 ? claim.blockedSequence : claim.nextSequence;
+    if (resolver == null
+        || !missingFeeds.isMissing(resolver.head)
+        || resolver.advanceSearch(claim.attachedSequence, claim.detachedSequence, resumeSequence)) {
+      return true;
+    }
+    claim.offer.getFeed().offers.forEach(offer -> offer.forkResolver = null);
+    return false;
+  }
+
+  private void recordRefusal(MissingFeed.Offer offer, int retryMillis) {
+    long nowMillis = channel.getContext().getTimeMillis();
+    if (offer.isExpired
+        || (offer.refusedSinceMillis >= 0
+            && nowMillis - offer.refusedSinceMillis >= Announcer.PROGRESS_TIMEOUT_MILLIS)) {
+      missingFeeds.setStalled(offer.peer, true);
+    }
+    if (offer.isExpired || offer.refusedSinceMillis < 0) {
+      offer.refusedSinceMillis = nowMillis; // Expired offers take turns in this order.
+    }
+    missingFeeds.getAnnouncer(offer.peer).retryMillis =
+        nowMillis
+            + (offer.isExpired
+                ? MAX_RETRY_MILLIS
+                : Math.max(MIN_RETRY_MILLIS, Math.min(MAX_RETRY_MILLIS, retryMillis)));
+    missingFeeds.updateFeed(offer.getFeed());
+  }
+}

@@ -1,0 +1,348 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.overlay.CongestionLevel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Requests a device's missing messages from all neighbors in parallel. Small backlogs go first,
+ * then those of high priority; the others share the window equally.
+ */
+public final class FetchScheduler {
+  /** The limit on a request that is answered on the live lane. */
+  private static final int MAX_REPAIR_MESSAGE_COUNT = 64;
+
+  private static final int HEDGE_INTERVAL_MILLIS = 50;
+
+  /** A relayed byte costs two uplinks, which pays only if the direct sources would take long. */
+  private static final int MIN_RELAYED_BACKLOG_BYTES = 16 * 1024 * 1024;
+
+  /**
+   * A neighbor on the LAN replaces the other sources until it has delivered nothing for this long.
+   */
+  private static final int LAN_TIMEOUT_MILLIS = 5_000;
+
+  private static final int MAX_SOURCE_COUNT = 16;
+
+  // A further source costs a handshake and its heads, and may add 1% to the backlog's bytes.
+  private static final int BACKLOG_BYTES_PER_SOURCE = 1024 * 1024;
+  private static final int BACKLOG_BYTES_PER_HEAD = 2_700;
+
+  /** A backlog that takes longer gets one more source each second, whatever that costs. */
+  private static final int SLOW_BACKLOG_MILLIS = 15_000;
+
+  private final NodeContext context;
+  private final Set<Download> downloads = new LinkedHashSet<>();
+  private final FetchWindow window = new FetchWindow();
+  private final FetchMemory memory = new FetchMemory();
+  private final RequestTracker tracker;
+  private final Alarm alarm;
+  private long lastRequestId;
+
+  /** A channel's part in one round of requests. */
+  private record Turn(
+      Download download,
+      long dueBytes,
+      int messageBytes,
+      boolean isBulk,
+      ArrayDeque<ChannelPeer> peers) {
+    int getRank() {
+      if (dueBytes <= Download.SMALL_BACKLOG_BYTES) {
+        return 0;
+      }
+      return download.channel.getPriority() == FetchPriority.HIGH ? 1 : 2;
+    }
+
+    static int compareTurns(Turn left, Turn right) {
+      int order = Integer.compare(left.getRank(), right.getRank());
+      return order != 0
+          ? order
+          : Long.compare(left.download.requestedBytes, right.download.requestedBytes);
+    }
+  }
+
+  public FetchScheduler(NodeContext context) {
+    this.context = context;
+    this.alarm = context.createAlarm(this::sendRequests);
+    this.tracker = new RequestTracker(context, window, () -> scheduleRequests(0));
+  }
+
+  public void removeLink(Link link) {
+    tracker.removeLink(link);
+  }
+
+  /** Runs the tasks of each second. */
+  public void runMaintenance() {
+    tracker.expireRequests();
+    for (Download download : downloads) {
+      if (!download.missingFeeds.isEmpty()) {
+        download.missingFeeds.requeueOffers();
+        requestSources(download);
+        scheduleRequests(0);
+      }
+    }
+  }
+
+  void addDownload(Download download) {
+    downloads.add(download);
+  }
+
+  void removeDownload(Download download) {
+    downloads.remove(download);
+  }
+
+  RequestTracker getTracker() {
+    return tracker;
+  }
+
+  FetchMemory getMemory() {
+    return memory;
+  }
+
+  long createRequestId() {
+    return ++lastRequestId;
+  }
+
+  void scheduleRequests(long delayMillis) {
+    alarm.scheduleWithin(delayMillis);
+  }
+
+  /**
+   * Asks the membership for as many sources as the backlog justifies, unless the downlink is full.
+   */
+  void requestSources(Download download) {
+    long dueBytes = download.getDueBytes();
+    if (window.isDownlinkFull()
+        || download.channel.getSyncState() != SyncState.BEHIND
+        || context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL) {
+      return;
+    }
+    if (context.getOverlay().getDescriptor().isSymmetric()
+        && dueBytes > 4 * BACKLOG_BYTES_PER_SOURCE) {
+      context.getOverlay().requestPublicSources(download.channel.getId());
+    }
+    int peerCount = download.channel.countPeers();
+    long sourceCount =
+        dueBytes
+            / (BACKLOG_BYTES_PER_SOURCE
+                + (long) BACKLOG_BYTES_PER_HEAD * download.missingFeeds.getFeeds().size());
+    if (window.estimateMillis(dueBytes) > SLOW_BACKLOG_MILLIS) {
+      sourceCount = Math.max(sourceCount, Math.min(peerCount + 1, 4 * sourceCount));
+    }
+    sourceCount = Math.min(sourceCount, MAX_SOURCE_COUNT);
+    if (sourceCount > peerCount && !hasLanSource(download)) {
+      context.getOverlay().requestSources(download.channel.getId(), (int) sourceCount);
+    }
+  }
+
+  private void sendRequests() {
+    long nowMillis = context.getTimeMillis();
+    long nextMillis = Long.MAX_VALUE;
+    long totalDueBytes = 0;
+    List<Turn> turns = new ArrayList<>();
+    for (Download download : downloads) {
+      if (!download.missingFeeds.isEmpty()) {
+        nextMillis = Math.min(nextMillis, download.missingFeeds.promoteDueFeeds());
+        if (download.channel.isWritable()) {
+          Turn turn = createTurn(download);
+          totalDueBytes += turn.dueBytes();
+          turns.add(turn);
+        }
+      }
+    }
+    window.updateSlack(totalDueBytes, tracker.getQueueingDelayMillis(), nowMillis);
+    boolean isPriorityBusy = false;
+    while (!turns.isEmpty()) {
+      Turn turn = Collections.min(turns, Turn::compareTurns);
+      ChannelPeer peer = turn.peers().poll();
+      if (peer == null || (turn.getRank() > 1 && isPriorityBusy && window.isDownlinkFull())) {
+        isPriorityBusy |=
+            turn.getRank() == 1
+                && turn.download().requestedBytes > 0
+                && turn.dueBytes() > turn.download().requestedBytes;
+        turns.removeIf(other -> other.download() == turn.download());
+      } else if (sendRequest(turn, peer)) {
+        turn.peers().add(peer);
+      }
+    }
+    if (tracker.hasOpenRequests()) {
+      nextMillis = Math.min(nextMillis, nowMillis + HEDGE_INTERVAL_MILLIS);
+    }
+    if (nextMillis != Long.MAX_VALUE) {
+      alarm.scheduleWithin(Math.max(0, nextMillis - nowMillis));
+    }
+  }
+
+  private Turn createTurn(Download download) {
+    MissingFeeds missingFeeds = download.missingFeeds;
+    long dueBytes = download.getDueBytes();
+    boolean isLarge = dueBytes > Download.SMALL_BACKLOG_BYTES;
+    boolean isBulk =
+        isLarge
+            || missingFeeds.getDueCount() > MAX_REPAIR_MESSAGE_COUNT
+            || !download.channel.isCaughtUp();
+    List<ChannelPeer> peers = new ArrayList<>();
+    for (ChannelPeer peer : download.channel.getPeers()) {
+      Announcer announcer = missingFeeds.getAnnouncer(peer);
+      if (announcer.retryMillis > context.getTimeMillis()) {
+        scheduleRequests(announcer.retryMillis - context.getTimeMillis());
+      } else if (announcer.offerCount > 0) {
+        peers.add(peer);
+      }
+    }
+    if (missingFeeds.hasBacklog() && hasLanSource(download)) {
+      peers.removeIf(peer -> !peer.getLink().getNeighbor().isOnLan());
+    }
+    peers.sort((left, right) -> compareSources(left, right, isLarge));
+    return new Turn(
+        download, dueBytes, missingFeeds.estimateMessageBytes(), isBulk, new ArrayDeque<>(peers));
+  }
+
+  /**
+   * A large backlog goes to the source with the fewest open requests first, or else the nearest
+   * ones would take the whole window. The uplinks of public members are used last.
+   */
+  private int compareSources(ChannelPeer left, ChannelPeer right, boolean isLarge) {
+    int order =
+        isLarge
+            ? Integer.compare(
+                tracker.getSource(left).requests.size(), tracker.getSource(right).requests.size())
+            : 0;
+    order =
+        order != 0 ? order : Boolean.compare(left.getLink().isScarce(), right.getLink().isScarce());
+    return order != 0
+        ? order
+        : Integer.compare(
+            left.getLink().getNeighbor().getRoundTripMillis(),
+            right.getLink().getNeighbor().getRoundTripMillis());
+  }
+
+  /**
+   * Returns whether a neighbor on the LAN supplies the backlog: one that is current, or else the
+   * one with the lowest id, which fetches it over the shared uplink for all.
+   */
+  private boolean hasLanSource(Download download) {
+    boolean hasSupplier = false;
+    long lastDeliveryMillis = 0;
+    for (ChannelPeer peer : download.channel.getPeers()) {
+      if (peer.getLink().getNeighbor().isOnLan()) {
+        hasSupplier |= peer.isCaughtUp() || peer.getId().compareTo(context.getSelf()) < 0;
+        lastDeliveryMillis =
+            Math.max(
+                lastDeliveryMillis, download.missingFeeds.getAnnouncer(peer).lastDeliveryMillis);
+      }
+    }
+    return hasSupplier && context.getTimeMillis() - lastDeliveryMillis < LAN_TIMEOUT_MILLIS;
+  }
+
+  private boolean isMetered(ChannelPeer peer) {
+    return context.getTimeMillis() < tracker.getSource(peer).meteredUntilMillis;
+  }
+
+  /** Returns whether {@code peer} is asked only for what no other peer can supply. */
+  private boolean isLastResort(Turn turn, ChannelPeer peer) {
+    return turn.isBulk()
+        && (isMetered(peer)
+            || (peer.getLink().getNeighbor().isRelayed()
+                && turn.dueBytes() < MIN_RELAYED_BACKLOG_BYTES));
+  }
+
+  private boolean hasRegularSource(Turn turn, MissingFeed feed) {
+    for (MissingFeed.Offer offer : feed.offers) {
+      if (!offer.isExpired
+          && offer.refusedSinceMillis < 0
+          && !isLastResort(turn, offer.peer)
+          && tracker.getSource(offer.peer).isAvailable(true)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean sendRequest(Turn turn, ChannelPeer peer) {
+    Download download = turn.download();
+    Source source = tracker.getSource(peer);
+    int requestBytes =
+        turn.isBulk() ? getBulkRequestBytes(source) : MessageRange.MAX_PAYLOAD_BYTES / 2;
+    if (requestBytes == 0 || !source.isAvailable(turn.isBulk())) {
+      return false;
+    }
+    boolean isLastResort = isLastResort(turn, peer);
+    boolean isPaused = download.channel.getPriority() == FetchPriority.PAUSED;
+    boolean canSplit = turn.isBulk() && memory.hasReorderCapacity(window.getRequestedBytes());
+    List<MissingFeed.Claim> claims =
+        download.missingFeeds.claimSpans(
+            peer,
+            turn.isBulk()
+                ? Math.max(1, requestBytes / turn.messageBytes())
+                : MAX_REPAIR_MESSAGE_COUNT,
+            feed ->
+                (canSplit || feed.isNextSpanUnclaimed())
+                    && (!isPaused || feed.isUrgent)
+                    && !(isLastResort && hasRegularSource(turn, feed)));
+    if (claims.isEmpty()) {
+      if (source.requests.isEmpty() || turn.getRank() == 0) {
+        tracker.hedgeSlowRequests(download, peer);
+      }
+      return false;
+    }
+    List<FeedSpan> spans = new ArrayList<>(claims.size());
+    long messageCount = 0;
+    for (MissingFeed.Claim claim : claims) {
+      spans.add(claim.span);
+      messageCount += claim.estimateMessageCount();
+      if (!turn.isBulk()) {
+        download.pushTimeout.recordRequest(claim.span.head());
+      }
+    }
+    int estimatedBytes =
+        (int) Math.min(messageCount * turn.messageBytes(), RequestFrame.MAX_RESPONSE_BYTES);
+    int maxBytes =
+        Math.min(
+            2 * Math.max(turn.isBulk() ? estimatedBytes : 0, requestBytes),
+            RequestFrame.MAX_RESPONSE_BYTES);
+    RequestFrame frame =
+        new RequestFrame(
+            download.channel.getId(),
+            createRequestId(),
+            turn.isBulk(),
+            isLastResort,
+            context.getCompressor().isAvailable(),
+            maxBytes,
+            spans);
+    tracker.addRequest(new RangeRequest(download, peer, frame, claims, estimatedBytes));
+    context.incrementCounter(
+        turn.isBulk() ? Counter.CATCH_UP_REQUESTS_SENT : Counter.REPAIR_REQUESTS_SENT);
+    context.getOverlay().retainLink(peer.getLink().getNeighbor());
+    peer.sendFrame(frame);
+    return true;
+  }
+
+  /** Returns the size of the next request to {@code source}, or 0 if a window is full. */
+  private int getBulkRequestBytes(Source source) {
+    int sourceLimit = source.getWindowBytes(window.getSlackMillis());
+    int deviceLimit = window.getLimitBytes(source);
+    // Slow sources must not fill the device's window and keep a fast one from showing its rate.
+    boolean isProbe =
+        source.requests.isEmpty()
+            && !window.isDownlinkFull()
+            && window.getRequestedBytes() < 2 * deviceLimit;
+    boolean hasCapacity =
+        source.requestedBytes < sourceLimit
+            && (isProbe || window.getRequestedBytes() < deviceLimit);
+
+    return hasCapacity ? Source.getRequestBytes(Math.min(sourceLimit, deviceLimit)) : 0;
+  }
+}

@@ -1,0 +1,116 @@
+package io.balticrelay.protocol.reconciliation;
+
+/**
+ * Limits the bytes that a device has requested over all links, so that its downlink stays busy and
+ * the downlink's queue stays short.
+ *
+ * <p>The limit is the delivery rate times a target latency. That latency includes a slack, which
+ * absorbs retransmissions and busy sources. The slack grows while the downlink has no queue,
+ * shrinks while it has one, and vanishes towards the end of the backlog.
+ */
+final class FetchWindow {
+  private static final int MIN_BYTES = 32 * 1024;
+  private static final int INITIAL_BYTES = 1024 * 1024;
+  private static final int MAX_BYTES = 8 * 1024 * 1024;
+
+  /** The factor by which the window exceeds the measured rate, so that the rate can grow. */
+  private static final int PROBE_GAIN = 2;
+
+  private static final int RATE_PERIOD_MILLIS = 2_000;
+  private static final int QUEUEING_DELAY_MILLIS = 30;
+  private static final int INITIAL_SLACK_MILLIS = 150;
+  private static final int MAX_SLACK_MILLIS = 2_000;
+  private static final int SLACK_HALF_LIFE_MILLIS = 250;
+
+  /** A request may take this fraction of the remaining time without delaying the end. */
+  private static final double SLACK_FRACTION = 1.0 / 8;
+
+  private long dueBytes;
+  private int requestedBytes;
+  private long deliveredBytes;
+  private double slackMillis = INITIAL_SLACK_MILLIS;
+  private boolean isDownlinkFull;
+  private long lastUpdateMillis;
+  private long lastSampleMillis;
+
+  /** The decaying maximum of the delivery rate, or 0 before the first sample. */
+  private double bytesPerMilli;
+
+  void addRequest(RangeRequest request) {
+    request.deviceBytesAtStart = deliveredBytes;
+    requestedBytes += request.estimatedBytes;
+  }
+
+  void removeRequest(RangeRequest request) {
+    requestedBytes -= request.estimatedBytes;
+  }
+
+  void recordDelivery(int byteCount) {
+    deliveredBytes += byteCount;
+  }
+
+  /** Updates the rate after the whole response to the bulk {@code request} has arrived. */
+  void sampleRate(RangeRequest request, long nowMillis) {
+    long latencyMillis = Math.max(1, nowMillis - request.sentMillis);
+    double sample = (double) (deliveredBytes - request.deviceBytesAtStart) / latencyMillis;
+    // The rate decays only while there is more to request, so the next backlog starts with it.
+    long busyMillis =
+        dueBytes > requestedBytes ? Math.min(latencyMillis, nowMillis - lastSampleMillis) : 0;
+    bytesPerMilli =
+        Math.max(sample, bytesPerMilli * StrictMath.exp(-(double) busyMillis / RATE_PERIOD_MILLIS));
+    lastSampleMillis = nowMillis;
+  }
+
+  /**
+   * Adjusts the slack.
+   *
+   * @param newDueBytes the bytes that all channels have to fetch, the requested ones included
+   * @param queueingDelayMillis the least queueing delay among the links that deliver
+   */
+  void updateSlack(long newDueBytes, int queueingDelayMillis, long nowMillis) {
+    long elapsedMillis = nowMillis - lastUpdateMillis;
+    isDownlinkFull = queueingDelayMillis >= QUEUEING_DELAY_MILLIS;
+    if (dueBytes == 0) {
+      slackMillis = INITIAL_SLACK_MILLIS;
+    } else if (isDownlinkFull) {
+      slackMillis *= StrictMath.pow(0.5, (double) elapsedMillis / SLACK_HALF_LIFE_MILLIS);
+    } else {
+      slackMillis = Math.min(MAX_SLACK_MILLIS, slackMillis + elapsedMillis / 4.0);
+    }
+    dueBytes = newDueBytes;
+    lastUpdateMillis = nowMillis;
+  }
+
+  boolean isDownlinkFull() {
+    return isDownlinkFull;
+  }
+
+  int getRequestedBytes() {
+    return requestedBytes;
+  }
+
+  /** Returns how long {@code byteCount} bytes take at the delivery rate, or 0 if it is unknown. */
+  long estimateMillis(long byteCount) {
+    return bytesPerMilli == 0 ? 0 : (long) (byteCount / bytesPerMilli);
+  }
+
+  int getSlackMillis() {
+    // With more in flight, the responses for a single long feed overflow the reorder buffer.
+    return (int)
+        Math.min(
+            slackMillis,
+            (double) estimateMillis(Math.min(MAX_BYTES / 4, (long) (SLACK_FRACTION * dueBytes))));
+  }
+
+  /** Returns the limit that applies to a request to {@code source}. */
+  int getLimitBytes(Source source) {
+    if (bytesPerMilli == 0) {
+      return INITIAL_BYTES;
+    }
+    double limit =
+        (isDownlinkFull ? 1 : PROBE_GAIN)
+            * bytesPerMilli
+            * (source.getBaseLatencyMillis() + getSlackMillis());
+    return (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, limit));
+  }
+}

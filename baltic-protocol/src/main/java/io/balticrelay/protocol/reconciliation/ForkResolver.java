@@ -1,0 +1,57 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.message.FeedPosition;
+
+/**
+ * Finds where a peer's branch of a forked feed leaves the log, and then follows it to its head. The
+ * search moves back from the end in growing steps, and bisects once some range has attached. It
+ * follows one head, because consecutive spans must lie on one chain.
+ */
+final class ForkResolver {
+  private static final int STEP_FACTOR = 8;
+
+  final FeedPosition head;
+  private long nextSequence;
+  private long step = 1;
+  private long highestAttachedSequence;
+  private long lowestDetachedSequence;
+
+  ForkResolver(FeedPosition head, long storedSequence) {
+    this.head = head;
+    this.nextSequence = Math.min(storedSequence + 1, head.sequence());
+  }
+
+  FeedSpan getNextSpan(long maxMessageCount) {
+    return new FeedSpan(
+        head, nextSequence, Math.min(head.sequence(), nextSequence + maxMessageCount - 1));
+  }
+
+  /**
+   * Takes the outcome of a span after which the log still lacks the head.
+   *
+   * @param attachedSequence the start of the last range whose predecessor the log had, or 0
+   * @param detachedSequence the start of the first range whose predecessor it lacked, or 0
+   * @param resumeSequence where the branch continues if all ranges have attached
+   * @return false if no span is left to try
+   */
+  boolean advanceSearch(long attachedSequence, long detachedSequence, long resumeSequence) {
+    highestAttachedSequence = Math.max(highestAttachedSequence, attachedSequence);
+    if (detachedSequence == 0 && resumeSequence <= head.sequence()) {
+      nextSequence = resumeSequence;
+      return true;
+    }
+    // A range that contains the common prefix may end on the sibling branch, even beyond the head.
+    long bound = detachedSequence > 0 ? detachedSequence : head.sequence() + 1;
+    lowestDetachedSequence =
+        lowestDetachedSequence > highestAttachedSequence
+            ? Math.min(lowestDetachedSequence, bound)
+            : bound;
+    long midpoint =
+        highestAttachedSequence == 0
+            ? 1
+            : (highestAttachedSequence + lowestDetachedSequence + 1) / 2;
+    nextSequence = Math.max(midpoint, lowestDetachedSequence - step);
+    step = Math.min(step * STEP_FACTOR, lowestDetachedSequence);
+    return nextSequence > highestAttachedSequence && nextSequence < lowestDetachedSequence;
+  }
+}

@@ -1,0 +1,211 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One author's messages that peers offer and the log lacks, and which of them are requested. */
+final class MissingFeed {
+  /** A further span is this many times as long as the overrun, to keep their overlap small. */
+  private static final int SPLIT_OVERRUN_FACTOR = 4;
+
+  final MemberId author;
+  final List<Offer> offers = new ArrayList<>(4);
+  final List<Claim> claims = new ArrayList<>(0);
+
+  /** Verified ranges beyond a gap, by first sequence number. */
+  final TreeMap<Long, IncomingRange> reorderBuffer = new TreeMap<>();
+
+  /** A random factor in the fetch order, so that returning devices start with different feeds. */
+  final float orderWeight;
+
+  /** The length of the longest branch in the log. */
+  long storedSequence;
+
+  /** The sequence number that must be stored by {@link #dueMillis}, or else is requested. */
+  long targetSequence;
+
+  long dueMillis = Long.MAX_VALUE;
+  boolean isDue;
+
+  /** Whether the channel cannot be current before {@link #targetSequence} is stored. */
+  boolean isBacklog;
+
+  /** Whether a post waits for this feed. */
+  boolean isUrgent;
+
+  /** Whether a range has failed to attach to the longest branch. */
+  boolean isForked;
+
+  /** Whether a verified range has shown that the feed did lack messages. */
+  boolean isVerified;
+
+  /** The most messages by which a response has exceeded its span, to reach a stored signature. */
+  long maxOverrunCount;
+
+  // This feed's terms in the totals of its channel.
+  long missingCount;
+  boolean isCountedAsDue;
+  boolean isCountedAsBacklog;
+
+  /** A head that a peer has announced. Compared by identity. */
+  final class Offer {
+    final ChannelPeer peer;
+    FeedPosition head;
+
+    /** An expired offer is still requested, but its messages do not count as missing. */
+    boolean isExpired;
+
+    /** The time of the first refusal since the last verified progress, or -1. */
+    long refusedSinceMillis = -1;
+
+    @Nullable ForkResolver forkResolver;
+
+    // The sort keys in the peer's queue, which only that queue changes. The id is 0 outside it.
+    long queueEpoch;
+    float queueWeight;
+    long queueId;
+
+    Offer(ChannelPeer peer, FeedPosition head) {
+      this.peer = peer;
+      this.head = head;
+    }
+
+    MissingFeed getFeed() {
+      return MissingFeed.this;
+    }
+  }
+
+  /** A span that is requested from one peer, and the outcome of its ranges so far. */
+  static final class Claim {
+    final Offer offer;
+    final FeedSpan span;
+    final @Nullable ForkResolver forkResolver;
+
+    /** The first sequence number that has not been received. */
+    long nextSequence;
+
+    /** The start of the last range whose predecessor the log had, or 0. */
+    long attachedSequence;
+
+    /** The start of the first range whose predecessor the log lacked, or 0. */
+    long detachedSequence;
+
+    /** The start of the first range that lacked a dependency or failed to be written, or 0. */
+    long blockedSequence;
+
+    Claim(Offer offer, FeedSpan span, @Nullable ForkResolver forkResolver) {
+      this.offer = offer;
+      this.span = span;
+      this.forkResolver = forkResolver;
+      this.nextSequence = span.firstSequence();
+    }
+
+    long estimateMessageCount() {
+      return span.getMessageCount()
+          + Math.min(
+              offer.getFeed().maxOverrunCount / 2, span.head().sequence() - span.lastSequence());
+    }
+  }
+
+  MissingFeed(MemberId author, float orderWeight) {
+    this.author = author;
+    this.orderWeight = orderWeight;
+  }
+
+  Offer addOffer(ChannelPeer peer, FeedPosition head) {
+    // Most peers offer the same head, so they share one object.
+    boolean isShared = !offers.isEmpty() && offers.get(0).head.equals(head);
+    Offer offer = new Offer(peer, isShared ? offers.get(0).head : head);
+    offers.add(offer);
+    return offer;
+  }
+
+  /** Returns the highest sequence number of an unexpired offer, or 0. */
+  long getOfferedSequence() {
+    long sequence = 0;
+    for (Offer offer : offers) {
+      sequence = offer.isExpired ? sequence : Math.max(sequence, offer.head.sequence());
+    }
+    return sequence;
+  }
+
+  /** Returns whether a peer offers a branch that is no longer than the log's longest. */
+  boolean hasShortBranch() {
+    for (Offer offer : offers) {
+      if (!offer.isExpired && offer.head.sequence() <= storedSequence) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the first unclaimed span that {@code offer} covers, or null. */
+  @Nullable Claim findClaim(Offer offer, long maxMessageCount) {
+    if (isForked || offer.head.sequence() <= storedSequence) {
+      if (!claims.isEmpty()) {
+        return null;
+      }
+      ForkResolver resolver = getForkResolver(offer);
+      return new Claim(offer, resolver.getNextSpan(maxMessageCount), resolver);
+    }
+    long first = findUnclaimedSequence();
+    if (first > 1 && storedSequence == 0) {
+      return null; // Only the first range has the credential that verifies the others.
+    }
+    long minMessageCount = claims.isEmpty() ? 1 : SPLIT_OVERRUN_FACTOR * maxOverrunCount;
+    long last =
+        Math.min(offer.head.sequence(), first + Math.max(maxMessageCount, minMessageCount) - 1);
+    for (Claim claim : claims) {
+      if (claim.span.firstSequence() > first) {
+        last = Math.min(last, claim.span.firstSequence() - 1);
+      }
+    }
+    Long nextBuffered = reorderBuffer.higherKey(first);
+    last = Math.min(last, nextBuffered == null ? last : nextBuffered - 1);
+    return first <= last ? new Claim(offer, new FeedSpan(offer.head, first, last), null) : null;
+  }
+
+  /** Returns whether the next claim would attach to the log, and so needs no reorder buffer. */
+  boolean isNextSpanUnclaimed() {
+    return claims.isEmpty() || findUnclaimedSequence() == storedSequence + 1;
+  }
+
+  private long findUnclaimedSequence() {
+    long sequence = storedSequence + 1;
+    for (long previous = 0; previous != sequence; ) {
+      previous = sequence;
+      for (Claim claim : claims) {
+        if (claim.span.firstSequence() <= sequence) {
+          sequence =
+              Math.max(sequence, Math.max(claim.span.lastSequence() + 1, claim.nextSequence));
+        }
+      }
+      Map.Entry<Long, IncomingRange> buffered = reorderBuffer.floorEntry(sequence);
+      if (buffered != null) {
+        sequence = Math.max(sequence, buffered.getValue().getRange().getLastSequence() + 1);
+      }
+    }
+    return sequence;
+  }
+
+  /** Peers that offer the same head share one search. */
+  private ForkResolver getForkResolver(Offer offer) {
+    for (Offer other : offers) {
+      if (offer.forkResolver == null
+          && other.forkResolver != null
+          && other.forkResolver.head.equals(offer.head)) {
+        offer.forkResolver = other.forkResolver;
+      }
+    }
+    if (offer.forkResolver == null) {
+      offer.forkResolver = new ForkResolver(offer.head, storedSequence);
+    }
+    return offer.forkResolver;
+  }
+}

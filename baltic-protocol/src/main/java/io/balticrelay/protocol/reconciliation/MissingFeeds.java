@@ -1,0 +1,469 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.ChannelLog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a channel's peers offer and its log lacks. A feed waits for an eager push until it is due,
+ * and can then be claimed by requests.
+ *
+ * <p>Invariant: a head that a peer has announced is stored, is not owed, or is covered by one of
+ * that peer's offers; otherwise the comparison with that peer is void.
+ */
+final class MissingFeeds {
+  /** A message's share of a range's framing and signature, roughly. */
+  static final int MESSAGE_OVERHEAD_BYTES = 24;
+
+  /** A longer gap is not expected to close by push. */
+  private static final int LIVE_GAP_COUNT = 16;
+
+  private static final int DEFAULT_PAYLOAD_BYTES = 1024;
+  private static final long MAX_MISSING_COUNT = 1L << 40;
+  private static final float MAX_ORDER_WEIGHT = 4;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final FetchMemory memory;
+  private final PushTimeout pushTimeout;
+  private final LongConsumer requestTimer;
+  private final Map<MemberId, MissingFeed> feeds = new LinkedHashMap<>();
+  private final Set<MissingFeed> waitingFeeds = new LinkedHashSet<>();
+  private final Map<ChannelPeer, Announcer> announcers = new HashMap<>();
+  private long missingCount;
+  private long dueCount;
+  private int backlogFeedCount;
+  private long backlogVersion;
+  private long nextDueMillis = Long.MAX_VALUE;
+
+  /** Takes a {@code requestTimer} that receives the delay after which a feed can be claimed. */
+  MissingFeeds(
+      Channel channel, FetchMemory memory, PushTimeout pushTimeout, LongConsumer requestTimer) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.memory = memory;
+    this.pushTimeout = pushTimeout;
+    this.requestTimer = requestTimer;
+  }
+
+  boolean isEmpty() {
+    return feeds.isEmpty();
+  }
+
+  Collection<MissingFeed> getFeeds() {
+    return feeds.values();
+  }
+
+  @Nullable MissingFeed findFeed(MemberId author) {
+    return feeds.get(author);
+  }
+
+  /** Returns the offers of an open {@code peer}. */
+  Announcer getAnnouncer(ChannelPeer peer) {
+    return announcers.computeIfAbsent(peer, unused -> new Announcer(context.getTimeMillis()));
+  }
+
+  long getMissingCount() {
+    return missingCount;
+  }
+
+  /** Returns the missing messages that are no longer expected to arrive by push. */
+  long getDueCount() {
+    return dueCount;
+  }
+
+  long getDueBytes() {
+    return dueCount == 0 ? 0 : Math.min(dueCount, MAX_MISSING_COUNT) * estimateMessageBytes();
+  }
+
+  boolean hasBacklog() {
+    return backlogFeedCount > 0;
+  }
+
+  /** Returns a value that changes whenever a feed enters or leaves the backlog. */
+  long getBacklogVersion() {
+    return backlogVersion;
+  }
+
+  /** Returns the mean size of an uncompressed message, from the status of the longest log. */
+  int estimateMessageBytes() {
+    long messageCount = 1;
+    long payloadBytes = DEFAULT_PAYLOAD_BYTES;
+    for (ChannelPeer peer : channel.getPeers()) {
+      StatusFrame status = peer.getStatus();
+      if (status != null && status.messageCount() >= messageCount) {
+        messageCount = status.messageCount();
+        payloadBytes = status.payloadBytes();
+      }
+    }
+    return (int) Math.min(payloadBytes / messageCount, Post.MAX_PAYLOAD_BYTES)
+        + MESSAGE_OVERHEAD_BYTES;
+  }
+
+  /** Returns whether the log lacks {@code position} and would accept it. */
+  boolean isMissing(FeedPosition position) {
+    ChannelLog log = channel.getLog();
+    return !log.contains(position);
+  }
+
+  /**
+   * Records a peer's heads. Outside a comparison, {@code heads} has all heads of each of its
+   * authors adjacently, and they replace the peer's earlier offers.
+   *
+   * @return false if a head was dropped for lack of memory
+   */
+  boolean addOffers(
+      ChannelPeer peer, List<FeedPosition> heads, boolean isFromComparison, int delayMillis) {
+    boolean isComplete = true;
+    for (int index = 0; index < heads.size(); index++) {
+      FeedPosition head = heads.get(index);
+      if (isMissing(head)) {
+        boolean isForked =
+            (index > 0 && heads.get(index - 1).author().equals(head.author()))
+                || (index + 1 < heads.size()
+                    && heads.get(index + 1).author().equals(head.author()));
+        isComplete &=
+            addOffer(peer, head, !isFromComparison && !isForked, isFromComparison, delayMillis);
+      }
+    }
+    return isComplete;
+  }
+
+  /** Records that {@code peer} has {@code position}, which need not be one of its heads. */
+  @Nullable MissingFeed addPosition(ChannelPeer peer, FeedPosition position, int delayMillis) {
+    if (peer.isOpen() && isMissing(position)) {
+      addOffer(peer, position, true, false, delayMillis);
+    }
+    return feeds.get(position.author());
+  }
+
+  private boolean addOffer(
+      ChannelPeer peer,
+      FeedPosition head,
+      boolean canReplace,
+      boolean isFromComparison,
+      int delayMillis) {
+    long nowMillis = context.getTimeMillis();
+    MissingFeed feed = feeds.get(head.author());
+    feed = feed != null ? feed : createFeed(head);
+    MissingFeed.Offer offer = findOrAddOffer(feed, peer, head, canReplace);
+    if (offer == null) {
+      getAnnouncer(peer).recordOverflow();
+      return false;
+    }
+    feeds.put(feed.author, feed);
+    if (!offer.isExpired && feed.missingCount == 0) {
+      feed.isDue = false;
+      feed.dueMillis = Long.MAX_VALUE;
+      feed.targetSequence = head.sequence();
+    }
+    feed.dueMillis = Math.min(feed.dueMillis, nowMillis + delayMillis);
+    if (!channel.isCaughtUp()
+        && !offer.isExpired
+        && (isFromComparison
+            || (peer.getSyncState() == SyncState.BEHIND
+                && getAnnouncer(peer).isRelayingBacklog(nowMillis))
+            || head.sequence() - feed.storedSequence > LIVE_GAP_COUNT)) {
+      feed.isBacklog = true;
+      feed.isDue = true;
+      feed.targetSequence = Math.max(feed.targetSequence, head.sequence());
+    }
+    updateFeed(feed);
+    return true;
+  }
+
+  private MissingFeed createFeed(FeedPosition head) {
+    float orderWeight = 1 + (MAX_ORDER_WEIGHT - 1) * context.getRandom().nextFloat();
+    MissingFeed feed = new MissingFeed(head.author(), orderWeight);
+    feed.isUrgent = head.author().equals(context.getSelf());
+    feed.storedSequence = channel.getFeedLength(feed.author);
+    return feed;
+  }
+
+  private MissingFeed.@Nullable Offer findOrAddOffer(
+      MissingFeed feed, ChannelPeer peer, FeedPosition head, boolean canReplace) {
+    MissingFeed.Offer latest = null;
+    int branchCount = 0;
+    for (MissingFeed.Offer offer : feed.offers) {
+      if (offer.peer == peer) {
+        if (offer.head.equals(head)) {
+          return offer;
+        }
+        latest = latest == null || offer.head.sequence() > latest.head.sequence() ? offer : latest;
+        branchCount++;
+      }
+    }
+    if (canReplace
+        && latest != null
+        && !feed.isForked
+        && latest.head.sequence() > feed.storedSequence
+        && latest.head.sequence() < head.sequence()) {
+      latest.head = head;
+      return latest;
+    }
+    Announcer announcer = getAnnouncer(peer);
+    if (branchCount >= 256 || !memory.tryReserveOffer(peer.getLink(), announcer.offerCount)) {
+      return null;
+    }
+    announcer.offerCount++;
+    MissingFeed.Offer offer = feed.addOffer(peer, head);
+    setExpired(offer, announcer.isPenalized(context.getTimeMillis()));
+    return offer;
+  }
+
+  /** Updates the feed of {@code author} after its part of the log has changed. */
+  void refreshFeed(MemberId author) {
+    MissingFeed feed = feeds.get(author);
+    if (feed == null) {
+      return;
+    }
+    feed.storedSequence = channel.getFeedLength(author);
+    removeOffers(
+        feed, offer -> offer.head.sequence() <= feed.storedSequence && !isMissing(offer.head));
+    for (MissingFeed.Offer offer : feed.offers) {
+      if (offer.forkResolver != null && !isMissing(offer.forkResolver.head)) {
+        offer.forkResolver = null;
+      }
+    }
+    if (feed.missingCount > 0
+        && feed.storedSequence >= feed.targetSequence
+        && !feed.hasShortBranch()) {
+      feed.isBacklog = false;
+      feed.targetSequence = feed.getOfferedSequence();
+      feed.isDue &= feed.targetSequence - feed.storedSequence > LIVE_GAP_COUNT;
+      feed.dueMillis = context.getTimeMillis() + pushTimeout.getMillis();
+    }
+    updateFeed(feed);
+  }
+
+  /** Updates all feeds after the log has lost messages or gained floors. */
+  void refreshAllFeeds() {
+    for (MissingFeed feed : new ArrayList<>(feeds.values())) {
+      feed.offers.forEach(offer -> offer.forkResolver = null);
+      refreshFeed(feed.author);
+    }
+  }
+
+  /** Makes every due feed a part of the backlog, when the channel stops being current. */
+  void markBacklog() {
+    for (MissingFeed feed : feeds.values()) {
+      feed.isBacklog |= feed.isDue;
+      updateFeed(feed);
+    }
+  }
+
+  /** Forgets {@code peer}. Returns whether it alone offered a part of the backlog. */
+  boolean removePeer(ChannelPeer peer) {
+    boolean isBacklogLost = false;
+    if (getAnnouncer(peer).offerCount > 0) {
+      for (MissingFeed feed : new ArrayList<>(feeds.values())) {
+        removeOffers(feed, offer -> offer.peer == peer);
+        isBacklogLost |= feed.isBacklog && feed.getOfferedSequence() < feed.targetSequence;
+        updateFeed(feed);
+      }
+    }
+    announcers.remove(peer);
+    return isBacklogLost;
+  }
+
+  /** Drops an offer that its peer cannot deliver, or that the log does not accept. */
+  void dropOffer(MissingFeed.Offer offer) {
+    removeOffers(offer.getFeed(), other -> other == offer);
+    updateFeed(offer.getFeed());
+  }
+
+  /** Expires all offers of {@code peer}, or restores them. */
+  void setStalled(ChannelPeer peer, boolean isStalled) {
+    Announcer announcer = getAnnouncer(peer);
+    if (announcer.expiredCount != (isStalled ? announcer.offerCount : 0)) {
+      for (MissingFeed feed : feeds.values()) {
+        for (MissingFeed.Offer offer : feed.offers) {
+          if (offer.peer == peer) {
+            setExpired(offer, isStalled);
+            feed.targetSequence = Math.max(feed.targetSequence, offer.head.sequence());
+            feed.isBacklog |= !isStalled && feed.isDue && !channel.isCaughtUp();
+          }
+        }
+        updateFeed(feed);
+      }
+    }
+    announcer.isStalled = announcer.expiredCount > 0;
+  }
+
+  private void setExpired(MissingFeed.Offer offer, boolean isExpired) {
+    if (offer.isExpired != isExpired) {
+      Announcer announcer = getAnnouncer(offer.peer);
+      offer.isExpired = isExpired;
+      announcer.expiredCount += isExpired ? 1 : -1;
+      announcer.isStalled &= announcer.expiredCount > 0;
+      context.addToCounter(Counter.OFFERS_EXPIRED, isExpired ? 1 : 0);
+    }
+  }
+
+  /** Marks the feeds whose timeout has passed as due. Returns the next such time. */
+  long promoteDueFeeds() {
+    if (context.getTimeMillis() >= nextDueMillis) {
+      nextDueMillis = Long.MAX_VALUE;
+      for (MissingFeed feed : new ArrayList<>(waitingFeeds)) {
+        if (feed.dueMillis <= context.getTimeMillis()) {
+          feed.isDue = true;
+          updateFeed(feed);
+        } else {
+          nextDueMillis = Math.min(nextDueMillis, feed.dueMillis);
+        }
+      }
+    }
+    return nextDueMillis;
+  }
+
+  /**
+   * Claims up to {@code maxMessageCount} messages that {@code peer} offers, one span for each feed.
+   * An offer that yields no span leaves the queue until its feed changes, so that the total work is
+   * linear in the number of changes.
+   */
+  List<MissingFeed.Claim> claimSpans(
+      ChannelPeer peer, long maxMessageCount, Predicate<MissingFeed> isEligible) {
+    Announcer announcer = getAnnouncer(peer);
+    List<MissingFeed.Claim> claims = new ArrayList<>();
+    long remainingCount = maxMessageCount;
+    for (MissingFeed.Offer offer = announcer.peekOffer();
+        offer != null && remainingCount > 0 && claims.size() < RequestFrame.MAX_SPAN_COUNT;
+        offer = announcer.peekOffer()) {
+      MissingFeed feed = offer.getFeed();
+      // An expired offer must not take a span away from a peer that delivers.
+      boolean isUsable =
+          feed.isDue && (!offer.isExpired || feed.missingCount == 0) && isEligible.test(feed);
+      MissingFeed.Claim claim = isUsable ? feed.findClaim(offer, maxMessageCount) : null;
+      if (claim == null) {
+        announcer.dequeueOffer(offer);
+        continue;
+      }
+      if (!claims.isEmpty() && claim.span.getMessageCount() > remainingCount) {
+        break; // Cutting the span would cost a further signature.
+      }
+      for (MissingFeed.Offer sibling : feed.offers) {
+        if (sibling.peer == peer) {
+          announcer.dequeueOffer(sibling);
+        }
+      }
+      // The branches of a forked feed take turns, since each may depend on another.
+      feed.offers.remove(offer);
+      feed.offers.add(offer);
+      feed.claims.add(claim);
+      claims.add(claim);
+      remainingCount -= claim.span.getMessageCount();
+    }
+    claims.forEach(claim -> updateFeed(claim.offer.getFeed()));
+    return claims;
+  }
+
+  /** Lets other requests claim the span. Returns false if it was released before. */
+  boolean releaseClaim(MissingFeed.Claim claim) {
+    boolean isReleased = claim.offer.getFeed().claims.remove(claim);
+    updateFeed(claim.offer.getFeed());
+    return isReleased;
+  }
+
+  /** Queues all offers again, after a change of which feeds are eligible. */
+  void requeueOffers() {
+    feeds.values().forEach(this::updateFeed);
+  }
+
+  /** Keeps {@code incoming} until its predecessors arrive. Without memory it is fetched again. */
+  void bufferRange(MissingFeed feed, IncomingRange incoming) {
+    if (memory.hasReorderCapacity(0)
+        && feed.reorderBuffer.putIfAbsent(incoming.getRange().firstSequence(), incoming) == null) {
+      memory.addReorderBytes(IncomingRange.estimateHeapBytes(incoming.getRange()));
+    }
+  }
+
+  /** Removes and returns a buffered range of {@code author} whose gap has closed, or null. */
+  @Nullable IncomingRange pollBufferedRange(MemberId author) {
+    MissingFeed feed = feeds.get(author);
+    return feed == null
+            || feed.reorderBuffer.isEmpty()
+            || feed.reorderBuffer.firstKey() > feed.storedSequence + 1
+        ? null
+        : removeFirstBufferedRange(feed);
+  }
+
+  private IncomingRange removeFirstBufferedRange(MissingFeed feed) {
+    IncomingRange incoming = feed.reorderBuffer.pollFirstEntry().getValue();
+    memory.addReorderBytes(-IncomingRange.estimateHeapBytes(incoming.getRange()));
+    return incoming;
+  }
+
+  /**
+   * Derives the totals and queue positions from {@code feed}. It follows every change of a feed.
+   */
+  void updateFeed(MissingFeed feed) {
+    long offeredSequence = feed.getOfferedSequence();
+    feed.targetSequence = Math.min(feed.targetSequence, offeredSequence);
+    feed.isBacklog &= offeredSequence > 0;
+    updateTotals(
+        feed,
+        offeredSequence == 0
+            ? 0
+            : Math.min(MAX_MISSING_COUNT, Math.max(1, offeredSequence - feed.storedSequence)));
+    if (feed.offers.isEmpty()) {
+      feeds.remove(feed.author, feed);
+      waitingFeeds.remove(feed);
+      while (!feed.reorderBuffer.isEmpty()) {
+        removeFirstBufferedRange(feed);
+      }
+    } else if (feed.isDue) {
+      waitingFeeds.remove(feed);
+      for (MissingFeed.Offer offer : feed.offers) {
+        getAnnouncer(offer.peer).enqueueOffer(offer);
+      }
+      requestTimer.accept(0);
+    } else {
+      waitingFeeds.add(feed);
+      nextDueMillis = Math.min(nextDueMillis, feed.dueMillis);
+      requestTimer.accept(Math.max(0, feed.dueMillis - context.getTimeMillis()));
+    }
+  }
+
+  private void updateTotals(MissingFeed feed, long newMissingCount) {
+    missingCount += newMissingCount - feed.missingCount;
+    dueCount += (feed.isDue ? newMissingCount : 0) - (feed.isCountedAsDue ? feed.missingCount : 0);
+    if (feed.isBacklog != feed.isCountedAsBacklog) {
+      backlogFeedCount += feed.isBacklog ? 1 : -1;
+      backlogVersion++;
+    }
+    feed.missingCount = newMissingCount;
+    feed.isCountedAsDue = feed.isDue;
+    feed.isCountedAsBacklog = feed.isBacklog;
+  }
+
+  private void removeOffers(MissingFeed feed, Predicate<MissingFeed.Offer> condition) {
+    for (int index = feed.offers.size() - 1; index >= 0; index--) {
+      MissingFeed.Offer offer = feed.offers.get(index);
+      if (condition.test(offer)) {
+        Announcer announcer = getAnnouncer(offer.peer);
+        feed.offers.remove(index);
+        setExpired(offer, false);
+        announcer.dequeueOffer(offer);
+        memory.releaseOffer(offer.peer.getLink(), --announcer.offerCount);
+      }
+    }
+  }
+}

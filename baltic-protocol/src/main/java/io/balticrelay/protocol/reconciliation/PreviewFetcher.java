@@ -1,0 +1,199 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.VerifiedRange;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches verified messages ahead of their predecessors: the newest of a channel, for the
+ * application to show, and the head of the longest missing feed, as evidence of the backlog.
+ */
+final class PreviewFetcher {
+  private static final int RETRY_MILLIS = 2_000;
+
+  private final Download download;
+  private final NodeContext context;
+  private final FetchScheduler scheduler;
+
+  /** At most one request of each kind is open on a peer. */
+  private final List<OpenRequest> requests = new ArrayList<>(0);
+
+  /** The detached ranges with the highest clocks, which contain the newest messages. */
+  private final List<VerifiedRange> ranges = new ArrayList<>(0);
+
+  /** The highest clock in the log before this backlog began to arrive. */
+  private long completeClock;
+
+  private boolean hasNewestMessages;
+  private long nextPreviewMillis;
+  private int peerIndex;
+
+  private static final class OpenRequest {
+    final ChannelPeer peer;
+    final PreviewRequestFrame frame;
+    int rangeCount;
+
+    OpenRequest(ChannelPeer peer, PreviewRequestFrame frame) {
+      this.peer = peer;
+      this.frame = frame;
+    }
+  }
+
+  PreviewFetcher(Download download, FetchScheduler scheduler) {
+    this.download = download;
+    this.context = download.channel.getContext();
+    this.scheduler = scheduler;
+  }
+
+  /** Records that the log has no gap before its newest message. */
+  void recordCompleteLog() {
+    completeClock = 0;
+  }
+
+  List<VerifiedRange> getRanges() {
+    List<VerifiedRange> missingRanges = new ArrayList<>(ranges);
+    missingRanges.removeIf(range -> !download.missingFeeds.isMissing(range.getEnd()));
+    return missingRanges;
+  }
+
+  void addRange(VerifiedRange range) {
+    ranges.removeIf(
+        other ->
+            other.getLastHash().equals(range.getLastHash())
+                && other.hashes().size() <= range.hashes().size());
+    ranges.add(range);
+    if (ranges.size() > PreviewRequestFrame.MESSAGE_COUNT) {
+      ranges.sort((left, right) -> Long.compare(getClock(right), getClock(left)));
+      ranges.remove(ranges.size() - 1);
+    }
+  }
+
+  private static long getClock(VerifiedRange range) {
+    return getClock(range.range().posts().get(range.hashes().size() - 1).header());
+  }
+
+  private static long getClock(@Nullable MessageHeader header) {
+    return header == null ? 0 : header.clock();
+  }
+
+  /** Lets the next backlog request a preview again. */
+  void resetPreview() {
+    ranges.removeIf(range -> !download.missingFeeds.isMissing(range.getEnd()));
+    hasNewestMessages = false;
+    nextPreviewMillis = 0;
+  }
+
+  /** Requests the newest messages, until a current peer has sent them. */
+  void requestPreview() {
+    if (hasNewestMessages || context.getTimeMillis() < nextPreviewMillis) {
+      return;
+    }
+    List<ChannelPeer> peers = download.channel.getPeers();
+    for (int attempt = 0; attempt < peers.size(); attempt++) {
+      peerIndex = (peerIndex + 1) % peers.size();
+      ChannelPeer peer = peers.get(peerIndex);
+
+      // The first request does not wait for the peer's status.
+      boolean isSuitable =
+          peer.isCaughtUp() || (peer.getStatus() == null && nextPreviewMillis == 0);
+      if (isSuitable && sendRequest(peer, null)) {
+        nextPreviewMillis = context.getTimeMillis() + RETRY_MILLIS;
+        return;
+      }
+    }
+  }
+
+  /**
+   * Requests the head of the feed that will be complete last, from a peer other than its author.
+   */
+  void requestEvidence() {
+    MissingFeed.Offer best = null;
+    long bestGap = 0;
+    for (MissingFeed feed : download.missingFeeds.getFeeds()) {
+      for (MissingFeed.Offer offer : feed.offers) {
+        long gap = offer.head.sequence() - feed.storedSequence;
+        if (gap > bestGap
+            && feed.isDue
+            && !offer.isExpired
+            && !offer.peer.getId().equals(feed.author)
+            && canRequest(offer.peer, true)) {
+          best = offer;
+          bestGap = gap;
+        }
+      }
+    }
+    if (best != null && bestGap > 1) {
+      sendRequest(best.peer, best.head);
+    }
+  }
+
+  private boolean canRequest(ChannelPeer peer, boolean isEvidence) {
+    for (OpenRequest request : requests) {
+      if (request.peer == peer && (request.frame.head() != null) == isEvidence) {
+        return false;
+      }
+    }
+    return !peer.getLink().getNeighbor().isSuspected();
+  }
+
+  private boolean sendRequest(ChannelPeer peer, @Nullable FeedPosition head) {
+    if (!canRequest(peer, head != null)) {
+      return false;
+    }
+    Channel channel = download.channel;
+    long afterClock = head == null ? completeClock : 0;
+    PreviewRequestFrame frame =
+        new PreviewRequestFrame(
+            channel.getId(),
+            scheduler.createRequestId(),
+            context.getCompressor().isAvailable(),
+            afterClock,
+            head);
+    requests.add(new OpenRequest(peer, frame));
+    peer.sendFrame(frame);
+    return true;
+  }
+
+  /** Takes an uncompressed {@code response}. Returns false if it answers no preview request. */
+  boolean onResponse(ChannelPeer peer, ResponseFrame response) {
+    for (OpenRequest request : requests) {
+      if (request.peer == peer && request.frame.requestId() == response.requestId()) {
+        receiveRanges(request, response);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void receiveRanges(OpenRequest request, ResponseFrame response) {
+    request.rangeCount += response.ranges().size();
+    if (request.rangeCount > ResponseFrame.MAX_RANGE_COUNT) {
+      context.rejectPeer(request.peer.getLink(), "a preview of " + request.rangeCount + " ranges");
+      return;
+    }
+    context.addToCounter(Counter.FETCHED_MESSAGES, response.getPayloadCount());
+    for (MessageRange range : response.ranges()) {
+      download.verifier.receiveRange(
+          request.peer, range, IncomingRange.Origin.PREVIEW, null, download.onProgress);
+    }
+    if (response.isLast()) {
+      requests.remove(request);
+      if (request.frame.head() == null && response.retryMillis() == 0) {
+        hasNewestMessages |= request.peer.isCaughtUp();
+        nextPreviewMillis = context.getTimeMillis();
+      }
+    }
+  }
+
+  void removePeer(ChannelPeer peer) {
+    requests.removeIf(request -> request.peer == peer);
+  }
+}

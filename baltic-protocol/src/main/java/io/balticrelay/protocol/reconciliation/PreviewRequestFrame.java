@@ -1,0 +1,55 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.FrameTypes;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.FetchSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests messages ahead of their predecessors. Each range of the response has its credential.
+ *
+ * @param afterClock the highest clock in the sender's log, or 0; older ranges are omitted
+ * @param head the one message to send on the live lane, or null for the channel's newest {@link
+ *     #MESSAGE_COUNT} messages on the bulk lane
+ */
+public record PreviewRequestFrame(
+    ChannelId channel,
+    long requestId,
+    boolean acceptsCompression,
+    long afterClock,
+    @Nullable FeedPosition head)
+    implements ChannelFrame {
+  public static final int MESSAGE_COUNT = 50;
+
+  public static PreviewRequestFrame readFrom(ChannelId channel, WireReader reader) {
+    FetchSchema.PreviewRequest proto = reader.readProto(FetchSchema.PreviewRequest.parser());
+    List<FeedPosition> heads = FeedPosition.decodeList(proto.getHead(), 1);
+    return new PreviewRequestFrame(
+        channel,
+        proto.getRequestId(),
+        proto.getAcceptsZstd(),
+        proto.getAfterClock(),
+        heads.isEmpty() ? null : heads.get(0));
+  }
+
+  @Override
+  public int getType() {
+    return FrameTypes.PREVIEW_REQUEST;
+  }
+
+  @Override
+  public void writeFields(WireWriter writer) {
+    writer.writeProto(
+        FetchSchema.PreviewRequest.newBuilder()
+            .setRequestId(requestId)
+            .setAcceptsZstd(acceptsCompression)
+            .setAfterClock(afterClock)
+            .setHead(FeedPosition.encodeList(head == null ? List.of() : List.of(head)))
+            .build());
+  }
+}

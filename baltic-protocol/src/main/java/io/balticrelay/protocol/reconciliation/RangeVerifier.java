@@ -1,0 +1,211 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.port.ChannelLog;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies a channel's incoming ranges and appends them in order, buffering those beyond a gap. */
+final class RangeVerifier {
+  /** The limit on pushes in verification. Further ones are dropped and requested later. */
+  private static final int MAX_VERIFYING_PUSH_BYTES = 2 * 1024 * 1024;
+
+  /** A sync for each range costs more CPU time than its verification (journal/node-cpu.md). */
+  private static final int BULK_SYNC_INTERVAL_MILLIS = 100;
+
+  /** The last messages of a backlog are synced without a delay. */
+  private static final int MAX_TAIL_COUNT = 256;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final MissingFeeds missingFeeds;
+  private final Consumer<IncomingRange> onAppended;
+  private final Consumer<IncomingRange> onDetached;
+  private final Map<MemberId, Credential> pendingCredentials = new HashMap<>();
+  private int verifyingPushBytes;
+
+  /**
+   * Creates the verifier of {@code channel}.
+   *
+   * @param onAppended receives each new range, while the peers' offers of it are still recorded
+   * @param onDetached receives each pushed or previewed range whose predecessors the log lacks
+   */
+  RangeVerifier(
+      Channel channel,
+      MissingFeeds missingFeeds,
+      Consumer<IncomingRange> onAppended,
+      Consumer<IncomingRange> onDetached) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.missingFeeds = missingFeeds;
+    this.onAppended = onAppended;
+    this.onDetached = onDetached;
+  }
+
+  boolean isVerifyingPushes() {
+    return verifyingPushBytes > 0;
+  }
+
+  /** Takes a pushed range that ends, according to its sender, at {@code end}. */
+  void receivePush(ChannelPeer sender, MessageRange range, FeedPosition end, int hopCount) {
+    if (!channel.isWritable()
+        || verifyingPushBytes > MAX_VERIFYING_PUSH_BYTES
+        || findCredential(range) == null) {
+      missingFeeds.addPosition(sender, end, PushTimeout.GAP_MILLIS);
+      return;
+    }
+    int byteCount = IncomingRange.estimateHeapBytes(range);
+    verifyingPushBytes += byteCount;
+    verifyRange(
+        sender,
+        range,
+        verified -> {
+          if (verified != null) {
+            appendRanges(
+                new IncomingRange(sender, verified, hopCount, IncomingRange.Origin.PUSH), null);
+          }
+          verifyingPushBytes -= byteCount;
+        });
+  }
+
+  /** Takes a requested range. Runs {@code onProcessed} once it is appended, buffered or dropped. */
+  void receiveRange(
+      ChannelPeer sender,
+      MessageRange range,
+      IncomingRange.Origin origin,
+      MissingFeed.@Nullable Claim claim,
+      Runnable onProcessed) {
+    verifyRange(
+        sender,
+        range,
+        verified -> {
+          if (verified != null) {
+            appendRanges(new IncomingRange(sender, verified, 1, origin), claim);
+          }
+          onProcessed.run();
+        });
+  }
+
+  private void verifyRange(
+      ChannelPeer sender, MessageRange range, Authenticator.VerificationCallback callback) {
+    Credential credential = findCredential(range);
+    if (credential == null) {
+      callback.onResult(null);
+      return;
+    }
+    // A push may follow its author's first range before that is in the log.
+    boolean isPending =
+        range.credential() != null
+            && pendingCredentials.putIfAbsent(range.author(), credential) == null;
+    context
+        .getAuthenticator()
+        .verifyRange(
+            channel.getId(),
+            range,
+            credential,
+            verified -> {
+              if (isPending) {
+                pendingCredentials.remove(range.author());
+              }
+              if (verified == null) {
+                context.incrementCounter(Counter.FORGED_RANGES);
+                context.rejectPeer(sender.getLink(), "forged range of author " + range.author());
+              }
+              callback.onResult(verified);
+            });
+  }
+
+  private @Nullable Credential findCredential(MessageRange range) {
+    if (range.credential() != null) {
+      return range.credential();
+    }
+    Credential stored = channel.getLog().getCredential(range.author());
+    if (stored != null) {
+      return stored;
+    }
+    Credential pending = pendingCredentials.get(range.author());
+    return pending != null && pending.getMemberId().equals(range.author()) ? pending : null;
+  }
+
+  private void appendRanges(IncomingRange incoming, MissingFeed.@Nullable Claim claim) {
+    MemberId author = incoming.getRange().author();
+    appendRange(incoming, claim);
+    for (IncomingRange next = missingFeeds.pollBufferedRange(author);
+        next != null;
+        next = missingFeeds.pollBufferedRange(author)) {
+      appendRange(next, null);
+    }
+  }
+
+  private void appendRange(IncomingRange incoming, MissingFeed.@Nullable Claim claim) {
+    if (claim != null && claim.blockedSequence > 0) {
+      return;
+    }
+    ChannelLog.AppendResult result = channel.appendRange(incoming.verified());
+    if (result == null || result == ChannelLog.AppendResult.MISSING_PREDECESSOR) {
+      onAppendFailed(incoming, claim, result == null || hasPredecessor(incoming.getRange()));
+      return;
+    }
+    if (claim != null) {
+      claim.attachedSequence = incoming.getRange().firstSequence();
+      claim.offer.getFeed().isVerified = true;
+    }
+    if (result == ChannelLog.AppendResult.APPENDED) {
+      onAppended.accept(incoming);
+      missingFeeds.refreshFeed(incoming.getRange().author());
+      if (incoming.origin() == IncomingRange.Origin.CATCH_UP
+          && missingFeeds.getDueCount() > MAX_TAIL_COUNT) {
+        context.requestThrottledSync(BULK_SYNC_INTERVAL_MILLIS);
+      } else {
+        context.requestSync();
+      }
+    }
+  }
+
+  /** Takes a range that is blocked, by a dependency or a failed write, or else is detached. */
+  private void onAppendFailed(
+      IncomingRange incoming, MissingFeed.@Nullable Claim claim, boolean isBlocked) {
+    long firstSequence = incoming.getRange().firstSequence();
+    MissingFeed feed =
+        claim == null
+            ? missingFeeds.addPosition(
+                incoming.sender(), incoming.verified().getEnd(), PushTimeout.GAP_MILLIS)
+            : missingFeeds.findFeed(incoming.getRange().author());
+    if (claim == null) {
+      onDetached.accept(incoming);
+    } else if (isBlocked) {
+      claim.blockedSequence = firstSequence;
+    } else if (claim.detachedSequence == 0) {
+      claim.detachedSequence = firstSequence;
+    }
+    if (feed != null && !isBlocked) {
+      feed.isVerified = true;
+      feed.isForked |= firstSequence <= feed.storedSequence + 1;
+      if (!feed.isForked
+          && (claim == null
+              ? channel.getPriority() != FetchPriority.PAUSED
+              : claim.forkResolver == null)) {
+        missingFeeds.bufferRange(feed, incoming);
+      }
+    }
+  }
+
+  private boolean hasPredecessor(MessageRange range) {
+    return range.firstSequence() == 1
+        || channel
+            .getLog()
+            .contains(
+                new FeedPosition(range.author(), range.firstSequence() - 1, range.previousHash()));
+  }
+}

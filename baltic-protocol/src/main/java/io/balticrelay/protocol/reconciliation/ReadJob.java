@@ -1,0 +1,180 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The reads that answer one request. They run off the protocol thread, one at a time. */
+final class ReadJob {
+  final Channel channel;
+  final ChannelPeer peer;
+  final long requestId;
+  final boolean isBulk;
+  final boolean acceptsCompression;
+
+  private record RangeQuery(FeedPosition head, long firstSequence, long lastSequence) {}
+
+  private record RangeResult(ResponseFrame.Status status, List<MessageRange> ranges) {}
+
+  private final List<ResponseFrame.Status> statuses = new ArrayList<>();
+
+  /** What remains to be read. The first query may be the rest of a span. */
+  private final ArrayDeque<RangeQuery> queries = new ArrayDeque<>();
+
+  private final @Nullable PreviewRequestFrame preview;
+  private boolean needsNewestMessages;
+  private long remainingBytes;
+
+  ReadJob(Channel channel, ChannelPeer peer, RequestFrame request) {
+    this.channel = channel;
+    this.peer = peer;
+    requestId = request.requestId();
+    isBulk = request.isBulk();
+    acceptsCompression = request.acceptsCompression();
+    preview = null;
+    remainingBytes =
+        Math.max(
+            1,
+            isBulk
+                ? request.maxBytes()
+                : Math.min(request.maxBytes(), MessageRange.MAX_PAYLOAD_BYTES));
+    for (FeedSpan span : request.spans()) {
+      queries.add(new RangeQuery(span.head(), span.firstSequence(), span.lastSequence()));
+    }
+  }
+
+  ReadJob(Channel channel, ChannelPeer peer, PreviewRequestFrame request) {
+    this.channel = channel;
+    this.peer = peer;
+    FeedPosition head = request.head();
+    requestId = request.requestId();
+    isBulk = head == null;
+    acceptsCompression = request.acceptsCompression();
+    preview = request;
+    remainingBytes = (long) PreviewRequestFrame.MESSAGE_COUNT * Post.MAX_PAYLOAD_BYTES;
+    if (head != null) {
+      queries.add(new RangeQuery(head, head.sequence(), head.sequence()));
+    } else {
+      needsNewestMessages = false;
+    }
+  }
+
+  boolean isFinished() {
+    return queries.isEmpty() || remainingBytes <= 0;
+  }
+
+  /** Returns the status of each span that has been read. */
+  List<ResponseFrame.Status> getStatuses() {
+    return statuses;
+  }
+
+  /** Reads the next ranges, up to the one that reaches {@code maxBytes}. */
+  void readRanges(int maxBytes, Consumer<List<MessageRange>> callback) {
+    if (needsNewestMessages) {
+      needsNewestMessages = false;
+      addQueries(List.of());
+    } else if (queries.isEmpty() || !peer.isOpen()) {
+      callback.accept(List.of());
+    } else {
+      List<RangeResult> results = new ArrayList<>();
+      long byteCount = 0;
+      for (RangeQuery query : queries) {
+        if (byteCount < Math.min(maxBytes, remainingBytes)) {
+          MessageRange range =
+              channel
+                  .getLog()
+                  .readRange(
+                      query.head(),
+                      query.firstSequence(),
+                      query.lastSequence(),
+                      MessageRange.MAX_PAYLOAD_BYTES);
+          byteCount += range == null ? 0 : range.getPayloadBytes();
+          results.add(
+              range == null
+                  ? new RangeResult(ResponseFrame.Status.NOT_FOUND, List.of())
+                  : new RangeResult(ResponseFrame.Status.OK, List.of(range)));
+          if (range != null && range.getLastSequence() < query.lastSequence()) {
+            break;
+          }
+        }
+      }
+      callback.accept(collectRanges(results));
+    }
+  }
+
+  /**
+   * Adds one query for each run of consecutive {@code positions} of a feed, which are newest first.
+   */
+  private void addQueries(List<FeedPosition> positions) {
+    List<RangeQuery> runs = new ArrayList<>();
+    Map<MemberId, Integer> runIndexes = new HashMap<>();
+    for (FeedPosition position : positions) {
+      Integer index = runIndexes.get(position.author());
+      if (index != null && runs.get(index).firstSequence() == position.sequence() + 1) {
+        FeedPosition head = runs.get(index).head();
+        runs.set(index, new RangeQuery(head, position.sequence(), head.sequence()));
+      } else {
+        runIndexes.put(position.author(), runs.size());
+        runs.add(new RangeQuery(position, position.sequence(), position.sequence()));
+      }
+    }
+    queries.addAll(runs);
+  }
+
+  private List<MessageRange> collectRanges(List<RangeResult> results) {
+    List<MessageRange> ranges = new ArrayList<>();
+    for (RangeResult result : results) {
+      RangeQuery query = queries.remove();
+      long nextSequence = query.firstSequence();
+      for (MessageRange range : result.ranges()) {
+        nextSequence = range.getLastSequence() + 1;
+        remainingBytes -= range.getPayloadBytes();
+        if (preview == null) {
+          ranges.add(range);
+        } else if (isAfter(
+            range.posts().get(range.posts().size() - 1).header(), preview.afterClock())) {
+          ranges.add(addCredential(range));
+        }
+      }
+      if (result.status() == ResponseFrame.Status.OK
+          && !result.ranges().isEmpty()
+          && nextSequence <= query.lastSequence()
+          && remainingBytes > 0) {
+        queries.addFirst(new RangeQuery(query.head(), nextSequence, query.lastSequence()));
+        break;
+      }
+      statuses.add(result.status());
+    }
+    return ranges;
+  }
+
+  private static boolean isAfter(@Nullable MessageHeader header, long clock) {
+    return clock == 0 || (header != null && header.clock() > clock);
+  }
+
+  private MessageRange addCredential(MessageRange range) {
+    Credential credential =
+        range.credential() != null
+            ? range.credential()
+            : channel.getLog().getCredential(range.author());
+    return new MessageRange(
+        range.author(),
+        range.firstSequence(),
+        range.previousHash(),
+        credential,
+        range.posts(),
+        range.signature());
+  }
+}

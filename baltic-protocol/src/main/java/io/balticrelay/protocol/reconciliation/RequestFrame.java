@@ -1,0 +1,62 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.FrameTypes;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.FetchSchema;
+import java.util.List;
+
+/**
+ * Requests messages from the receiver's log.
+ *
+ * @param isBulk true for catch-up, answered on the bulk lane; false for the repair of a broadcast
+ * @param isLastResort whether no unmetered peer offers the spans to the sender
+ * @param maxBytes the payload bytes after which the receiver starts no further range
+ */
+public record RequestFrame(
+    ChannelId channel,
+    long requestId,
+    boolean isBulk,
+    boolean isLastResort,
+    boolean acceptsCompression,
+    int maxBytes,
+    List<FeedSpan> spans)
+    implements ChannelFrame {
+  static final int MAX_SPAN_COUNT = 256;
+  static final int MAX_RESPONSE_BYTES = 2 * 1024 * 1024;
+
+  /** The limit on the requests that are open on one link. */
+  static final int MAX_OPEN_COUNT = 32;
+
+  public static RequestFrame readFrom(ChannelId channel, WireReader reader) {
+    FetchSchema.Request proto = reader.readProto(FetchSchema.Request.parser());
+    return new RequestFrame(
+        channel,
+        proto.getRequestId(),
+        proto.getIsBulk(),
+        proto.getIsLastResort(),
+        proto.getAcceptsZstd(),
+        WireReader.requireCount("maxBytes", proto.getMaxBytes(), MAX_RESPONSE_BYTES),
+        WireReader.decodePacked(proto.getSpans(), MAX_SPAN_COUNT, FeedSpan::readFrom));
+  }
+
+  @Override
+  public int getType() {
+    return FrameTypes.REQUEST;
+  }
+
+  @Override
+  public void writeFields(WireWriter writer) {
+    writer.writeProto(
+        FetchSchema.Request.newBuilder()
+            .setRequestId(requestId)
+            .setIsBulk(isBulk)
+            .setIsLastResort(isLastResort)
+            .setAcceptsZstd(acceptsCompression)
+            .setMaxBytes(maxBytes)
+            .setSpans(WireWriter.encodePacked(spans, FeedSpan::writeTo))
+            .build());
+  }
+}

@@ -1,0 +1,110 @@
+package io.balticrelay.protocol.messaging;
+
+import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.VerifiedRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which messages a device requests first, and from whom. */
+class FetchSchedulingTest {
+  private static final ChannelId OTHER_CHANNEL = ChannelId.fromName("all-hands");
+
+  private final FakeFleet fleet = new FakeFleet(1);
+  private final List<FakeDevice> laptops = fleet.addMesh(3);
+  private final FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+  private void storeHistory(ChannelId channel, int authorCount, int messageCount) {
+    fleet.devices.forEach(device -> device.service.followChannel(channel));
+    fleet.advanceTime(4_000);
+    for (int index = 0; index < authorCount; index++) {
+      List<VerifiedRange> feed = fleet.createFeed(messageCount, 1024);
+      laptops.forEach(laptop -> feed.forEach(laptop.store.openLog(channel)::appendRange));
+    }
+  }
+
+  private void linkSlowly(FakeDevice device) {
+    fleet.linkToAll(device, laptops);
+    laptops.forEach(laptop -> laptop.findLink(device).bulkBytesPerMilli = 200);
+  }
+
+  @Test
+  void fetchesPriorityChannelFirst() {
+    storeHistory(OTHER_CHANNEL, 10, 300);
+    storeHistory(CHANNEL, 10, 300);
+    phone.service.setPriority(CHANNEL, FetchPriority.HIGH);
+    linkSlowly(phone);
+
+    fleet.advanceTime(6_500);
+
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+    assertThat(phone.store.openLog(OTHER_CHANNEL).getMessageCount()).isLessThan(1_000);
+  }
+
+  @Test
+  void fetchesSmallChannelBeforeLargePriorityChannelIsComplete() {
+    storeHistory(OTHER_CHANNEL, 10, 1_000);
+    storeHistory(CHANNEL, 3, 50);
+    phone.service.setPriority(OTHER_CHANNEL, FetchPriority.HIGH);
+    linkSlowly(phone);
+
+    fleet.advanceTime(2_000);
+
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void fetchesNothingOfPausedChannelUntilItResumes() {
+    storeHistory(CHANNEL, 3, 10);
+    phone.service.setPriority(CHANNEL, FetchPriority.PAUSED);
+    linkSlowly(phone);
+    fleet.advanceTime(60_000);
+    assertThat(phone.getCounter("fetched_messages")).isZero();
+    assertThat(phone.getStatus().isCaughtUp()).isFalse();
+
+    phone.service.setPriority(CHANNEL, FetchPriority.NORMAL);
+    fleet.advanceTime(500);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(30);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void servesOnlyExclusiveMessagesWhileMetered() {
+    storeHistory(CHANNEL, 10, 100);
+    FakeDevice metered = laptops.get(0);
+    metered.disconnect();
+    FakeFleet.storeRanges(List.of(metered), fleet.createFeed(20, 1024));
+    metered.service.setMetered(true);
+    linkSlowly(phone);
+
+    fleet.advanceTime(5_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(1_020);
+    assertThat(metered.getCounter("served_bytes"))
+        .as("its own feed, and one range as evidence")
+        .isLessThan(35_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void fetchesBacklogOnceForAllDevicesOnOneLan(int authorCount) {
+    storeHistory(CHANNEL, authorCount, 12_000 / authorCount);
+    List<FakeDevice> phones = fleet.addBystanders(5, DeviceClass.PHONE);
+    phones.forEach(device -> device.links.forEach(link -> link.isOnLan = true));
+    phones.forEach(device -> device.service.followChannel(CHANNEL));
+    phones.forEach(this::linkSlowly);
+
+    fleet.advanceTime(25_000);
+
+    assertThat(phones).allMatch(device -> device.getLog().getMessageCount() == 12_000);
+    assertThat(laptops.stream().mapToLong(laptop -> laptop.getCounter("served_bytes")).sum())
+        .isLessThan((long) (1.1 * 12_000 * 1024));
+  }
+}

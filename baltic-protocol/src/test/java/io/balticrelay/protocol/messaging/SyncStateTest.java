@@ -1,0 +1,191 @@
+package io.balticrelay.protocol.messaging;
+
+import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.broadcast.IHaveFrame;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import io.balticrelay.protocol.wire.Frame;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The state is never current while a backlog is missing, and no false head keeps it from it. */
+class SyncStateTest {
+  private final FakeFleet fleet = new FakeFleet(1);
+  private final List<FakeDevice> laptops = fleet.addMesh(4);
+  private final FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+  /** How a faulty peer responds to the requests for its heads. */
+  private enum Fault {
+    RETRY,
+    NOT_FOUND,
+    METERED,
+    EMPTY_OK,
+    SILENCE;
+
+    Frame rewriteFrame(Frame frame) {
+      if (!(frame instanceof ResponseFrame response)) {
+        return frame;
+      }
+      return this == SILENCE
+          ? null
+          : ResponseFrame.createRefusal(
+              CHANNEL,
+              response.requestId(),
+              this == EMPTY_OK ? ResponseFrame.Status.OK : ResponseFrame.Status.valueOf(name()),
+              60_000);
+    }
+  }
+
+  private void assertCurrentOnlyWith(long messageCount, FakeDevice device, int durationMillis) {
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 5) {
+      fleet.advanceTime(5);
+      if (device.getStatus().isCaughtUp()) {
+        assertThat(device.getLog().getMessageCount())
+            .as("after %d ms", elapsedMillis)
+            .isEqualTo(messageCount);
+      }
+    }
+  }
+
+  private void loseSourcesAndRestart() {
+    FakeFleet.storeRanges(laptops, fleet.createFeed(5_000, 1024));
+    fleet.linkToAll(phone, laptops);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 100);
+    fleet.advanceTime(3_000);
+    phone.restartProcess();
+    phone.service.followChannel(CHANNEL);
+    fleet.linkDevices(phone, fleet.addFollower(DeviceClass.PHONE));
+  }
+
+  @Test
+  void staysBehindAcrossRestartUntilTheMessagesArrive() {
+    loseSourcesAndRestart();
+
+    assertCurrentOnlyWith(5_000, phone, 400_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(5_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
+  void becomesCurrentAfterOperatorForgetsTheBacklog() {
+    loseSourcesAndRestart();
+
+    phone.service.forgetBacklog(CHANNEL);
+    phone.restartProcess();
+    phone.service.followChannel(CHANNEL);
+    fleet.linkDevices(phone, fleet.addDevice(DeviceClass.PHONE));
+    fleet.advanceTime(5_000);
+
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
+  void fetchesMoreFeedsThanItsMemoryLimitHolds() {
+    int feedCount = 70_000;
+    FakeDevice source = fleet.addFollower(DeviceClass.LAPTOP);
+    for (int index = 0; index < feedCount; index++) {
+      FakeFleet.storeRanges(List.of(source), fleet.createFeed(1, 0));
+    }
+    fleet.linkDevices(phone, source);
+
+    assertCurrentOnlyWith(feedCount, phone, 30_000);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void staysBehindWhileAllBulkLanesStall() {
+    FakeFleet.storeRanges(laptops, fleet.createFeed(5_000, 1024));
+
+    FakeDevice returning = fleet.addFollower(DeviceClass.PHONE);
+    FakeDevice emptyAndCurrent = fleet.addMesh(2).get(0);
+    fleet.linkToAll(returning, laptops);
+    fleet.linkDevices(returning, emptyAndCurrent);
+    laptops.forEach(laptop -> laptop.findLink(returning).stallBulkLane(45_000));
+
+    assertCurrentOnlyWith(5_000, returning, 70_000);
+    assertThat(returning.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void staysUnknownWhileItsOnlyPeerCannotRead() {
+    FakeFleet.storeRanges(laptops, fleet.createFeed(5_000, 10));
+    fleet.linkDevices(phone, laptops.get(0));
+    FakeLink link = laptops.get(0).findLink(phone);
+    link.filter = Fault.RETRY::rewriteFrame;
+
+    assertCurrentOnlyWith(5_000, phone, 120_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.UNKNOWN);
+
+    link.filter = frame -> frame;
+    assertCurrentOnlyWith(5_000, phone, 5_000);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Fault.class)
+  void staysCurrentDespiteRepeatedFalseHeads(Fault fault) {
+    FakeDevice faulty = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(phone, laptops);
+    fleet.linkDevices(phone, faulty);
+    FakeLink link = faulty.findLink(phone);
+    link.filter = fault::rewriteFrame;
+
+    for (int second = 0; second < 150; second++) {
+      FeedPosition ownHead = new FeedPosition(phone.id, 1_000 + second, 1, 1);
+      FeedPosition otherHead = new FeedPosition(new MemberId(second), 1_000, 1, 1);
+      link.sendFrame(new IHaveFrame(CHANNEL, List.of(ownHead, otherHead), 0));
+      for (int step = 0; step < 50; step++) {
+        fleet.advanceTime(20);
+        assertThat(phone.getStatus().syncState()).isNotEqualTo(SyncState.BEHIND);
+        assertThat(phone.getStatus().isCaughtUp() || second < 20).as("at %d s", second).isTrue();
+      }
+    }
+    assertThat(phone.getStatus().eagerPeers()).isNotEmpty();
+  }
+
+  @Test
+  void reportsUnknownBeforeAnyTimerRunsAfterSuspension() {
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(1_000);
+    assertThat(phone.getStatus().confirmedAgeMillis()).isBetween(0L, 1_000L);
+    FakeFleet.storeRanges(laptops, fleet.createFeed(1, 10));
+
+    phone.resumeCount++;
+
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.UNKNOWN);
+    assertThat(phone.getStatus().confirmedAgeMillis()).isEqualTo(-1);
+    phone.service.onResumed();
+    assertCurrentOnlyWith(1, phone, 500);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void becomesCurrentAsSoleFollower() {
+    fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
+    fleet.advanceTime(3_000);
+
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
+  void isNotCurrentWhileItsOnlyPeerRelaysABacklog() {
+    FakeFleet.storeRanges(laptops, fleet.createFeed(2_000, 1024));
+    FakeDevice relay = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(relay, laptops.get(0));
+    laptops.get(0).findLink(relay).bulkBytesPerMilli = 50;
+    fleet.linkDevices(phone, relay);
+
+    assertCurrentOnlyWith(2_000, phone, 60_000);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+}
