@@ -36,6 +36,12 @@
           <plugin>
             <groupId>org.codehaus.mojo</groupId>
             <artifactId>animal-sniffer-maven-plugin</artifactId>
+            <configuration>
+              <!-- Crc32c uses it only where it exists. -->
+              <ignores>
+                <ignore>java.util.zip.CRC32C</ignore>
+              </ignores>
+            </configuration>
           </plugin>
         </plugins>
       </build>

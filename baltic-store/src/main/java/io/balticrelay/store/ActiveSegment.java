@@ -4,7 +4,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,9 +25,11 @@ final class ActiveSegment implements Closeable {
   /** The size of the records at the last sync of the index file. Guarded by this. */
   private long sizeAtIndexSync;
 
+  private long headerBytes;
+
   /** Continues after the {@code indexedBytes} of records that the index file describes. */
   ActiveSegment(
-      Disk disk,
+      StoreContext context,
       SegmentDirectory directory,
       long startPosition,
       long indexFileBytes,
@@ -39,17 +40,12 @@ final class ActiveSegment implements Closeable {
         unindexedRecords.isEmpty()
             ? indexedBytes
             : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
-    List<Path> parents = List.of(directory.getPath(), Disk.getParent(directory.getPath()));
-
-    records =
-        new AppendFile(disk, directory.getSegmentPath(startPosition), parents, size, indexedBytes);
-    index =
-        new AppendFile(
-            disk,
-            directory.getIndexPath(startPosition),
-            List.of(directory.getPath()),
-            indexFileBytes,
-            0);
+    records = new AppendFile(context, directory.getSegmentPath(startPosition), size, indexedBytes);
+    index = new AppendFile(context, directory.getIndexPath(startPosition), indexFileBytes, 0);
+    headerBytes = indexFileBytes;
+    for (IndexEntry entry : unindexedRecords) {
+      headerBytes += entry.block().length;
+    }
     sizeAtIndexSync = size;
     unwrittenEntries.addAll(unindexedRecords);
   }
@@ -66,6 +62,11 @@ final class ActiveSegment implements Closeable {
     return startPosition + records.getSize();
   }
 
+  /** Returns the size of the index file once it has every record. */
+  long getHeaderBytes() {
+    return headerBytes;
+  }
+
   boolean hasSyncFailed() {
     return records.hasSyncFailed();
   }
@@ -73,6 +74,7 @@ final class ActiveSegment implements Closeable {
   /** Appends {@code record}, whose first block is {@code headerBlock}. */
   void appendRecord(ByteBuffer record, byte[] headerBlock) throws IOException {
     records.appendBytes(record);
+    headerBytes += headerBlock.length;
     unwrittenEntries.add(new IndexEntry(headerBlock, records.getSize()));
   }
 
@@ -105,10 +107,9 @@ final class ActiveSegment implements Closeable {
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    try (index) {
-      records.close();
-    }
+  public synchronized void close() {
+    index.close();
+    records.close();
   }
 
   private void syncIndex(long indexedBytes) {

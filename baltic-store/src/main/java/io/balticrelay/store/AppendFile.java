@@ -4,43 +4,40 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A file that one thread appends to while another syncs it. It is opened, and created, by its first
- * write or sync.
- */
+/** A file that one thread appends to while another syncs it. Its first write creates it. */
 final class AppendFile implements Closeable {
-  private final Disk disk;
+  private final StoreContext context;
   private final Path path;
-  private final List<Path> parentDirectories;
-  private volatile @Nullable FileChannel channel;
   private long size;
 
   /** Whether the file may have bytes beyond {@link #size}, from a crash or a failed write. */
   private boolean hasStaleTail = true;
 
+  /** The file system's identity of the file, from its first use. */
+  private volatile @Nullable Object fileKey;
+
   private volatile long syncedSize;
   private boolean areDirectoriesSynced;
-  private boolean isClosed;
+  private volatile boolean isClosed;
 
-  /** Permanent, because the operating system may drop the dirty pages after a failed sync. */
+  /**
+   * A failed sync, or the loss of the file. Permanent, because the operating system may drop the
+   * dirty pages after a failed sync.
+   */
   private volatile @Nullable IOException syncFailure;
 
   /**
    * Continues a file after its first {@code size} bytes, of which {@code syncedSize} are durable.
-   *
-   * @param parentDirectories the directories whose entries lead to the file, and may be unsynced
    */
-  AppendFile(Disk disk, Path path, List<Path> parentDirectories, long size, long syncedSize) {
-    this.disk = disk;
+  AppendFile(StoreContext context, Path path, long size, long syncedSize) {
+    this.context = context;
     this.path = path;
-    this.parentDirectories = parentDirectories;
     this.size = size;
     this.syncedSize = syncedSize;
   }
@@ -59,31 +56,46 @@ final class AppendFile implements Closeable {
 
   /** Appends all of {@code bytes}, or none. */
   void appendBytes(ByteBuffer bytes) throws IOException {
-    requireNoSyncFailure();
-    FileChannel file = getChannel();
-    if (hasStaleTail) {
-      file.truncate(size);
+    requireUsableFile();
+    if (size == 0 && !Files.exists(path)) {
+      context.lock().requireIntactStore();
+      Files.createDirectories(Disk.getParent(path));
+      Files.createFile(path);
     }
-    hasStaleTail = true;
-    int byteCount = bytes.remaining();
-    Disk.writeFully(file, bytes, size);
-    size += byteCount;
-    hasStaleTail = false;
+    try (FileCache.OpenFile file = openFile()) {
+      if (file.channel.size() < size) {
+        throw new NoSuchFileException(path.toString(), null, "another program has truncated it");
+      }
+      if (hasStaleTail) {
+        file.channel.truncate(size);
+      }
+      hasStaleTail = true;
+      int byteCount = bytes.remaining();
+      Disk.writeFully(file.channel, bytes, size);
+      size += byteCount;
+      hasStaleTail = false;
+    } catch (NoSuchFileException e) {
+      syncFailure = e;
+      throw e;
+    }
   }
 
-  /** Makes the first {@code targetSize} bytes durable. Callable from any thread. */
+  /** Makes the first {@code targetSize} bytes durable at the path. Callable from any thread. */
   synchronized void syncPrefix(long targetSize) throws IOException {
-    if (targetSize <= syncedSize) {
+    if (targetSize <= syncedSize && syncFailure == null) {
       return;
     }
-    requireNoSyncFailure();
-    try {
-      getChannel().force(false);
-      if (!areDirectoriesSynced) {
-        for (Path directory : parentDirectories) {
-          disk.syncDirectory(directory);
-        }
-        areDirectoriesSynced = true;
+    requireUsableFile();
+    try (FileCache.OpenFile file = openFile()) {
+      file.channel.force(false);
+      if (!Objects.equals(fileKey, Disk.readFileKey(path))) {
+        throw new NoSuchFileException(path.toString(), null, "another program has replaced it");
+      }
+      for (Path directory = Disk.getParent(path);
+          !areDirectoriesSynced;
+          directory = Disk.getParent(directory)) {
+        context.disk().syncDirectory(directory);
+        areDirectoriesSynced = directory.equals(context.getDirectory());
       }
     } catch (IOException e) {
       syncFailure = e;
@@ -95,47 +107,33 @@ final class AppendFile implements Closeable {
   /** Closes the file, and removes the bytes that no sync has covered. */
   synchronized void discardUnsyncedBytes() throws IOException {
     close();
-    try (FileChannel file = openChannel()) {
-      file.truncate(syncedSize);
+    try (FileCache.OpenFile file = context.files().openForWriting(path)) {
+      file.channel.truncate(syncedSize);
+    } catch (NoSuchFileException expected) {
+      // No bytes are left.
     }
   }
 
   @Override
-  public synchronized void close() throws IOException {
+  public synchronized void close() {
     isClosed = true;
-    FileChannel file = channel;
-    if (file != null) {
-      file.close();
-    }
+    context.files().evictFiles(path);
   }
 
-  private void requireNoSyncFailure() throws IOException {
+  private void requireUsableFile() throws IOException {
     IOException failure = syncFailure;
     if (failure != null) {
       throw new IOException("a sync has failed: " + failure.getMessage(), failure);
     }
-  }
-
-  private FileChannel getChannel() throws IOException {
-    FileChannel file = channel;
-    if (file != null) {
-      return file;
-    }
-    synchronized (this) {
-      if (isClosed) {
-        throw new ClosedChannelException();
-      }
-      file = channel;
-      if (file == null) {
-        file = openChannel();
-        channel = file;
-      }
-      return file;
+    if (isClosed) {
+      throw new ClosedChannelException();
     }
   }
 
-  private FileChannel openChannel() throws IOException {
-    Files.createDirectories(Disk.getParent(path));
-    return disk.openFile(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  private FileCache.OpenFile openFile() throws IOException {
+    if (fileKey == null) {
+      fileKey = Disk.readFileKey(path);
+    }
+    return context.files().openForWriting(path);
   }
 }

@@ -7,7 +7,6 @@ import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class Blocks {
     ByteBuffer content = target.duplicate();
     ((Buffer) content).flip().position(start + FRAME_BYTES);
     target.putInt(start, encodeLength(content.remaining()));
-    target.putInt(start + Integer.BYTES, computeChecksum(content));
+    target.putInt(start + Integer.BYTES, Crc32c.computeChecksum(content));
   }
 
   static byte[] encodeBlock(Consumer<WireWriter> encoder) {
@@ -56,7 +55,7 @@ final class Blocks {
       return null;
     }
     int expectedChecksum = block.getInt();
-    if (computeChecksum(block.duplicate()) != expectedChecksum) {
+    if (Crc32c.computeChecksum(block.duplicate()) != expectedChecksum) {
       return null;
     }
     try {
@@ -69,12 +68,5 @@ final class Blocks {
   /** The increment makes a word of zeros, which a power loss can leave, invalid. */
   private static int encodeLength(int contentBytes) {
     return (((contentBytes + 1) * 0x9E3779B1) & ~MAX_CONTENT_BYTES) | contentBytes;
-  }
-
-  /** Returns the CRC-32C of {@code content}, which it consumes. */
-  static int computeChecksum(ByteBuffer content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content);
-    return (int) checksum.getValue();
   }
 }

@@ -1,33 +1,86 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.message.Hash;
-import java.util.Arrays;
-import java.util.Objects;
+import java.nio.LongBuffer;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Consecutive messages of a feed: its first chain, or one that forks from another. */
+/** Consecutive messages of a feed, from its first message, from a fork or from a floor. */
 final class Branch {
-  private final @Nullable Branch parent;
+  /** The number of words in {@link #writeTo}. */
+  static final int WORD_COUNT = 16;
+
+  private final int index;
   private final long firstSequence;
 
-  /** Each message's short hash in the high word, and its slot in the low word. */
-  private long[] entries = new long[2];
+  /** A position in the log's record that began the branch. */
+  private final long startPosition;
 
-  private int size;
+  /** The branch that has the predecessor of the first message, or {@link Placement#NO_BRANCH}. */
+  private int parent;
 
-  /** The number of leading messages that are intact, together with all their predecessors. */
-  private int availableCount;
-
+  private long lastSequence;
   private Hash lastHash = Hash.ZERO;
+  private long maxTimestamp;
 
-  /** Creates an empty branch; {@code parent} holds the predecessor of its first message. */
-  Branch(@Nullable Branch parent, long firstSequence) {
+  /** Whether a floor above its end has removed the branch from the vector. */
+  private boolean isSuperseded;
+
+  // The last message that is pruned, or else the floor at which the branch began; 0 for neither.
+  private long floorSequence;
+  private Hash floorHash = Hash.ZERO;
+  private long floorClock;
+
+  // Not stored, because each start checks the damaged segments.
+  private @Nullable BitSet lostMessages;
+
+  /** The last message that is intact with all its predecessors, or -1 if the parent's is not. */
+  private long lastIntactSequence;
+
+  /** Creates an empty branch. */
+  Branch(int index, int parent, long firstSequence, long startPosition, long maxTimestamp) {
+    this.index = index;
     this.parent = parent;
     this.firstSequence = firstSequence;
+    this.startPosition = startPosition;
+    this.maxTimestamp = maxTimestamp;
+    lastSequence = firstSequence - 1;
   }
 
-  @Nullable Branch getParent() {
+  static Branch readFrom(int index, LongBuffer words) {
+    Branch branch = new Branch(index, (int) words.get(), words.get(), words.get(), words.get());
+    branch.lastSequence = words.get();
+    branch.isSuperseded = words.get() != 0;
+    branch.floorSequence = words.get();
+    branch.floorClock = words.get();
+    branch.lastHash = new Hash(words.get(), words.get(), words.get(), words.get());
+    branch.floorHash = new Hash(words.get(), words.get(), words.get(), words.get());
+    return branch;
+  }
+
+  void writeTo(LongBuffer words) {
+    words.put(parent).put(firstSequence).put(startPosition).put(maxTimestamp);
+    words.put(lastSequence).put(isSuperseded ? 1 : 0).put(floorSequence).put(floorClock);
+    for (Hash hash : List.of(lastHash, floorHash)) {
+      words.put(hash.word0()).put(hash.word1()).put(hash.word2()).put(hash.word3());
+    }
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  int getParent() {
     return parent;
+  }
+
+  void setParent(int parent) {
+    this.parent = parent;
+  }
+
+  long getStartPosition() {
+    return startPosition;
   }
 
   long getFirstSequence() {
@@ -35,52 +88,108 @@ final class Branch {
   }
 
   long getLastSequence() {
-    return firstSequence + size - 1;
-  }
-
-  int getAvailableCount() {
-    return availableCount;
-  }
-
-  void setAvailableCount(int availableCount) {
-    this.availableCount = availableCount;
-  }
-
-  long getLastAvailableSequence() {
-    return firstSequence + availableCount - 1;
+    return lastSequence;
   }
 
   Hash getLastHash() {
     return lastHash;
   }
 
-  void setLastHash(Hash lastHash) {
-    this.lastHash = lastHash;
+  long getMaxTimestamp() {
+    return maxTimestamp;
   }
 
-  boolean hasMessage(long sequence, int shortHash) {
-    return sequence >= firstSequence
-        && sequence <= getLastSequence()
-        && getShortHash(sequence) == shortHash;
+  boolean isSuperseded() {
+    return isSuperseded;
   }
 
-  int getShortHash(long sequence) {
-    return (int) (entries[(int) (sequence - firstSequence)] >>> Integer.SIZE);
+  void markSuperseded() {
+    isSuperseded = true;
   }
 
-  /** Returns the slot of a message of this branch, or of a predecessor on another branch. */
-  int getSlot(long sequence) {
-    Branch owner = this;
-    while (sequence < owner.firstSequence) {
-      owner = Objects.requireNonNull(owner.parent);
+  long getFloorSequence() {
+    return floorSequence;
+  }
+
+  Hash getFloorHash() {
+    return floorHash;
+  }
+
+  long getFloorClock() {
+    return floorClock;
+  }
+
+  boolean isPruned() {
+    return floorSequence >= firstSequence;
+  }
+
+  /** Returns whether the branch starts at a floor that older messages can still reach. */
+  boolean hasOpenFloor() {
+    return parent == Placement.NO_BRANCH && floorSequence > 0 && !isPruned();
+  }
+
+  boolean hasFloor() {
+    return isPruned() || hasOpenFloor();
+  }
+
+  void raiseFloor(long sequence, Hash hash, long clock) {
+    floorSequence = sequence;
+    floorHash = sequence == lastSequence && sequence >= firstSequence ? lastHash : hash;
+    floorClock = Math.max(floorClock, clock);
+    if (lostMessages != null) {
+      lostMessages.clear(0, (int) (sequence - firstSequence + 1));
     }
-    return (int) owner.entries[(int) (sequence - owner.firstSequence)];
   }
 
-  void addMessage(int shortHash, int slot) {
-    if (size == entries.length) {
-      entries = Arrays.copyOf(entries, size + size / 2);
+  /** Forgets the messages above the floor. */
+  void truncateToFloor() {
+    lastSequence = Math.max(floorSequence, firstSequence - 1);
+    lastHash = floorHash;
+  }
+
+  void extendTo(long sequence, Hash hash, long timestamp) {
+    lastSequence = sequence;
+    lastHash = hash;
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    isSuperseded = false;
+  }
+
+  /** Returns whether the index has the message, which may be damaged. */
+  boolean hasSequence(long sequence) {
+    return sequence >= getFirstHeldSequence() && sequence <= lastSequence;
+  }
+
+  long getFirstHeldSequence() {
+    return Math.max(firstSequence, floorSequence + 1);
+  }
+
+  /** Returns whether the message is intact, together with all its held predecessors. */
+  boolean isAvailable(long sequence) {
+    return sequence >= getFirstHeldSequence() && sequence <= lastIntactSequence;
+  }
+
+  long getLastIntactSequence() {
+    return lastIntactSequence;
+  }
+
+  void updateAvailability(boolean isPredecessorIntact) {
+    int lostIndex = lostMessages == null ? -1 : lostMessages.nextSetBit(0);
+    long end = lostIndex < 0 ? lastSequence : firstSequence + lostIndex - 1;
+    lastIntactSequence = isPredecessorIntact || isPruned() ? end : -1;
+  }
+
+  boolean hasLostMessages() {
+    return lostMessages != null && !lostMessages.isEmpty();
+  }
+
+  boolean isLost(long sequence) {
+    return lostMessages != null && lostMessages.get((int) (sequence - firstSequence));
+  }
+
+  void setLost(long sequence, boolean isLost) {
+    if (hasSequence(sequence)) {
+      lostMessages = lostMessages == null ? new BitSet(0) : lostMessages;
+      lostMessages.set((int) (sequence - firstSequence), isLost);
     }
-    entries[size++] = (long) shortHash << Integer.SIZE | Integer.toUnsignedLong(slot);
   }
 }

@@ -2,81 +2,341 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeadIndex;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A channel's feeds and its version vector. The index is a function of the log's record headers, so
- * a replay assigns the same offsets as the appends did.
+ * A channel's feeds, message index and version vector. They are a function of the log's record
+ * headers, so a replay assigns the same offsets as the appends did. One thread modifies the index.
+ * Whoever uses a {@link Feed} holds this object's monitor; the vector belongs to the modifying
+ * thread.
  */
 final class ChannelIndex {
-  private final MessageSlots slots = new MessageSlots();
-  private final Map<MemberId, Feed> feeds = new LinkedHashMap<>();
-  private long vectorHash;
+  private final StoreContext context;
+  private final SegmentDirectory directory;
+  private final RecordReader.DamageHandler damageHandler;
+  private final FeedTable feeds;
+  private final HeadIndex heads = new HeadIndex();
+
+  /** The last one takes new rows. The others are waiting for a checkpoint. */
+  private final List<Memtable> memtables = new ArrayList<>(List.of(new Memtable()));
+
+  private Checkpoint checkpoint;
+  private LogPrefix end;
+  private volatile IndexView view;
   private long availableCount;
 
-  MessageSlots getSlots() {
-    return slots;
+  /** Continues from {@code checkpoint}. The vector is empty until {@link #buildVector}. */
+  ChannelIndex(
+      StoreContext context,
+      SegmentDirectory directory,
+      Checkpoint checkpoint,
+      RecordReader.DamageHandler damageHandler) {
+    this.context = context;
+    this.directory = directory;
+    this.checkpoint = checkpoint;
+    this.damageHandler = damageHandler;
+    feeds = new FeedTable(checkpoint.feedRuns());
+    end = checkpoint.end();
+    view = new IndexView(checkpoint, memtables, checkpoint.floor());
   }
 
-  long getVectorHash() {
-    return vectorHash;
+  IndexView getView() {
+    return view;
+  }
+
+  RecordReader createRecordReader() {
+    return new RecordReader(context.files(), directory, view, damageHandler);
+  }
+
+  HeadIndex getHeads() {
+    return heads;
+  }
+
+  List<FeedPosition> getHeads(MemberId author) {
+    return heads.getItems(author.value(), author.value());
+  }
+
+  LogPrefix getEnd() {
+    return end;
   }
 
   long getAvailableCount() {
     return availableCount;
   }
 
-  @Nullable Feed getFeed(MemberId author) {
-    return feeds.get(author);
+  /** Returns the weight of the memtable that takes new rows. */
+  long getMemtableWeight() {
+    return getMemtable().getWeight();
   }
 
-  List<FeedPosition> getHeads() {
-    List<FeedPosition> heads = new ArrayList<>(feeds.size());
-    for (Feed feed : feeds.values()) {
-      heads.addAll(feed.getHeads());
+  int getMemtableCount() {
+    return memtables.size();
+  }
+
+  /** Returns the feed of {@code author}, which has no branch if the log does not know it. */
+  synchronized Feed getFeed(MemberId author) throws IOException {
+    Feed feed = feeds.findFeed(author);
+    return feed != null ? feed : new Feed(author, LongBuffer.allocate(Feed.CREDENTIAL_WORD_COUNT));
+  }
+
+  /** Returns a copy that needs no monitor, and has no lost messages. */
+  synchronized Feed copyFeed(MemberId author) throws IOException {
+    return Feed.fromRow(getFeed(author).toRow());
+  }
+
+  synchronized boolean isForked(MemberId author) throws IOException {
+    return getFeed(author).isForked();
+  }
+
+  synchronized boolean isLostOrPruned(Extent extent, long sequence) throws IOException {
+    Branch branch = getFeed(new MemberId(extent.getAuthor())).getBranches().get(extent.getBranch());
+    return !branch.hasSequence(sequence) || branch.isLost(sequence);
+  }
+
+  /** Returns the chain that leads to {@code head}, or null if that is not available. */
+  synchronized @Nullable Chain findChain(FeedPosition head, RecordReader records)
+      throws IOException {
+    Feed feed = getFeed(head.author());
+    Branch branch = new FeedMatcher(feed, records).findAvailableBranch(head);
+    return branch == null ? null : feed.getChain(branch, head.sequence());
+  }
+
+  /** Adds a stored record, unless it does not fit its feed. It does not update the vector. */
+  synchronized void replayRecord(RecordHeader header, long endPosition, long headerBytes)
+      throws IOException {
+    Feed feed = getFeed(header.author());
+    Integer previousBranch =
+        header.isFloor()
+            ? Integer.valueOf(Placement.NO_BRANCH)
+            : new FeedMatcher(feed, createRecordReader()).planReplay(header);
+    setEnd(endPosition, headerBytes);
+    if (previousBranch != null) {
+      applyRecord(feed, header, previousBranch);
     }
-    return heads;
   }
 
-  /** Adds a record without updating the vector; {@link #rebuildVector} must follow. */
-  void replayRecord(RecordHeader header, long endPosition, boolean isIntact) {
-    Feed feed = feeds.get(header.author());
-    if (feed == null && header.firstSequence() == 1) {
-      feed = new Feed(header.author(), header.credential(), slots);
-      feeds.put(header.author(), feed);
-    }
-    if (feed != null) {
-      feed.addRecord(header, isIntact ? endPosition - header.bodyBytes() : MessageLocation.DAMAGED);
+  /** Reads the heads of all feeds. No message may be lost yet. */
+  synchronized void buildVector() throws IOException {
+    RowCursor rows = feeds.scanRows();
+    for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
+      addToVector(Feed.fromRow(row));
     }
   }
 
-  void addRecord(RecordHeader header, long endPosition) {
-    replayRecord(header, endPosition, true);
-    updateVector(Objects.requireNonNull(feeds.get(header.author())), false);
+  /** Adds a planned record that has just been written. */
+  synchronized void addRecord(RecordHeader header, long endPosition, long headerBytes)
+      throws IOException {
+    Feed feed = getFeed(header.author());
+    setEnd(endPosition, headerBytes);
+    removeFromVector(feed);
+    addToVector(applyRecord(feed, header, header.previousBranch()));
   }
 
-  /** Recomputes the vector from the slots, without damaged messages and their successors. */
-  void rebuildVector() {
-    for (Feed feed : feeds.values()) {
-      updateVector(feed, true);
+  /** Removes the messages, and those that follow them, from the vector. */
+  synchronized void markLost(List<SegmentCheck.LostSpan> spans) throws IOException {
+    Set<Feed> changedFeeds = new LinkedHashSet<>();
+    for (SegmentCheck.LostSpan span : spans) {
+      Feed feed = beginChange(span.author(), changedFeeds);
+      for (long sequence = span.firstSequence(); sequence <= span.lastSequence(); sequence++) {
+        feed.getBranches().get(span.branch()).setLost(sequence, true);
+      }
+    }
+    finishChanges(changedFeeds);
+  }
+
+  /** Raises the floors. The next checkpoint makes that durable. */
+  synchronized void applyPruning(Pruning pruning) throws IOException {
+    Set<Feed> changedFeeds = new LinkedHashSet<>();
+    for (Pruning.BranchFloor floor : pruning.branchFloors()) {
+      beginChange(floor.author(), changedFeeds)
+          .getBranches()
+          .get(floor.branch())
+          .raiseFloor(floor.sequence(), floor.hash(), floor.clock());
+    }
+    view = new IndexView(checkpoint, memtables, pruning.floor());
+    finishChanges(changedFeeds);
+  }
+
+  /** Starts a new memtable, and returns all that the current checkpoint lacks. */
+  synchronized CheckpointWriter.Changes freezeChanges() {
+    CheckpointWriter.Changes changes =
+        new CheckpointWriter.Changes(
+            checkpoint, view.getFloor(), end, new ArrayList<>(memtables), feeds.freezeRows());
+    if (getMemtable().getWeight() == 0) {
+      changes.memtables().remove(getMemtable());
+    } else {
+      memtables.add(new Memtable());
+      view = new IndexView(checkpoint, memtables, view.getFloor());
+    }
+    return changes;
+  }
+
+  /** Takes the checkpoint of the last {@link #freezeChanges}. */
+  synchronized void installCheckpoint(Checkpoint written) {
+    checkpoint = written;
+    feeds.installRuns(written.feedRuns());
+    memtables.subList(0, memtables.size() - 1).clear();
+    view = new IndexView(checkpoint, memtables, view.getFloor());
+  }
+
+  private Memtable getMemtable() {
+    return memtables.get(memtables.size() - 1);
+  }
+
+  private void setEnd(long position, long headerBytes) {
+    end =
+        new LogPrefix(
+            position,
+            headerBytes,
+            end.lastOffset(),
+            end.prefixHash(),
+            end.payloadBytes(),
+            end.newestClock(),
+            end.newestTimestamp());
+  }
+
+  /** Applies the log's last record, and returns its feed. */
+  private Feed applyRecord(Feed knownFeed, RecordHeader header, int previousBranch) {
+    Feed feed =
+        knownFeed.getBranches().isEmpty()
+            ? new Feed(header.author(), ByteBuffer.wrap(header.credential()).asLongBuffer())
+            : knownFeed;
+    if (header.isFloor()) {
+      applyFloor(feed, header);
+    }
+    long bodyPosition = end.position() - header.bodyBytes();
+    int parent = previousBranch;
+    for (int start = 0, next; start < header.getCount(); start = next) {
+      long sequence = header.firstSequence() + start;
+      int branchIndex = Placement.getBranch(header.placements()[start]);
+      Branch branch =
+          branchIndex < feed.getBranches().size()
+              ? feed.getBranches().get(branchIndex)
+              : feed.addBranch(parent, sequence, end.position() - 1);
+      parent = branchIndex;
+      next = start + 1;
+      if (sequence <= branch.getLastSequence()) {
+        branch.setLost(sequence, false);
+        getMemtable()
+            .addRow(
+                Rows.createRepairRow(
+                    header.author().value(),
+                    branchIndex,
+                    sequence,
+                    bodyPosition,
+                    header.bodyBytes(),
+                    start));
+        continue;
+      }
+      while (next < header.getCount()
+          && header.placements()[next] == header.placements()[start]
+          && !Placement.isFloor(header.placements()[start])) {
+        next++;
+      }
+      addExtent(feed, branch, header, start, next);
+    }
+    feed.updateAvailability();
+    feeds.markModified(feed);
+    return feed;
+  }
+
+  private void applyFloor(Feed feed, RecordHeader header) {
+    long sequence = header.firstSequence() - 1;
+    for (Branch branch : feed.getBranches()) {
+      if (branch.getLastSequence() < sequence) {
+        branch.markSuperseded();
+      }
+    }
+    feed.addBranch(Placement.NO_BRANCH, sequence + 1, end.position() - 1)
+        .raiseFloor(sequence, header.lastHash(), header.floorClock());
+    getMemtable().addFloorRecord();
+  }
+
+  private void addExtent(Feed feed, Branch branch, RecordHeader header, int start, int next) {
+    long lastSequence = header.firstSequence() + next - 1;
+    long maxTimestamp = 0;
+    long newestClock = end.newestClock();
+    long newestTimestamp = end.newestTimestamp();
+    for (int index = start; index < next; index++) {
+      maxTimestamp = Math.max(maxTimestamp, header.timestamps()[index]);
+      if (header.clocks()[index] > newestClock) {
+        newestClock = header.clocks()[index];
+        newestTimestamp = header.timestamps()[index];
+      }
+    }
+    // A branch ends with the record or at a floor. Elsewhere, the next extent replaces this hash.
+    Hash lastHash = header.lastHash();
+    if (Placement.isFloor(header.placements()[start])) {
+      Branch above = feed.findBranchAbove(lastSequence, header.shortHashes()[start]);
+      if (above != null) {
+        above.setParent(branch.getIndex());
+        lastHash = above.isPruned() ? lastHash : above.getFloorHash();
+      }
+    }
+    branch.extendTo(lastSequence, lastHash, maxTimestamp);
+    long lastOffset =
+        end.lastOffset() + (Placement.isRepeated(header.placements()[start]) ? 0 : next - start);
+    Extent byFeed =
+        Extent.createFeedExtent(
+            header, start, next, branch, end.position() - header.bodyBytes(), lastOffset);
+    Extent byOffset = byFeed.createOffsetExtent(header, end.prefixHash());
+    getMemtable().addExtent(byFeed, byOffset, header);
+    end =
+        new LogPrefix(
+            end.position(),
+            end.headerBytes(),
+            lastOffset,
+            byOffset.getPrefixHash(lastSequence),
+            end.payloadBytes() + byFeed.getPayloadBytes(),
+            newestClock,
+            newestTimestamp);
+  }
+
+  private Feed beginChange(MemberId author, Set<Feed> changedFeeds) throws IOException {
+    Feed feed = getFeed(author);
+    if (changedFeeds.add(feed)) {
+      feeds.markModified(feed);
+      removeFromVector(feed);
+    }
+    return feed;
+  }
+
+  private void finishChanges(Set<Feed> changedFeeds) throws IOException {
+    for (Feed feed : changedFeeds) {
+      feed.updateAvailability();
+      addToVector(feed);
     }
   }
 
-  private void updateVector(Feed feed, boolean isAfterDamage) {
-    addToTotals(feed, -1);
-    feed.updateAvailability(isAfterDamage);
-    addToTotals(feed, 1);
+  private void removeFromVector(Feed feed) {
+    availableCount -= feed.countAvailableMessages();
+    for (FeedPosition head : getHeads(feed.getAuthor())) {
+      heads.removeItem(head);
+    }
   }
 
-  private void addToTotals(Feed feed, int sign) {
-    availableCount += sign * feed.getAvailableCount();
-    for (FeedPosition head : feed.getHeads()) {
-      vectorHash += sign * head.getFingerprint();
+  /** Reads from the disk only for a head below a lost message. */
+  private void addToVector(Feed feed) throws IOException {
+    availableCount += feed.countAvailableMessages();
+    for (Branch branch : feed.findHeadBranches()) {
+      long sequence = branch.getLastIntactSequence();
+      Hash hash =
+          sequence == branch.getLastSequence()
+              ? branch.getLastHash()
+              : createRecordReader().readHash(feed.getAuthor(), branch, sequence);
+      // If that record is damaged too, the check of its segment sets a lower head.
+      if (hash != null) {
+        heads.addItem(new FeedPosition(feed.getAuthor(), sequence, hash));
+      }
     }
   }
 }

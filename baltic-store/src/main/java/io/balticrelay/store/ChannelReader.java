@@ -1,38 +1,43 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.message.MessageRange;
-import io.balticrelay.protocol.message.Post;
-import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.message.ConversationPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The application's view of a channel: its durable messages, by offset. Thread-safe. Reads block on
- * the disk. One descriptor stays open between them.
+ * The application's view of a channel: its durable messages. Thread-safe. Its methods block on the
+ * disk, and throw {@link StoreException} if a file cannot be read.
  */
 public final class ChannelReader {
-  private final Disk disk;
-  private final SegmentDirectory directory;
-  private final LongConsumer damageHandler;
-  private volatile Snapshot snapshot = new Snapshot(new MessageSlots(), 0);
+  /** The result of a search for a message that is not durable here. */
+  public static final long ABSENT = -1;
 
-  // Guarded by this. Opening the segment would be most of the cost of reading one live message.
-  private @Nullable RecordReader idleReader;
-  private boolean isClosed;
+  /** The result of a search for a message that is pruned or excluded. */
+  public static final long BELOW_FLOOR = 0;
 
-  ChannelReader(Disk disk, SegmentDirectory directory, LongConsumer damageHandler) {
-    this.disk = disk;
-    this.directory = directory;
-    this.damageHandler = damageHandler;
+  private final StoreContext context;
+  private final Supplier<DiskChannelLog> logSupplier;
+
+  ChannelReader(StoreContext context, Supplier<DiskChannelLog> logSupplier) {
+    this.context = context;
+    this.logSupplier = logSupplier;
   }
 
-  /** Returns the number of durable messages, which is the last offset. */
+  /** Returns the last offset, which counts pruned messages too. */
   public long getMessageCount() {
-    return snapshot.messageCount();
+    return logSupplier.get().getOpenLog().getDurableEnd().lastOffset();
+  }
+
+  /** Returns the last pruned offset, or 0. */
+  public long getFloorOffset() {
+    return logSupplier.get().getOpenLog().getIndex().getView().getFloor().lastOffset();
   }
 
   /**
@@ -40,117 +45,242 @@ public final class ChannelReader {
    * maxPayloadBytes}. The result ends before a damaged message, and so may be empty although more
    * messages exist; the delivery listener runs when peers have supplied it again.
    *
-   * @throws StoreException if a segment cannot be opened
+   * @throws PrunedOffsetException if {@code afterOffset} is below {@link #getFloorOffset}
    */
   public List<StoredMessage> read(long afterOffset, int maxCount, int maxPayloadBytes) {
     if (afterOffset < 0) {
       throw new IllegalArgumentException("afterOffset must not be negative, got " + afterOffset);
     }
-    try {
-      RecordReader reader = takeIdleReader();
-      boolean isReusable = false;
-      try {
-        List<StoredMessage> messages = new ArrayList<>();
-        isReusable = readMessages(reader, afterOffset, maxCount, maxPayloadBytes, messages);
-        return messages;
-      } finally {
-        if (!isReusable || !offerIdleReader(reader)) {
-          reader.close();
-        }
-      }
-    } catch (IOException e) {
-      throw Disk.createFailure("read messages", directory.getPath(), e);
+    return readLog(
+        (log, end, records) -> {
+          requireUnprunedOffset(records.getView(), afterOffset);
+          long count = Math.min(maxCount, end.lastOffset() - afterOffset);
+          List<StoredMessage> messages = readMessages(records, afterOffset, count, maxPayloadBytes);
+          if (messages.isEmpty()) {
+            // Pruning may have deleted the segment during the read.
+            requireUnprunedOffset(log.getIndex().getView(), afterOffset);
+          }
+          return messages;
+        });
+  }
+
+  /**
+   * Reads the messages that precede {@code before} in conversation order, or the newest if it is
+   * null. The first may exceed {@code maxPayloadBytes}.
+   */
+  public HistoryPage readHistory(
+      @Nullable ConversationPosition before, int maxCount, int maxPayloadBytes) {
+    if (maxCount < 1) {
+      throw new IllegalArgumentException("maxCount must be positive, got " + maxCount);
     }
+    return readLog(
+        (log, end, records) ->
+            new HistoryReader(log, records).readPage(before, maxCount, maxPayloadBytes));
   }
 
   /**
    * Returns whether the message at {@code offset} is the post {@code postId} of {@code author}. For
-   * a damaged message, only the post id is compared.
+   * a damaged message, only half of the post id is compared. For a pruned one, it returns false.
    */
   public boolean hasMessage(long offset, MemberId author, long postId) {
-    Snapshot visible = snapshot;
-    if (offset < 1
-        || offset > visible.messageCount()
-        || visible.slots().getLocation((int) offset - 1).postId() != postId) {
-      return false;
-    }
-    List<StoredMessage> messages = read(offset - 1, 1, 0);
-    return messages.isEmpty() || messages.get(0).author().equals(author);
+    return readLog(
+        (log, end, records) -> {
+          if (offset <= records.getView().getFloor().lastOffset() || offset > end.lastOffset()) {
+            return false;
+          }
+          Extent extent = records.getView().getExtentAt(offset);
+          long sequence = extent.getSequence(offset);
+          if (extent.getAuthor() != author.value() || !extent.mayHavePostId(sequence, postId)) {
+            return false;
+          }
+          RecordReader.Message message = records.readMessage(extent, sequence);
+          return message == null || message.getPost().id() == postId;
+        });
   }
 
   /**
    * Returns a hash of the authors, post ids and payloads of the messages up to {@code offset}, or 0
-   * for offset 0. It depends neither on their order nor on damage.
+   * for offset 0. It depends neither on their order, nor on damage, nor on pruning.
    *
    * @throws IllegalArgumentException unless {@code offset} is from 0 to the message count
+   * @throws PrunedOffsetException if {@code offset} is below {@link #getFloorOffset}
    */
   public int getPrefixHash(long offset) {
-    Snapshot visible = snapshot;
-    if (offset < 0 || offset > visible.messageCount()) {
-      throw new IllegalArgumentException(
-          "offset must be from 0 to " + visible.messageCount() + ", got " + offset);
-    }
-    return visible.slots().getPrefixHash((int) offset);
+    return readLog(
+        (log, end, records) -> {
+          if (offset < 0 || offset > end.lastOffset()) {
+            throw new IllegalArgumentException(
+                "offset must be from 0 to " + end.lastOffset() + ", got " + offset);
+          }
+          requireUnprunedOffset(records.getView(), offset);
+          return offset == end.lastOffset()
+              ? end.prefixHash()
+              : records.getView().getPrefixHash(offset);
+        });
   }
 
-  /** Makes the first {@code messageCount} delivered messages of {@code slots} visible. */
-  void publishMessages(MessageSlots slots, int messageCount) {
-    snapshot = new Snapshot(slots, messageCount);
+  /**
+   * Finds the first message of {@code author} from {@code minSequence} with {@link Post#getTag}.
+   *
+   * @return the offset of its post; or else {@link #BELOW_FLOOR} if {@code minSequence} is at most
+   *     a floor of the feed, or {@link #ABSENT}
+   */
+  public long findOffset(MemberId author, long minSequence, int tag) {
+    return readLog(
+        (log, end, records) -> {
+          IndexView view = records.getView();
+          Extent first = null;
+          long firstSequence = Long.MAX_VALUE;
+          boolean isBelowFloor = false;
+          for (Branch branch : log.getIndex().copyFeed(author).getBranches()) {
+            isBelowFloor |= branch.hasFloor() && minSequence <= branch.getFloorSequence();
+            long sequence =
+                view.findTag(
+                    author.value(),
+                    branch.getIndex(),
+                    Math.max(minSequence, branch.getFirstHeldSequence()),
+                    Math.min(firstSequence - 1, branch.getLastSequence()),
+                    tag);
+            if (sequence > 0) {
+              firstSequence = sequence;
+              first = view.getExtent(author.value(), branch.getIndex(), sequence);
+            }
+          }
+          if (first == null || first.getPosition() >= end.position()) {
+            return first == null && isBelowFloor ? BELOW_FLOOR : ABSENT;
+          }
+          return new HistoryReader(log, records).findDeliveredOffset(first, firstSequence);
+        });
   }
 
-  /** Releases the descriptor that is kept between reads. Later reads keep none. */
-  synchronized void close() throws IOException {
-    isClosed = true;
-    takeIdleReader().close();
+  /**
+   * Returns the highest offset of the posts at {@code sequence} on any branch, or else a result as
+   * of {@link #findOffset(MemberId, long, int)}.
+   */
+  public long findOffset(MemberId author, long sequence) {
+    return readLog(
+        (log, end, records) -> {
+          long offset = ABSENT;
+          for (Branch branch : log.getIndex().copyFeed(author).getBranches()) {
+            if (branch.hasSequence(sequence)) {
+              Extent extent =
+                  records.getView().getExtent(author.value(), branch.getIndex(), sequence);
+              if (extent.getPosition() < end.position()) {
+                offset =
+                    Math.max(
+                        offset,
+                        new HistoryReader(log, records).findDeliveredOffset(extent, sequence));
+              }
+            } else if (branch.hasFloor() && sequence <= branch.getFloorSequence()) {
+              offset = Math.max(offset, BELOW_FLOOR);
+            }
+          }
+          return offset;
+        });
   }
 
-  /** Adds the messages to {@code target}. Returns false if it has stopped at a damaged one. */
-  private boolean readMessages(
-      RecordReader reader,
-      long afterOffset,
-      int maxCount,
-      int maxPayloadBytes,
-      List<StoredMessage> target)
-      throws IOException {
-    Snapshot visible = snapshot;
-    RecordCursor cursor = new RecordCursor(reader);
+  /**
+   * Returns the first offset of {@code author} after {@code afterOffset} that is not pruned, or
+   * {@link #ABSENT}.
+   */
+  public long findNextOffset(MemberId author, long afterOffset) {
+    return readLog(
+        (log, end, records) -> {
+          long next = Long.MAX_VALUE;
+          for (Branch branch : log.getIndex().copyFeed(author).getBranches()) {
+            Extent extent =
+                records
+                    .getView()
+                    .findFirstExtent(
+                        author.value(),
+                        branch.getIndex(),
+                        afterOffset,
+                        other -> other.getLastOffset() > afterOffset);
+            while (extent != null
+                && !extent.isDelivered()
+                && extent.getLastSequence() < branch.getLastSequence()) {
+              extent =
+                  records
+                      .getView()
+                      .getExtent(author.value(), branch.getIndex(), extent.getLastSequence() + 1);
+            }
+            if (extent != null && extent.isDelivered()) {
+              next =
+                  Math.min(
+                      next, Math.max(afterOffset + 1, extent.getOffset(extent.getFirstSequence())));
+            }
+          }
+          return next <= end.lastOffset() ? next : ABSENT;
+        });
+  }
+
+  /** Returns the ids of this device's posts in the log, in an unsigned, inclusive range. */
+  Set<Long> findOwnPostIds(long minPostId, long maxPostId) {
+    return readLog(
+        (log, end, records) -> {
+          Set<Long> postIds = new TreeSet<>();
+          records
+              .getView()
+              .findPosts(context.self().value(), minPostId, maxPostId)
+              .forEach(post -> postIds.add(post.postId()));
+          return postIds;
+        });
+  }
+
+  private static List<StoredMessage> readMessages(
+      RecordReader records, long afterOffset, long count, int maxPayloadBytes) throws IOException {
+    List<StoredMessage> messages = new ArrayList<>();
+    RowCursor rows = records.getView().scanOffsets(afterOffset + 1);
     long payloadBytes = 0;
-    for (long slot = afterOffset;
-        slot < visible.messageCount() && target.size() < maxCount;
-        slot++) {
-      MessageLocation location = visible.slots().getLocation((int) slot);
+    while (messages.size() < count) {
+      long offset = afterOffset + messages.size() + 1;
+      long[] row = rows.readRow();
+      if (row == null) {
+        throw new IndexDamagedException("the index lacks offset " + offset);
+      }
+      Extent extent = new Extent(row);
       // A result that ended inside a record would make the next call read that record again.
-      int nextBytes = location.index() == 0 ? location.bodyBytes() : location.payloadBytes();
-      if (payloadBytes + nextBytes > maxPayloadBytes && !target.isEmpty()) {
+      if (payloadBytes + extent.getBodyBytes() > maxPayloadBytes && !messages.isEmpty()) {
         break;
       }
-      payloadBytes += location.payloadBytes();
-      RecordBody body = cursor.readRecord(location);
-      if (body == null) {
-        damageHandler.accept(location.position());
-        return false;
+      for (; offset <= extent.getLastOffset() && messages.size() < count; offset++) {
+        long sequence = extent.getSequence(offset);
+        RecordReader.Message message = records.readMessage(extent, sequence);
+        if (message == null) {
+          return messages;
+        }
+        payloadBytes += message.getPost().payload().remaining();
+        if (payloadBytes > maxPayloadBytes && !messages.isEmpty()) {
+          return messages;
+        }
+        messages.add(message.toStoredMessage(offset, extent.getPrefixHash(sequence)));
       }
-      MessageRange range = body.range();
-      Post post = range.posts().get(location.index());
-      long sequence = range.firstSequence() + location.index();
-      target.add(new StoredMessage(slot + 1, range.author(), sequence, post.id(), post.payload()));
     }
-    return true;
+    return messages;
   }
 
-  private synchronized RecordReader takeIdleReader() {
-    RecordReader reader = idleReader;
-    idleReader = null;
-    return reader != null ? reader : new RecordReader(disk, directory, 1);
-  }
-
-  private synchronized boolean offerIdleReader(RecordReader reader) {
-    if (isClosed || idleReader != null) {
-      return false;
+  private static void requireUnprunedOffset(IndexView view, long offset) {
+    if (offset < view.getFloor().lastOffset()) {
+      throw new PrunedOffsetException(offset, view.getFloor().lastOffset());
     }
-    idleReader = reader;
-    return true;
   }
 
-  private record Snapshot(MessageSlots slots, int messageCount) {}
+  private <T> T readLog(LogOperation<T> operation) {
+    while (true) {
+      OpenLog log = logSupplier.get().getOpenLog();
+      // Read before the view of the index, which therefore covers it.
+      LogPrefix end = log.getDurableEnd();
+      try {
+        return Objects.requireNonNull(log.readIndex(records -> operation.apply(log, end, records)));
+      } catch (IOException e) {
+        if (log == logSupplier.get().getOpenLog()) {
+          throw context.reportFailure("read messages", logSupplier.get().getDirectory(), e);
+        }
+      }
+    }
+  }
+
+  private interface LogOperation<T> {
+    T apply(OpenLog log, LogPrefix durableEnd, RecordReader records) throws IOException;
+  }
 }

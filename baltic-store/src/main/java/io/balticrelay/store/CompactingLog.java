@@ -5,11 +5,11 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +28,8 @@ final class CompactingLog implements Syncable, Closeable {
   private final StoreContext context;
   private final Path path;
   private final State state;
+  private final int copyCount;
+  private final int minObsoleteBytes;
   private AppendFile file;
 
   /** Whether a rewrite has failed, so that {@link #file} may no longer be the one at the path. */
@@ -39,10 +41,17 @@ final class CompactingLog implements Syncable, Closeable {
   /** The synced size in the last sync marker of {@link #file}. */
   private long markedBytes;
 
-  /** Replays the file into {@code state}, without damaged blocks and without a torn tail. */
-  CompactingLog(StoreContext context, String fileName, State state) throws IOException {
+  /**
+   * Replays the file into {@code state}, without damaged blocks and without a torn tail.
+   *
+   * @param copyCount how often each update is written; updates must be idempotent if it exceeds 1
+   */
+  CompactingLog(StoreContext context, Path path, State state, int copyCount, int minObsoleteBytes)
+      throws IOException {
     this.context = context;
-    this.path = context.directory().resolve(fileName);
+    this.path = path;
+    this.copyCount = copyCount;
+    this.minObsoleteBytes = minObsoleteBytes;
     this.state = state;
     // After a process crash, the replayed updates are not durable until the next sync.
     file = createFile(replayUpdates(), 0);
@@ -51,16 +60,17 @@ final class CompactingLog implements Syncable, Closeable {
 
   /** Appends an update, which the caller then applies to the state. */
   void appendUpdate(Consumer<WireWriter> encoder) {
-    ByteBuffer block = ByteBuffer.wrap(Blocks.encodeBlock(encoder));
+    ByteBuffer block = ByteBuffer.wrap(encodeCopies(encoder));
     try {
-      if (isUnusable() || file.getSize() > 2 * state.getLiveBytes() + MIN_OBSOLETE_BYTES) {
+      if (isUnusable()
+          || file.getSize() > 2 * state.getLiveBytes() * copyCount + minObsoleteBytes) {
         rewriteFile();
       }
       context.committer().markModified(this);
       file.appendBytes(block);
       updateEnd = file.getSize();
     } catch (IOException e) {
-      throw Disk.createFailure("write " + path.getFileName(), getDirectory(), e);
+      throw context.reportFailure("write " + path.getFileName(), getDirectory(), e);
     }
   }
 
@@ -92,11 +102,11 @@ final class CompactingLog implements Syncable, Closeable {
 
   @Override
   public Path getDirectory() {
-    return context.directory();
+    return Disk.getParent(path);
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     file.close();
   }
 
@@ -113,7 +123,7 @@ final class CompactingLog implements Syncable, Closeable {
       long position = 0;
       while (position < scanner.getFileBytes()) {
         int blockBytes = scanner.readBlockBytes(position);
-        Runnable update = scanner.readBlock(position, blockBytes, state::readUpdate);
+        Update update = scanner.readBlock(position, blockBytes, state::readUpdate);
         Long syncedBytes =
             update == null
                 ? scanner.readBlock(position, blockBytes, CompactingLog::readSyncMarker)
@@ -132,7 +142,7 @@ final class CompactingLog implements Syncable, Closeable {
           ScannedBlock block = undecidedBlocks.remove();
           keptEnd = block.end();
           if (block.update() != null) {
-            block.update().run();
+            block.update().apply();
             updateEnd = keptEnd;
           }
         }
@@ -174,14 +184,29 @@ final class CompactingLog implements Syncable, Closeable {
     return isRewriteRequired || file.hasSyncFailed();
   }
 
-  private void rewriteFile() throws IOException {
+  private byte[] encodeCopies(Consumer<WireWriter> encoder) {
+    byte[] block = Blocks.encodeBlock(encoder);
+    byte[] copies = copyCount == 1 ? block : Arrays.copyOf(block, copyCount * block.length);
+    for (int index = 1; index < copyCount; index++) {
+      System.arraycopy(block, 0, copies, index * block.length, block.length);
+    }
+    return copies;
+  }
+
+  /** Replaces the file with a snapshot of the state. */
+  void rewriteFile() throws IOException {
     if (!isUnusable()) {
       // A round in progress may still sync the old file, which must succeed after it is closed.
       file.syncPrefix(file.getSize());
     }
     isRewriteRequired = true;
     file.close();
-    long size = context.disk().replaceFile(path, state::emitSnapshot);
+    context.lock().requireIntactStore();
+    Files.createDirectories(getDirectory());
+    long size =
+        context.replaceFile(
+            path, output -> state.emitSnapshot(encoder -> output.write(encodeCopies(encoder))));
+    context.disk().syncDirectory(context.getDirectory());
     file = createFile(size, size);
     isRewriteRequired = false;
     updateEnd = size;
@@ -190,19 +215,29 @@ final class CompactingLog implements Syncable, Closeable {
   }
 
   private AppendFile createFile(long size, long syncedSize) {
-    return new AppendFile(context.disk(), path, List.of(context.directory()), size, syncedSize);
+    return new AppendFile(context, path, size, syncedSize);
   }
 
   /** A valid block: an update, or else a sync marker. */
-  private record ScannedBlock(long start, long end, @Nullable Runnable update) {}
+  private record ScannedBlock(long start, long end, @Nullable Update update) {}
+
+  /** A decoded update. */
+  interface Update {
+    void apply() throws IOException;
+  }
+
+  /** Receives the updates of a snapshot. */
+  interface UpdateSink {
+    void addUpdate(Consumer<WireWriter> encoder) throws IOException;
+  }
 
   /** The state that a file's updates build. */
   interface State {
     /** Decodes an update, and returns the action that applies it. */
-    Runnable readUpdate(WireReader reader);
+    Update readUpdate(WireReader reader);
 
     /** Emits updates that rebuild the current state. */
-    void emitSnapshot(OutputStream output) throws IOException;
+    void emitSnapshot(UpdateSink sink) throws IOException;
 
     /** Returns at least the size of a snapshot. */
     long getLiveBytes();

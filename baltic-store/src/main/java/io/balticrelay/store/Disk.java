@@ -10,12 +10,18 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** File operations. Tests override {@link #openFile} to inject faults. */
 class Disk {
@@ -59,6 +65,25 @@ class Disk {
     }
     syncDirectory(getParent(path));
     return byteCount;
+  }
+
+  /** Returns the names in {@code directory}, or none if it is missing. */
+  static List<String> listFileNames(Path directory) throws IOException {
+    String[] names = directory.toFile().list();
+    if (names == null && !Files.notExists(directory)) {
+      // This slower call names the cause of a failure.
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+        List<String> found = new ArrayList<>();
+        files.forEach(file -> found.add(file.getFileName().toString()));
+        return found;
+      }
+    }
+    return names == null ? List.of() : Arrays.asList(names);
+  }
+
+  /** Returns the identity of the file at {@code path}, or null if the file system has none. */
+  static @Nullable Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   static Path getParent(Path path) {

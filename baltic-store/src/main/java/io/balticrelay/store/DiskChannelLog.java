@@ -3,69 +3,89 @@ package io.balticrelay.store;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.RangeQuery;
+import io.balticrelay.protocol.port.RangeResult;
+import io.balticrelay.protocol.port.ReadStatus;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One channel's segment log. Any thread may open it; then the protocol thread owns it. */
+/**
+ * One channel's segment log, as the protocol uses it. After a failed sync or damage to the index,
+ * it recovers from the files again. Any thread may open it; then the protocol thread owns it.
+ */
 final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
-  /** One author's messages are spread over all segments. */
-  private static final int MAX_SERVED_FILE_COUNT = 8;
+  /** The store compares its memtables with their total limit whenever one grows by this much. */
+  private static final int GROWTH_STEP_BYTES = 8192;
 
   private final ChannelId channel;
   private final StoreContext context;
-  private final SegmentDirectory directory;
-  private final RecordReader recordReader;
-  private final ChannelReader channelReader;
+  private volatile OpenLog log;
+  private volatile boolean isClosed;
 
-  /** The start positions of the segments whose check is scheduled. Thread-safe. */
-  private final Set<Long> suspectSegments = ConcurrentHashMap.newKeySet();
+  /** Whether {@link #log} is closed, and a new recovery has failed so far. */
+  private boolean isRecoveryPending;
 
-  private ChannelIndex index;
-  private LogWriter writer;
-
-  DiskChannelLog(ChannelId channel, StoreContext context) throws IOException {
+  /**
+   * Opens the log. While it indexes many records, it passes positions to {@code progressListener}.
+   */
+  DiskChannelLog(ChannelId channel, StoreContext context, LongConsumer progressListener)
+      throws IOException {
     this.channel = channel;
     this.context = context;
-    directory = new SegmentDirectory(SegmentDirectory.getChannelPath(context.directory(), channel));
-    recordReader = new RecordReader(context.disk(), directory, MAX_SERVED_FILE_COUNT);
-    channelReader = new ChannelReader(context.disk(), directory, this::reportDamage);
-    loadLog();
+    log = OpenLog.recoverLog(channel, context, this::requestCommit, progressListener);
   }
 
-  ChannelReader getChannelReader() {
-    return channelReader;
+  /** Returns the result of the last recovery. Thread-safe. */
+  OpenLog getOpenLog() {
+    return log;
+  }
+
+  boolean hasUnsyncedWrites() {
+    return isRecoveryPending || log.getDurableEnd().position() < getAppendPosition();
   }
 
   @Override
-  public List<FeedPosition> getHeads() {
-    return index.getHeads();
+  public List<FeedPosition> getHeads(long fromAuthor, long toAuthor) {
+    return log.getIndex().getHeads().getItems(fromAuthor, toAuthor);
   }
 
   @Override
   public List<FeedPosition> getHeads(MemberId author) {
-    Feed feed = index.getFeed(author);
-    return feed == null ? List.of() : feed.getHeads();
+    return log.getIndex().getHeads(author);
   }
 
   @Override
-  public long getVectorHash() {
-    return index.getVectorHash();
+  public SetSummary summarizeHeads(long fromAuthor, long toAuthor) {
+    return log.getIndex().getHeads().summarizeItems(fromAuthor, toAuthor);
   }
 
   @Override
   public Hash getHeadHash(FeedPosition head) {
-    Hash hash = readHash(head);
+    Hash hash =
+        readFeed(
+            head.author(),
+            (feed, records) -> {
+              Branch branch = new FeedMatcher(feed, records).findAvailableBranch(head);
+              return branch == null
+                  ? null
+                  : records.readHash(head.author(), branch, head.sequence());
+            });
     if (hash == null) {
       throw new StoreException(
           "message "
@@ -82,225 +102,325 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
 
   @Override
   public boolean contains(FeedPosition position) {
-    return findBranch(position) != null;
+    return getHeads(position.author()).contains(position)
+        || tryReadFeed(
+                position.author(),
+                (feed, records) -> new FeedMatcher(feed, records).findAvailableBranch(position))
+            != null;
   }
 
   @Override
   public @Nullable Credential getCredential(MemberId author) {
-    Feed feed = index.getFeed(author);
-    return feed == null || feed.getAvailableCount() == 0 ? null : feed.getCredential();
+    return tryReadFeed(
+        author, (feed, records) -> feed.getBranches().isEmpty() ? null : feed.getCredential());
+  }
+
+  @Override
+  public @Nullable MessageHeader getNewestHeader() {
+    LogPrefix end = log.getIndex().getEnd();
+    return end.newestClock() == 0
+        ? null
+        : new MessageHeader(end.newestTimestamp(), end.newestClock(), List.of());
   }
 
   @Override
   public AppendResult appendRange(VerifiedRange verified) {
-    int heldCount = countHeldMessages(verified);
-    if (heldCount == verified.hashes().size()) {
-      return AppendResult.DUPLICATE;
+    MemberId author = verified.range().author();
+    FeedMatcher.AppendPlan plan =
+        Objects.requireNonNull(
+            readFeed(
+                author,
+                (feed, records) -> new FeedMatcher(feed, records).planAppend(channel, verified)));
+    if (plan.header() != null) {
+      appendRecord(plan.header(), plan.range());
     }
-    VerifiedRange missing = heldCount == 0 ? verified : removePrefix(verified, heldCount);
-    if (!hasPredecessor(missing.range())) {
-      return AppendResult.MISSING_PREDECESSOR;
-    }
-    context.committer().markModified(this);
-    try {
-      RecordHeader header = writer.appendRange(missing);
-      index.addRecord(header, writer.getSegment().getEndPosition());
-    } catch (IOException e) {
-      if (writer.getSegment().hasSyncFailed()) {
-        // The failed round rolls the log back, after which it accepts appends again.
-        context.committer().requestSync(failure -> {});
-      }
-      throw Disk.createFailure("append messages", context.directory(), e);
-    }
-    return AppendResult.APPENDED;
+    return plan.result();
+  }
+
+  @Override
+  public boolean canAddBranch(MemberId author) {
+    Integer branchCount = tryReadFeed(author, (feed, records) -> feed.getBranches().size());
+    return branchCount == null || branchCount < MAX_BRANCH_COUNT;
   }
 
   @Override
   public @Nullable MessageRange readRange(
       FeedPosition head, long firstSequence, long lastSequence, int maxPayloadBytes) {
-    Branch branch = findBranch(head);
-    if (branch == null || firstSequence < 1 || firstSequence > head.sequence()) {
-      return null;
-    }
-    try {
-      return createRangeReader(head.author(), branch)
-          .readRange(head.sequence(), firstSequence, lastSequence, maxPayloadBytes);
-    } catch (IOException e) {
-      return null; // Transient, such as a descriptor limit: the peer asks again.
-    }
+    List<MessageRange> ranges =
+        readFirstRange(new RangeQuery(head, firstSequence, lastSequence), maxPayloadBytes).ranges();
+    return ranges.isEmpty() ? null : ranges.get(0);
+  }
+
+  @Override
+  public void readRanges(
+      List<RangeQuery> queries, int maxPayloadBytes, Consumer<List<RangeResult>> callback) {
+    List<RangeQuery> snapshot = new ArrayList<>(queries);
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              List<RangeResult> results =
+                  RangeResult.collectResults(
+                      snapshot,
+                      maxPayloadBytes,
+                      query -> readFirstRange(query, MessageRange.MAX_PAYLOAD_BYTES));
+              return () -> callback.accept(results);
+            });
   }
 
   @Override
   public @Nullable FeedPosition findOwnPost(long postId) {
-    Feed feed = index.getFeed(context.self());
-    return feed == null ? null : feed.findAvailablePost(postId);
+    return readFeed(
+        context.self(),
+        (feed, records) ->
+            feed.getBranches().isEmpty() ? null : new FeedMatcher(feed, records).findPost(postId));
+  }
+
+  @Override
+  public @Nullable FeedPosition findMessage(MemberId author, long minSequence, int tag) {
+    return tryReadFeed(
+        author,
+        (feed, records) ->
+            new FeedMatcher(feed, records).findMessage(minSequence, Long.MAX_VALUE, tag));
+  }
+
+  @Override
+  public void findNewestMessages(int maxCount, Consumer<List<FeedPosition>> callback) {
+    OpenLog current = log;
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              List<FeedPosition> positions =
+                  current.tryReadIndex(
+                      "read messages",
+                      records -> new HistoryReader(current, records).findNewestPositions(maxCount));
+              return () -> callback.accept(positions == null ? List.of() : positions);
+            });
+  }
+
+  @Override
+  public List<FeedFloor> getFloors(MemberId author) {
+    List<FeedFloor> floors = tryReadFeed(author, (feed, records) -> feed.getFloors());
+    return floors == null ? List.of() : floors;
+  }
+
+  @Override
+  public boolean addFloor(FeedFloor floor) {
+    if (floor.sequence() < 1 || floor.sequence() >= MessageHeader.MAX_CLOCK) {
+      throw new IllegalArgumentException(
+          "floor.sequence must be from 1 to "
+              + (MessageHeader.MAX_CLOCK - 1)
+              + ", got "
+              + floor.sequence());
+    }
+    MemberId author = floor.credential().getMemberId();
+    if (readFeed(
+            author,
+            (feed, records) ->
+                new FeedMatcher(feed, records).findAttachment(floor.sequence(), floor.hash()))
+        != null) {
+      return true;
+    }
+    if (!canAddBranch(author)) {
+      return false;
+    }
+    appendRecord(RecordHeader.fromFloor(floor), null);
+    return true;
+  }
+
+  @Override
+  public void findFloor(
+      FeedPosition head, long sinceMillis, Consumer<@Nullable FeedFloor> callback) {
+    OpenLog current = log;
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              Credential credential = getCredential(head.author());
+              FeedFloor floor =
+                  current.tryReadIndex(
+                      "read messages",
+                      records -> {
+                        Chain chain = current.getIndex().findChain(head, records);
+                        return chain == null || credential == null
+                            ? null
+                            : new RangeReader(channel, chain, records)
+                                .findFloor(credential, sinceMillis);
+                      });
+              return () -> callback.accept(floor);
+            });
+  }
+
+  @Override
+  public long getAppendPosition() {
+    return log.getIndex().getEnd().position();
+  }
+
+  /** Returns the position of the first record that is not pruned. Thread-safe. */
+  long getFloorPosition() {
+    return log.getIndex().getView().getFloor().position();
+  }
+
+  @Override
+  public void pruneBefore(long position) {
+    try {
+      log.pruneBefore(position);
+    } catch (IOException e) {
+      context.reportFailure("prune messages", getDirectory(), e);
+      requestCommit();
+    }
   }
 
   @Override
   public long getMessageCount() {
-    return index.getAvailableCount();
+    return log.getIndex().getAvailableCount();
   }
 
   @Override
   public long getPayloadBytes() {
-    return index.getSlots().getPayloadBytes();
+    return log.getIndex().getEnd().payloadBytes()
+        - log.getIndex().getView().getFloor().payloadBytes();
   }
 
   @Override
   public Path getDirectory() {
-    return directory.getPath();
+    return SegmentDirectory.getChannelPath(context.getDirectory(), channel);
   }
 
   @Override
   public Commit prepareCommit() {
-    ActiveSegment segment = writer.getSegment();
+    if (isClosed) {
+      return () -> {};
+    }
+    ActiveSegment segment = log.getSegment();
     long segmentSize = segment.getSize();
-    int messageCount = index.getSlots().getDeliveredCount();
+    boolean isUsable = !isRecoveryPending;
+    Runnable publication = log.prepareCommit();
     return new Commit() {
       @Override
       public void syncWrites() throws IOException {
+        if (!isUsable) {
+          throw new IOException("the log could not be recovered after an earlier failure");
+        }
         segment.syncPrefix(segmentSize);
       }
 
       @Override
       public void finishCommit(boolean isDurable) {
-        if (isDurable) {
-          channelReader.publishMessages(index.getSlots(), messageCount);
-        } else {
-          rollBackLog();
+        if (isClosed) {
+          return;
         }
-        context.deliveryListener().accept(channel);
+        if (isDurable) {
+          publication.run();
+        }
+        if (!isDurable || log.isRecoveryRequired()) {
+          recoverLog(isDurable);
+        }
+        context.listener().onDelivery(channel);
       }
     };
   }
 
   @Override
-  public void close() throws IOException {
-    try (recordReader) {
-      writer.close();
-    } finally {
-      channelReader.close();
+  public void close() {
+    isClosed = true;
+    log.close();
+  }
+
+  private void appendRecord(RecordHeader header, @Nullable VerifiedRange range) {
+    context.committer().markModified(this);
+    long previousWeight = log.getIndex().getMemtableWeight();
+    try {
+      log.appendRecord(header, range);
+    } catch (IOException e) {
+      if (log.getSegment().hasSyncFailed() || isRecoveryPending) {
+        // The failed round recovers the log, after which it accepts appends again.
+        context.committer().requestSync(failure -> {});
+      }
+      throw context.reportFailure("append messages", context.getDirectory(), e);
+    }
+    if (log.getIndex().getMemtableWeight() / GROWTH_STEP_BYTES
+        > previousWeight / GROWTH_STEP_BYTES) {
+      context.listener().onMemtableGrowth();
     }
   }
 
-  private void loadLog() throws IOException {
-    ChannelIndex loaded = new ChannelIndex();
-    ActiveSegment segment = LogRecovery.replayLog(context.disk(), directory, loaded::replayRecord);
-    loaded.rebuildVector();
-    index = loaded;
-    writer = new LogWriter(context.disk(), directory, context.segmentBytes(), segment);
-    channelReader.publishMessages(loaded.getSlots(), loaded.getSlots().getDeliveredCount());
-  }
-
-  /** Removes the records of a failed sync, none of which was visible or acknowledged. */
-  private void rollBackLog() {
+  /** Opens the files again. The records of a failed sync were neither visible nor acknowledged. */
+  private void recoverLog(boolean isDurable) {
+    log.close();
     try {
-      writer.getSegment().discardUnsyncedRecords();
-      loadLog();
+      if (!isDurable && log.getSegment().hasSyncFailed()) {
+        log.getSegment().discardUnsyncedRecords();
+      }
+      if (log.isIndexDamaged()) {
+        OpenLog.discardCheckpoint(context, getDirectory().resolve(Checkpoint.FILE_NAME));
+      }
+      context.lock().requireIntactStore();
+      log = OpenLog.recoverLog(channel, context, this::requestCommit, position -> {});
+      isRecoveryPending = false;
     } catch (IOException e) {
+      isRecoveryPending = true;
       return; // Appends and syncs keep failing, and each failed sync retries this.
     }
-    context.damageListener().accept(channel);
+    context.listener().onDamage(channel);
   }
 
-  /** Schedules a check of the segment with the unreadable record at {@code position}. */
-  private void reportDamage(long position) {
-    if (position != MessageLocation.DAMAGED) {
-      long startPosition = directory.findStartPosition(position);
-      if (suspectSegments.add(startPosition)) {
-        context.committer().scheduleTask(() -> checkSegment(startPosition));
-      }
-    }
+  /** Thread-safe. */
+  private void requestCommit() {
+    context
+        .committer()
+        .scheduleTask(
+            () -> {
+              context.committer().markModified(this);
+              context.committer().requestSync(failure -> {});
+            });
   }
 
-  /** Checks the whole segment, so that one exchange with a peer repairs a large damaged area. */
-  private void checkSegment(long startPosition) {
-    suspectSegments.remove(startPosition);
-    MessageSlots slots = index.getSlots();
-    boolean hasDamage = false;
-    // A new reader, because the cached descriptors may be of a file that has been deleted.
-    try (RecordReader reader = new RecordReader(context.disk(), directory, 1)) {
-      RecordCursor cursor = new RecordCursor(reader);
-      for (int slot = slots.getLowestSlot(); slot < slots.getDeliveredCount(); slot++) {
-        MessageLocation location = slots.getLocation(slot);
-        if (!location.isDamaged()
-            && directory.findStartPosition(location.position()) == startPosition
-            && cursor.readRecord(location) == null) {
-          slots.setLocation(slot, location.toDamaged());
-          hasDamage = true;
-        }
-      }
-    } catch (IOException expected) {
-      // The next read of an unchecked damaged record schedules another check.
-    }
-    if (hasDamage) {
-      directory.markDamaged(context.disk(), startPosition);
-    }
-    long previousCount = index.getAvailableCount();
-    index.rebuildVector();
-    if (index.getAvailableCount() < previousCount) {
-      context.damageListener().accept(channel);
-    } else {
-      // The read error may have been transient, so a waiting reader tries again.
-      context.deliveryListener().accept(channel);
-    }
+  /** Thread-safe. */
+  private RangeResult readFirstRange(RangeQuery query, int maxPayloadBytes) {
+    OpenLog current = log;
+    RangeResult result =
+        current.tryReadIndex(
+            "read messages",
+            records -> {
+              Chain chain = current.getIndex().findChain(query.head(), records);
+              return chain == null
+                  ? new RangeResult(
+                      isBelowFloor(query.head()) ? ReadStatus.PRUNED : ReadStatus.NOT_FOUND,
+                      List.of())
+                  : new RangeReader(channel, chain, records)
+                      .readRange(query.firstSequence(), query.lastSequence(), maxPayloadBytes);
+            });
+    return result != null ? result : new RangeResult(ReadStatus.RETRY, List.of());
   }
 
-  private int countHeldMessages(VerifiedRange verified) {
-    Feed feed = index.getFeed(verified.range().author());
-    int count = feed == null ? 0 : verified.hashes().size();
-    while (feed != null
-        && count > 0
-        && feed.findAvailableBranch(
-                verified.range().firstSequence() + count - 1,
-                verified.hashes().get(count - 1).getShortHash())
-            == null) {
-      count--;
-    }
-    return count;
-  }
-
-  /** Compares the whole hash: after a collision of short hashes, peers could not verify a chain. */
-  private boolean hasPredecessor(MessageRange range) {
-    Hash expected = range.previousHash();
-    return range.firstSequence() == 1
-        || expected.equals(
-            readHash(new FeedPosition(range.author(), range.firstSequence() - 1, expected)));
-  }
-
-  private @Nullable Hash readHash(FeedPosition position) {
-    Branch branch = findBranch(position);
+  /** Thread-safe. */
+  private <T> @Nullable T readFeed(MemberId author, FeedOperation<T> operation) {
+    OpenLog current = log;
+    ChannelIndex index = current.getIndex();
     try {
-      return branch == null
-          ? null
-          : createRangeReader(position.author(), branch).readHash(position.sequence());
+      return current.readIndex(
+          records -> {
+            synchronized (index) {
+              return operation.apply(index.getFeed(author), records);
+            }
+          });
     } catch (IOException e) {
-      throw Disk.createFailure("read messages", getDirectory(), e);
+      throw context.reportFailure("read messages", getDirectory(), e);
     }
   }
 
-  private @Nullable Branch findBranch(FeedPosition position) {
-    Feed feed = index.getFeed(position.author());
-    return feed == null
-        ? null
-        : feed.findAvailableBranch(position.sequence(), position.shortHash());
+  /** Returns null after a failure, for queries whose callers only fetch the messages again. */
+  private <T> @Nullable T tryReadFeed(MemberId author, FeedOperation<T> operation) {
+    try {
+      return readFeed(author, operation);
+    } catch (StoreException e) {
+      return null;
+    }
   }
 
-  private RangeReader createRangeReader(MemberId author, Branch branch) {
-    return new RangeReader(index.getSlots(), author, branch, recordReader, this::reportDamage);
-  }
-
-  private static VerifiedRange removePrefix(VerifiedRange verified, int prefixCount) {
-    MessageRange range = verified.range();
-    int count = range.posts().size();
-    return new VerifiedRange(
-        new MessageRange(
-            range.author(),
-            range.firstSequence() + prefixCount,
-            verified.hashes().get(prefixCount - 1),
-            null,
-            range.posts().subList(prefixCount, count),
-            range.signature()),
-        verified.hashes().subList(prefixCount, count));
+  private interface FeedOperation<T> {
+    @Nullable T apply(Feed feed, RecordReader records) throws IOException;
   }
 }

@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.StoreException;
@@ -10,19 +11,23 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The outbox, held in memory and logged to one file. */
+/**
+ * The outbox, held in memory and logged to one file. Older holders are in a {@link HolderTable}.
+ */
 final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
   static final String FILE_NAME = "outbox";
 
@@ -35,26 +40,34 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
   private static final int MAX_HOLDER_COUNT = 65_536;
   private static final int ADDED = 1;
   private static final int SAVED = 2;
+  private static final int ADDED_WITH_HEADER = 3;
 
   private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
-  private final Map<ChannelId, Map<Long, long[]>> holdersOfSavedPosts = new TreeMap<>();
+  private final Map<ChannelId, NavigableSet<Long>> pendingPostIds = new HashMap<>();
+  private final StoreContext context;
+  private final HolderTable holderTable;
   private long pendingBytes;
-  private long savedBytes;
   private final CompactingLog log;
 
-  DiskOutbox(StoreContext context) throws IOException {
-    log = new CompactingLog(context, FILE_NAME, this);
+  DiskOutbox(StoreContext context, HolderTable.LogPositions positions) throws IOException {
+    this.context = context;
+    holderTable = new HolderTable(context, positions);
+    log =
+        new CompactingLog(
+            context,
+            context.getDirectory().resolve(FILE_NAME),
+            this,
+            1,
+            CompactingLog.MIN_OBSOLETE_BYTES);
   }
 
   @Override
   public void addPost(ChannelId channel, Post post) {
     if (pendingBytes + countBytes(post) > MAX_PENDING_BYTES) {
-      throw new StoreException(
+      throw StoreException.createOutboxFull(
           "the outbox is full: posts that are not yet saved may take "
               + MAX_PENDING_BYTES
-              + " bytes",
-          true,
-          null);
+              + " bytes");
     }
     log.appendUpdate(encodeAdded(channel, post));
     applyAdded(channel, post);
@@ -79,6 +92,21 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
     return pendingPosts.getOrDefault(channel, Map.of()).get(postId);
   }
 
+  Set<Long> findPendingPostIds(ChannelId channel, long minPostId, long maxPostId) {
+    NavigableSet<Long> postIds = pendingPostIds.get(channel);
+    return postIds == null ? Set.of() : postIds.subSet(minPostId, true, maxPostId, true);
+  }
+
+  /** Removes the holders that are in runs from the file, so that no start replays them. */
+  void compactFile() {
+    try {
+      log.rewriteFile();
+    } catch (IOException e) {
+      // The next write retries.
+      context.reportFailure("write " + FILE_NAME, context.getDirectory(), e);
+    }
+  }
+
   int countPendingPosts(ChannelId channel) {
     return pendingPosts.getOrDefault(channel, Map.of()).size();
   }
@@ -87,53 +115,59 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
   public void markSaved(ChannelId channel, long postId, List<MemberId> holders) {
     log.appendUpdate(encodeSaved(channel, postId, holders));
     applySaved(channel, postId, holders);
+    holderTable.flushIfFull(
+        () -> {
+          // Many pending posts would make the rewrite slow, and saving them causes one anyway.
+          if (pendingBytes < CompactingLog.MIN_OBSOLETE_BYTES) {
+            compactFile();
+          }
+        });
   }
 
   @Override
   public List<MemberId> getHolders(ChannelId channel, long postId) {
-    long[] holders = holdersOfSavedPosts.getOrDefault(channel, Map.of()).get(postId);
-    return holders == null ? List.of() : toMemberIds(holders);
+    return holderTable.getHolders(channel, postId);
   }
 
   @Override
-  public Runnable readUpdate(WireReader reader) {
+  public CompactingLog.Update readUpdate(WireReader reader) {
     int type = reader.readByte();
     ChannelId channel = ChannelId.readFrom(reader);
     long postId = reader.readLong();
-    if (type == ADDED) {
+    if (type == ADDED || type == ADDED_WITH_HEADER) {
       byte[] payload = reader.readBytes(reader.readCount(Post.MAX_PAYLOAD_BYTES));
-      return () -> applyAdded(channel, new Post(postId, ByteBuffer.wrap(payload)));
+      MessageHeader header = type == ADDED ? null : MessageHeader.readFrom(reader);
+      return () -> applyAdded(channel, new Post(postId, header, ByteBuffer.wrap(payload)));
     }
     if (type == SAVED) {
       List<MemberId> holders = reader.readList(MAX_HOLDER_COUNT, MemberId::readFrom);
-      return () -> applySaved(channel, postId, holders);
+      return () -> {
+        applySaved(channel, postId, holders);
+        holderTable.flushDuringReplay();
+      };
     }
     throw new MalformedDataException("unknown outbox update type " + type);
   }
 
   @Override
-  public void emitSnapshot(OutputStream output) throws IOException {
-    for (Map.Entry<ChannelId, Map<Long, long[]>> channel : holdersOfSavedPosts.entrySet()) {
-      for (Map.Entry<Long, long[]> post : channel.getValue().entrySet()) {
-        output.write(
-            Blocks.encodeBlock(
-                encodeSaved(channel.getKey(), post.getKey(), toMemberIds(post.getValue()))));
-      }
-    }
+  public void emitSnapshot(CompactingLog.UpdateSink sink) throws IOException {
+    holderTable.emitRecentRows(
+        (channel, postId, holders) -> sink.addUpdate(encodeSaved(channel, postId, holders)));
     for (Map.Entry<ChannelId, Map<Long, Post>> channel : pendingPosts.entrySet()) {
       for (Post post : channel.getValue().values()) {
-        output.write(Blocks.encodeBlock(encodeAdded(channel.getKey(), post)));
+        sink.addUpdate(encodeAdded(channel.getKey(), post));
       }
     }
   }
 
   @Override
   public long getLiveBytes() {
-    return pendingBytes + savedBytes;
+    return pendingBytes + holderTable.getRecentBytes();
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
+    holderTable.cancelWrites();
     log.close();
   }
 
@@ -141,6 +175,9 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
     Map<Long, Post> posts = pendingPosts.computeIfAbsent(channel, key -> new LinkedHashMap<>());
     if (posts.putIfAbsent(post.id(), post) == null) {
       pendingBytes += countBytes(post);
+      pendingPostIds
+          .computeIfAbsent(channel, key -> new TreeSet<>(Long::compareUnsigned))
+          .add(post.id());
     }
   }
 
@@ -149,33 +186,28 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
     Post post = posts == null ? null : posts.remove(postId);
     if (posts != null && post != null) {
       pendingBytes -= countBytes(post);
+      Objects.requireNonNull(pendingPostIds.get(channel)).remove(postId);
       if (posts.isEmpty()) {
         pendingPosts.remove(channel);
+        pendingPostIds.remove(channel);
       }
     }
-    long[] values = new long[holders.size()];
-    Arrays.setAll(values, index -> holders.get(index).value());
-    holdersOfSavedPosts.computeIfAbsent(channel, key -> new HashMap<>()).put(postId, values);
-    savedBytes += 4 * Long.BYTES + (long) Long.BYTES * values.length;
+    holderTable.addHolders(channel, postId, holders);
   }
 
   private static int countBytes(Post post) {
-    return ENTRY_BYTES + post.payload().remaining();
-  }
-
-  private static List<MemberId> toMemberIds(long[] values) {
-    List<MemberId> members = new ArrayList<>(values.length);
-    for (long value : values) {
-      members.add(new MemberId(value));
-    }
-    return members;
+    return ENTRY_BYTES + post.getHeaderBytes() + post.payload().remaining();
   }
 
   private static Consumer<WireWriter> encodeAdded(ChannelId channel, Post post) {
+    MessageHeader header = post.header();
     return writer -> {
-      writer.writeByte(ADDED);
+      writer.writeByte(header == null ? ADDED : ADDED_WITH_HEADER);
       channel.writeTo(writer);
       post.writeTo(writer);
+      if (header != null) {
+        header.writeTo(writer);
+      }
     };
   }
 

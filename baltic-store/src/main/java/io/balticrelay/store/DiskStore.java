@@ -1,16 +1,24 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
+import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -23,60 +31,104 @@ import org.jspecify.annotations.Nullable;
  * It starts no thread. docs/storage.md describes the files.
  */
 public final class DiskStore implements MessageStore, Closeable {
-  private final StoreLock lock;
+  /** A measurement reads the size of every file, and clients poll the status. */
+  private static final long USAGE_LIFETIME_MILLIS = 10_000;
+
   private final StoreContext context;
   private final DiskOutbox outbox;
   private final StateMap state;
   private final Map<ChannelId, DiskChannelLog> logs = new ConcurrentHashMap<>();
+  private final Map<ChannelId, StateMap> channelStates = new HashMap<>();
+  private final Map<ChannelId, Long> closedLogBytes = new HashMap<>();
+
+  /** The logs that close after their next sync. */
+  private final Set<ChannelId> releasedLogs = new HashSet<>();
+
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
-  private boolean isClosed;
+  private volatile boolean isClosed;
   private volatile Consumer<ChannelId> deliveryListener = channel -> {};
   private volatile Consumer<ChannelId> damageListener = channel -> {};
+  private volatile Consumer<StoreException> failureListener = failure -> {};
+
+  // Guarded by this.
+  private @Nullable DiskUsage usage;
+  private long usageMillis;
 
   private DiskStore(
-      Disk disk, StoreLock lock, MemberId self, int segmentBytes, GroupCommitter committer)
+      Disk disk,
+      StoreLock lock,
+      MemberId self,
+      StoreLimits limits,
+      Executor protocolExecutor,
+      Executor diskExecutor)
       throws IOException {
-    this.lock = lock;
+    LogEvents events = new LogEvents();
     context =
         new StoreContext(
             disk,
-            lock.getDirectory(),
+            lock,
+            new FileCache(disk, lock),
+            new PageCache(),
             self,
-            segmentBytes,
-            committer,
-            channel -> deliveryListener.accept(channel),
-            channel -> damageListener.accept(channel));
-    outbox = new DiskOutbox(context);
-    state = new StateMap(context);
+            limits,
+            new GroupCommitter(protocolExecutor, diskExecutor, lock, events::onFailure),
+            events);
+    try {
+      outbox = new DiskOutbox(context, events);
+      state = StateMap.openDeviceState(context);
+    } catch (IOException e) {
+      context.files().close();
+      throw e;
+    }
+  }
+
+  /** Opens a store without reporting the progress of a migration. */
+  public static DiskStore open(
+      Path directory, MemberId self, Executor protocolExecutor, Executor diskExecutor)
+      throws IOException {
+    return open(directory, self, protocolExecutor, diskExecutor, (doneBytes, totalBytes) -> {});
   }
 
   /**
-   * Opens or creates the store in {@code directory}, on any thread. Logs are opened on first use.
+   * Opens or creates the store in {@code directory}, on any thread. It first migrates a store of
+   * format 2, or resumes that. Logs are opened on first use.
    *
    * @param self the device, whose posts {@link ChannelLog#findOwnPost} finds
    * @param protocolExecutor queues a task for the protocol thread
-   * @param syncExecutor runs blocking syncs, one at a time for each store; stores may share it
-   * @throws IOException also if the directory is in use or has another format version
+   * @param diskExecutor runs blocking syncs, reads and checkpoints; stores may share it
+   * @throws IOException also if the directory is in use or has an unknown format version
    */
   public static DiskStore open(
-      Path directory, MemberId self, Executor protocolExecutor, Executor syncExecutor)
+      Path directory,
+      MemberId self,
+      Executor protocolExecutor,
+      Executor diskExecutor,
+      MigrationListener listener)
       throws IOException {
     return open(
-        new Disk(),
-        directory,
-        self,
-        LogWriter.DEFAULT_SEGMENT_BYTES,
-        new GroupCommitter(protocolExecutor, syncExecutor));
+        new Disk(), directory, self, StoreLimits.DEFAULT, protocolExecutor, diskExecutor, listener);
   }
 
   static DiskStore open(
-      Disk disk, Path directory, MemberId self, int segmentBytes, GroupCommitter committer)
+      Disk disk,
+      Path directory,
+      MemberId self,
+      StoreLimits limits,
+      Executor protocolExecutor,
+      Executor diskExecutor,
+      MigrationListener listener)
       throws IOException {
     StoreLock lock = StoreLock.acquireLock(disk, directory);
+    Closeable resource = lock;
     try {
-      return new DiskStore(disk, lock, self, segmentBytes, committer);
-    } catch (IOException e) {
-      lock.close();
+      DiskStore store = new DiskStore(disk, lock, self, limits, protocolExecutor, diskExecutor);
+      resource = store;
+      if (lock.isMigrating()) {
+        store.migrateLogs(listener);
+      }
+      return store;
+    } catch (IOException | RuntimeException e) {
+      resource.close();
       throw e;
     }
   }
@@ -88,12 +140,20 @@ public final class DiskStore implements MessageStore, Closeable {
    * @throws StoreException if the log cannot be opened
    */
   public ChannelReader getReader(ChannelId channel) {
-    return getLog(channel).getChannelReader();
+    getLog(channel);
+    return new ChannelReader(context, () -> getLog(channel));
   }
 
-  /** Sets the receiver, on the protocol thread, of channels that may have more to read. */
+  /**
+   * Sets the receiver, on the protocol thread, of channels that have more to read or a new floor.
+   */
   public void setDeliveryListener(Consumer<ChannelId> listener) {
     deliveryListener = listener;
+  }
+
+  /** Sets the receiver, on any thread, of each failed read, write or sync. */
+  public void setFailureListener(Consumer<StoreException> listener) {
+    failureListener = listener;
   }
 
   @Override
@@ -103,7 +163,57 @@ public final class DiskStore implements MessageStore, Closeable {
 
   @Override
   public ChannelLog openLog(ChannelId channel) {
+    releasedLogs.remove(channel);
     return getLog(channel);
+  }
+
+  @Override
+  public void closeLog(ChannelId channel) {
+    if (logs.containsKey(channel) && releasedLogs.add(channel)) {
+      syncWrites(
+          failure -> {
+            DiskChannelLog log = logs.get(channel);
+            if (releasedLogs.remove(channel) && log != null && !log.hasUnsyncedWrites()) {
+              log.close();
+              logs.remove(channel);
+              closedLogBytes.remove(channel);
+            }
+          });
+    }
+  }
+
+  @Override
+  public List<ChannelId> listLogs() {
+    List<ChannelId> channels = new ArrayList<>();
+    for (String name : listFileNames(context.getDirectory())) {
+      if (name.startsWith(SegmentDirectory.CHANNEL_PREFIX)
+          && name.matches(SegmentDirectory.CHANNEL_PREFIX + "[0-9a-f]{16}")) {
+        channels.add(
+            new ChannelId(
+                Identifiers.parseHex(name.substring(SegmentDirectory.CHANNEL_PREFIX.length()))));
+      }
+    }
+    Collections.sort(channels);
+    return channels;
+  }
+
+  /** Counts the segments, without the indexes. */
+  @Override
+  public long getLogBytes(ChannelId channel) {
+    DiskChannelLog log = logs.get(channel);
+    return log != null
+        ? log.getAppendPosition() - log.getFloorPosition()
+        : closedLogBytes.computeIfAbsent(channel, this::measureSegments);
+  }
+
+  /** Returns a recent measurement. Any thread may call it; it may block on the disk. */
+  public synchronized DiskUsage getDiskUsage() {
+    long wallTimeMillis = System.currentTimeMillis();
+    if (usage == null || Math.abs(wallTimeMillis - usageMillis) >= USAGE_LIFETIME_MILLIS) {
+      usage = DiskUsage.measureUsage(context.getDirectory(), wallTimeMillis);
+      usageMillis = wallTimeMillis;
+    }
+    return usage;
   }
 
   @Override
@@ -121,14 +231,21 @@ public final class DiskStore implements MessageStore, Closeable {
     return outbox.countPendingPosts(channel);
   }
 
-  @Override
-  public byte @Nullable [] readState(String key) {
-    return state.getValue(key);
+  /** Returns the ids of own posts in the log or the outbox, in an unsigned, inclusive range. */
+  public List<Long> findOwnPostIds(ChannelId channel, long minPostId, long maxPostId) {
+    Set<Long> postIds = getReader(channel).findOwnPostIds(minPostId, maxPostId);
+    postIds.addAll(outbox.findPendingPostIds(channel, minPostId, maxPostId));
+    return new ArrayList<>(postIds);
   }
 
   @Override
-  public void writeState(String key, byte[] value) {
-    state.setValue(key, value);
+  public StateStore getState() {
+    return state;
+  }
+
+  @Override
+  public StateStore getChannelState(ChannelId channel) {
+    return channelStates.computeIfAbsent(channel, this::loadChannelState);
   }
 
   @Override
@@ -144,19 +261,20 @@ public final class DiskStore implements MessageStore, Closeable {
   public void close() throws IOException {
     context.committer().close();
     closeLock.writeLock().lock();
-    try (lock;
-        outbox;
-        state) {
+    try {
       isClosed = true;
-      for (DiskChannelLog log : logs.values()) {
-        log.close();
-      }
+      logs.values().forEach(DiskChannelLog::close);
+      channelStates.values().forEach(StateMap::close);
+      state.close();
+      outbox.close();
+      context.files().close();
+      context.lock().close();
     } finally {
       closeLock.writeLock().unlock();
     }
   }
 
-  private DiskChannelLog getLog(ChannelId channel) {
+  DiskChannelLog getLog(ChannelId channel) {
     DiskChannelLog log = logs.get(channel);
     if (log != null) {
       return log;
@@ -170,14 +288,136 @@ public final class DiskStore implements MessageStore, Closeable {
     }
   }
 
+  /**
+   * Indexes one log at a time. The segments stay as they are, and each checkpoint saves progress.
+   */
+  private void migrateLogs(MigrationListener listener) throws IOException {
+    List<ChannelId> channels = listLogs();
+    long totalBytes = channels.stream().mapToLong(this::getLogBytes).sum();
+    long doneBytes = 0;
+    boolean isComplete = true;
+    for (ChannelId channel : channels) {
+      long startBytes = doneBytes;
+      long logBytes = getLogBytes(channel);
+      listener.onProgress(startBytes, totalBytes);
+      try (DiskChannelLog log =
+          new DiskChannelLog(
+              channel,
+              context,
+              position ->
+                  listener.onProgress(startBytes + Math.min(position, logBytes), totalBytes))) {
+        if (log.getOpenLog().getIndex().getMemtableWeight() > 0) {
+          isComplete &= log.getOpenLog().writeCheckpointNow();
+        }
+      } catch (IOException e) {
+        throw new IOException(
+            Disk.createFailure("migrate channel " + channel, context.getDirectory(), e).getMessage()
+                + "; the next start resumes the migration",
+            e);
+      }
+      doneBytes += logBytes;
+    }
+    if (isComplete) {
+      outbox.compactFile();
+      context.lock().finishMigration();
+    }
+    listener.onProgress(totalBytes, totalBytes);
+  }
+
   private DiskChannelLog loadLog(ChannelId channel) {
     if (isClosed) {
-      throw new StoreException("the store in " + context.directory() + " is closed", false, null);
+      throw new StoreException(
+          "the store in " + context.getDirectory() + " is closed", false, null);
     }
     try {
-      return new DiskChannelLog(channel, context);
+      DiskChannelLog log = new DiskChannelLog(channel, context, position -> {});
+      if (log.getOpenLog().getRetainedWeight() > 0) {
+        context.committer().scheduleTask(context.listener()::onMemtableGrowth);
+      }
+      return log;
     } catch (IOException e) {
-      throw Disk.createFailure("open the log of channel " + channel, context.directory(), e);
+      throw context.reportFailure("open the log of channel " + channel, context.getDirectory(), e);
+    }
+  }
+
+  private StateMap loadChannelState(ChannelId channel) {
+    try {
+      return StateMap.openChannelState(context, channel);
+    } catch (IOException e) {
+      throw context.reportFailure(
+          "read the state of channel " + channel, context.getDirectory(), e);
+    }
+  }
+
+  private long measureSegments(ChannelId channel) {
+    Path directory = SegmentDirectory.getChannelPath(context.getDirectory(), channel);
+    long byteCount = 0;
+    for (String name : listFileNames(directory)) {
+      byteCount +=
+          name.endsWith(SegmentDirectory.SEGMENT_SUFFIX)
+              ? directory.resolve(name).toFile().length()
+              : 0;
+    }
+    return byteCount;
+  }
+
+  private List<String> listFileNames(Path directory) {
+    try {
+      return Disk.listFileNames(directory);
+    } catch (IOException e) {
+      throw context.reportFailure("list the files", directory, e);
+    }
+  }
+
+  private final class LogEvents implements StoreContext.Listener, HolderTable.LogPositions {
+    @Override
+    public void onDelivery(ChannelId channel) {
+      deliveryListener.accept(channel);
+    }
+
+    @Override
+    public void onDamage(ChannelId channel) {
+      damageListener.accept(channel);
+    }
+
+    /** Requests checkpoints of the largest memtables, until the others are within their limit. */
+    @Override
+    public void onMemtableGrowth() {
+      while (true) {
+        long totalWeight = 0;
+        OpenLog largest = null;
+        for (DiskChannelLog log : logs.values()) {
+          OpenLog open = log.getOpenLog();
+          totalWeight += open.getRetainedWeight();
+          largest =
+              largest == null || open.getRetainedWeight() > largest.getRetainedWeight()
+                  ? open
+                  : largest;
+        }
+        if (largest == null || totalWeight <= context.limits().getTotalMemtableBytes()) {
+          return;
+        }
+        largest.requestCheckpoint();
+      }
+    }
+
+    @Override
+    public void onFailure(StoreException failure) {
+      if (!isClosed) {
+        failureListener.accept(failure);
+      }
+    }
+
+    @Override
+    public long getEndPosition(ChannelId channel) {
+      DiskChannelLog log = logs.get(channel);
+      return log == null ? HolderTable.UNKNOWN_POSITION : log.getAppendPosition();
+    }
+
+    @Override
+    public long getFloorPosition(ChannelId channel) {
+      DiskChannelLog log = logs.get(channel);
+      return log == null ? 0 : log.getFloorPosition();
     }
   }
 }

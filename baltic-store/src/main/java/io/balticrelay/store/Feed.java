@@ -2,196 +2,225 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.wire.WireReader;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The index of one author's messages in one channel: a chain, or a tree after a fork. */
+/**
+ * The shape of one author's messages in one channel: a chain, or a tree after a fork. Its row is
+ * the author, the credential and the branches.
+ */
 final class Feed {
-  private final MemberId author;
-  private final byte[] encodedCredential;
-  private final MessageSlots slots;
+  static final int CREDENTIAL_WORD_COUNT =
+      (Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES) / Long.BYTES;
 
-  /** In order of creation, so a parent precedes its children. */
+  private final MemberId author;
+  private final long[] credentialWords = new long[CREDENTIAL_WORD_COUNT];
+
+  /** In order of creation. */
   private final List<Branch> branches = new ArrayList<>(1);
 
-  private List<FeedPosition> heads = List.of();
-  private long availableCount;
   private @Nullable Credential credential;
+  private boolean isForked;
 
-  /** Each post id's occurrences. Built only for the own feed and for forked feeds. */
-  private @Nullable Map<Long, Occurrence> occurrencesByPostId;
-
-  Feed(MemberId author, byte[] encodedCredential, MessageSlots slots) {
+  Feed(MemberId author, LongBuffer encodedCredential) {
     this.author = author;
-    this.encodedCredential = encodedCredential;
-    this.slots = slots;
+    encodedCredential.get(credentialWords);
   }
 
-  /** Returns the heads as of the last {@link #updateAvailability}. */
-  List<FeedPosition> getHeads() {
-    return heads;
+  static Feed fromRow(long[] row) {
+    LongBuffer words = LongBuffer.wrap(row);
+    Feed feed = new Feed(new MemberId(words.get()), words);
+    while (words.hasRemaining()) {
+      feed.branches.add(Branch.readFrom(feed.branches.size(), words));
+    }
+    feed.updateAvailability();
+    return feed;
   }
 
-  long getAvailableCount() {
-    return availableCount;
+  long[] toRow() {
+    LongBuffer words =
+        LongBuffer.allocate(1 + CREDENTIAL_WORD_COUNT + branches.size() * Branch.WORD_COUNT);
+    words.put(author.value()).put(credentialWords);
+    for (Branch branch : branches) {
+      branch.writeTo(words);
+    }
+    return words.array();
+  }
+
+  MemberId getAuthor() {
+    return author;
   }
 
   Credential getCredential() {
     if (credential == null) {
-      credential = Credential.readFrom(new WireReader(ByteBuffer.wrap(encodedCredential)));
+      ByteBuffer bytes = ByteBuffer.allocate(CREDENTIAL_WORD_COUNT * Long.BYTES);
+      bytes.asLongBuffer().put(credentialWords);
+      credential = Credential.readFrom(new WireReader(bytes));
     }
     return credential;
   }
 
-  /** Returns the branch of a message that is intact with all its predecessors, or null. */
-  @Nullable Branch findAvailableBranch(long sequence, int shortHash) {
-    Branch branch = findBranch(sequence, shortHash);
-    return branch != null && sequence <= branch.getLastAvailableSequence() ? branch : null;
+  /** Returns the branches by index. The caller must not modify the list. */
+  List<Branch> getBranches() {
+    return branches;
   }
 
-  /** Returns the available message with {@code postId} and the highest sequence number, or null. */
-  @Nullable FeedPosition findAvailablePost(long postId) {
-    FeedPosition position = null;
-    for (Occurrence next = getOccurrences().get(postId); next != null; next = next.previous) {
-      if (next.sequence <= next.branch.getLastAvailableSequence()
-          && (position == null || next.sequence > position.sequence())) {
-        position = getPosition(next.branch, next.sequence);
-      }
-    }
-    return position;
-  }
-
-  /**
-   * Adds a record's new messages, and moves the known ones to it, which repairs them. Ignores a
-   * record whose predecessor is unknown, as after the loss of a segment together with its index.
-   */
-  void addRecord(RecordHeader header, long bodyPosition) {
-    Branch branch = findBranch(header.firstSequence() - 1, header.previousShortHash());
-    if (branch == null && header.firstSequence() > 1) {
-      return;
-    }
-    int count = header.postIds().length;
-    boolean hasNewMessage = false;
-    for (int index = 0; index < count; index++) {
-      long sequence = header.firstSequence() + index;
-      int shortHash = header.shortHashes()[index];
-      MessageLocation location =
-          new MessageLocation(
-              bodyPosition,
-              header.bodyBytes(),
-              index,
-              index == count - 1,
-              header.payloadSizes()[index],
-              header.payloadChecksums()[index],
-              header.postIds()[index]);
-      Branch owner = hasNewMessage ? null : findBranch(sequence, shortHash);
-      if (owner == null) {
-        branch = addMessage(branch, sequence, shortHash, location);
-        branch.setLastHash(header.lastHash());
-        hasNewMessage = true;
-      } else {
-        branch = owner;
-        if (!location.isDamaged()) {
-          slots.setLocation(owner.getSlot(sequence), location);
-        }
-      }
-    }
-  }
-
-  /** Recomputes the heads; from the first message if {@code isAfterDamage}. */
-  void updateAvailability(boolean isAfterDamage) {
-    List<FeedPosition> newHeads = new ArrayList<>(1);
-    availableCount = 0;
-    for (Branch branch : branches) {
-      Branch parent = branch.getParent();
-      long forkSequence = branch.getFirstSequence() - 1;
-      int count = isAfterDamage ? 0 : branch.getAvailableCount();
-      if (parent == null || parent.getLastAvailableSequence() >= forkSequence) {
-        while (forkSequence + count < branch.getLastSequence()
-            && !slots.isDamaged(branch.getSlot(forkSequence + count + 1))) {
-          count++;
-        }
-      }
-      branch.setAvailableCount(count);
-      availableCount += count;
-      if (count > 0) {
-        if (parent != null && parent.getLastAvailableSequence() == forkSequence) {
-          newHeads.remove(getPosition(parent, forkSequence));
-        }
-        newHeads.add(getPosition(branch, forkSequence + count));
-      }
-    }
-    heads = List.copyOf(newHeads);
-  }
-
-  private Branch addMessage(
-      @Nullable Branch previous, long sequence, int shortHash, MessageLocation location) {
-    Branch branch = previous;
-    if (branch == null || branch.getLastSequence() != sequence - 1) {
-      branch = new Branch(previous, sequence);
-      branches.add(branch);
-    }
-    boolean isRepeated = branches.size() > 1 && hasEqualPost(location);
-    branch.addMessage(shortHash, slots.addLocation(location, author, !isRepeated));
-    if (occurrencesByPostId != null) {
-      addOccurrence(occurrencesByPostId, branch, sequence);
-    }
+  Branch addBranch(int parent, long firstSequence, long startPosition) {
+    long maxTimestamp = parent == Placement.NO_BRANCH ? 0 : branches.get(parent).getMaxTimestamp();
+    Branch branch = new Branch(branches.size(), parent, firstSequence, startPosition, maxTimestamp);
+    branches.add(branch);
     return branch;
   }
 
-  /** A post id that an author has reused for another payload names a message of its own. */
-  private boolean hasEqualPost(MessageLocation post) {
-    for (Occurrence next = getOccurrences().get(post.postId());
-        next != null;
-        next = next.previous) {
-      MessageLocation other = slots.getLocation(next.branch.getSlot(next.sequence));
-      if (other.payloadBytes() == post.payloadBytes()
-          && other.payloadChecksum() == post.payloadChecksum()) {
+  /** Returns whether two messages have the same sequence number. */
+  boolean isForked() {
+    return isForked;
+  }
+
+  /** Returns whether a held or pruned message has {@code sequence}. */
+  boolean hasUsedSequence(long sequence) {
+    for (int index = 0; index < branches.size(); index++) {
+      Branch branch = branches.get(index);
+      if (sequence >= branch.getFirstSequence() && sequence <= branch.getLastSequence()) {
         return true;
       }
     }
     return false;
   }
 
-  private Map<Long, Occurrence> getOccurrences() {
-    if (occurrencesByPostId == null) {
-      occurrencesByPostId = new HashMap<>();
-      for (Branch branch : branches) {
-        for (long next = branch.getFirstSequence(); next <= branch.getLastSequence(); next++) {
-          addOccurrence(occurrencesByPostId, branch, next);
-        }
-      }
-    }
-    return occurrencesByPostId;
-  }
-
-  private void addOccurrence(Map<Long, Occurrence> occurrences, Branch branch, long sequence) {
-    Long postId = slots.getLocation(branch.getSlot(sequence)).postId();
-    occurrences.put(postId, new Occurrence(branch, sequence, occurrences.get(postId)));
-  }
-
-  private @Nullable Branch findBranch(long sequence, int shortHash) {
+  /** Returns the branch that starts at an open floor with these values, or null. */
+  @Nullable Branch findOpenFloor(long sequence, int shortHash) {
     for (int index = 0; index < branches.size(); index++) {
-      if (branches.get(index).hasMessage(sequence, shortHash)) {
-        return branches.get(index);
+      Branch branch = branches.get(index);
+      if (branch.getFloorSequence() == sequence
+          && branch.hasOpenFloor()
+          && branch.getFloorHash().getShortHash() == shortHash) {
+        return branch;
       }
     }
     return null;
   }
 
-  private FeedPosition getPosition(Branch branch, long sequence) {
-    return sequence == branch.getLastSequence()
-        ? new FeedPosition(author, sequence, branch.getLastHash())
-        : new FeedPosition(
-            author, sequence, (long) branch.getShortHash(sequence) << Integer.SIZE, 0);
+  /** Like {@link #findOpenFloor}, but in a replay pruning may since have replaced that floor. */
+  @Nullable Branch findBranchAbove(long sequence, int shortHash) {
+    Branch above = findOpenFloor(sequence, shortHash);
+    for (Branch branch : branches) {
+      if (above == null
+          && branch.isPruned()
+          && branch.getParent() == Placement.NO_BRANCH
+          && branch.getFirstSequence() == sequence + 1) {
+        above = branch;
+      }
+    }
+    return above;
   }
 
-  /** A message, and another with the same post id. */
-  private record Occurrence(Branch branch, long sequence, @Nullable Occurrence previous) {}
+  List<FeedFloor> getFloors() {
+    List<FeedFloor> floors = new ArrayList<>(0);
+    for (Branch branch : branches) {
+      if (branch.hasFloor()) {
+        floors.add(getFloor(branch));
+      }
+    }
+    return floors;
+  }
+
+  /** Returns the held messages that lead to the one at {@code sequence} of {@code last}. */
+  Chain getChain(Branch last, long sequence) {
+    NavigableMap<Long, Integer> indexesByFirstSequence = new TreeMap<>();
+    Branch branch = last;
+    indexesByFirstSequence.put(branch.getFirstHeldSequence(), branch.getIndex());
+    while (!branch.isPruned() && branch.getParent() != Placement.NO_BRANCH) {
+      branch = branches.get(branch.getParent());
+      if (branch.getFirstHeldSequence() < indexesByFirstSequence.firstKey()) {
+        indexesByFirstSequence.put(branch.getFirstHeldSequence(), branch.getIndex());
+      }
+    }
+    return new Chain(
+        author, sequence, indexesByFirstSequence, branch.hasFloor() ? getFloor(branch) : null);
+  }
+
+  boolean hasLostMessages() {
+    return branches.stream().anyMatch(Branch::hasLostMessages);
+  }
+
+  long countAvailableMessages() {
+    long count = 0;
+    for (Branch branch : branches) {
+      count += Math.max(0, branch.getLastIntactSequence() - branch.getFirstHeldSequence() + 1);
+    }
+    return count;
+  }
+
+  /** Returns the branches whose last available message is in the vector. */
+  List<Branch> findHeadBranches() {
+    BitSet continuedBranches = new BitSet(0);
+    for (Branch branch : branches) {
+      if (branch.getParent() != Placement.NO_BRANCH
+          && branch.getLastIntactSequence() >= branch.getFirstSequence()
+          && branches.get(branch.getParent()).getLastIntactSequence()
+              == branch.getFirstSequence() - 1) {
+        continuedBranches.set(branch.getParent());
+      }
+    }
+    List<Branch> heads = new ArrayList<>(1);
+    for (Branch branch : branches) {
+      if (branch.isAvailable(branch.getLastIntactSequence())
+          && !branch.isSuperseded()
+          && !continuedBranches.get(branch.getIndex())) {
+        heads.add(branch);
+      }
+    }
+    return heads;
+  }
+
+  /** Recomputes what depends on the ends of the branches and on their lost messages. */
+  void updateAvailability() {
+    List<Branch> parentsFirst = branches;
+    if (branches.size() > 1) {
+      parentsFirst = new ArrayList<>(branches);
+      parentsFirst.sort(Comparator.comparingLong(Branch::getFirstSequence));
+    }
+    long maxSequence = 0;
+    for (Branch branch : parentsFirst) {
+      branch.updateAvailability(
+          branch.getParent() == Placement.NO_BRANCH
+              || branches.get(branch.getParent()).getLastIntactSequence()
+                  >= branch.getFirstSequence() - 1);
+      if (branch.getLastSequence() >= branch.getFirstSequence()) {
+        isForked |= branch.getFirstSequence() <= maxSequence;
+        maxSequence = Math.max(maxSequence, branch.getLastSequence());
+      }
+    }
+  }
+
+  /** Forgets what the records from {@code floorPosition}, the first that is not pruned, added. */
+  void truncateToFloor(long floorPosition) {
+    branches.removeIf(branch -> branch.getStartPosition() >= floorPosition);
+    for (Branch branch : branches) {
+      branch.truncateToFloor();
+    }
+    for (Branch branch : branches) {
+      int parent = branch.getParent();
+      if (parent >= branches.size()
+          || (parent != Placement.NO_BRANCH
+              && branches.get(parent).getLastSequence() < branch.getFirstSequence() - 1)) {
+        branch.setParent(Placement.NO_BRANCH);
+      }
+    }
+  }
+
+  private FeedFloor getFloor(Branch branch) {
+    return new FeedFloor(
+        getCredential(), branch.getFloorSequence(), branch.getFloorHash(), branch.getFloorClock());
+  }
 }

@@ -10,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +20,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCommitter {
   private final Executor protocolExecutor;
-  private final Executor syncExecutor;
+  private final Executor diskExecutor;
+  private final StoreLock lock;
+  private final Consumer<StoreException> failureListener;
   private final Set<Syncable> modifiedFiles = new LinkedHashSet<>();
   private final Deque<SyncCallback> callbacks = new ArrayDeque<>();
   private boolean isRoundRunning;
   private volatile boolean isClosed;
 
-  GroupCommitter(Executor protocolExecutor, Executor syncExecutor) {
+  GroupCommitter(
+      Executor protocolExecutor,
+      Executor diskExecutor,
+      StoreLock lock,
+      Consumer<StoreException> failureListener) {
     this.protocolExecutor = protocolExecutor;
-    this.syncExecutor = syncExecutor;
+    this.diskExecutor = diskExecutor;
+    this.lock = lock;
+    this.failureListener = failureListener;
   }
 
   void markModified(Syncable file) {
@@ -50,6 +60,13 @@ final class GroupCommitter {
     }
   }
 
+  /** Runs {@code task} on a disk thread, and its result on the protocol thread. */
+  void runInBackground(Supplier<Runnable> task) {
+    if (!isClosed) {
+      diskExecutor.execute(() -> scheduleTask(task.get()));
+    }
+  }
+
   void close() {
     isClosed = true;
   }
@@ -65,29 +82,47 @@ final class GroupCommitter {
       syncs.add(new FileSync(file));
     }
     modifiedFiles.clear();
-    Runnable completion = () -> finishRound(syncs, callbackCount);
-    if (syncs.isEmpty()) {
-      scheduleTask(completion);
-      return;
-    }
-    syncExecutor.execute(
+    Supplier<Runnable> round =
         () -> {
           for (FileSync sync : syncs) {
             sync.syncFile();
           }
-          scheduleTask(completion);
-        });
+          StoreException storeLoss = checkStore();
+          return () -> finishRound(syncs, callbackCount, storeLoss);
+        };
+    if (syncs.isEmpty()) {
+      scheduleTask(round.get());
+    } else {
+      runInBackground(round);
+    }
   }
 
-  private void finishRound(List<FileSync> syncs, int callbackCount) {
+  /**
+   * A round without writes needs this too, since an acknowledgement of older messages follows it.
+   */
+  private @Nullable StoreException checkStore() {
     try {
-      StoreException failure = null;
+      lock.requireIntactStore();
+      return null;
+    } catch (IOException e) {
+      return Disk.createFailure("sync", lock.getDirectory(), e);
+    }
+  }
+
+  private void finishRound(
+      List<FileSync> syncs, int callbackCount, @Nullable StoreException storeLoss) {
+    try {
+      StoreException failure = storeLoss;
       for (FileSync sync : syncs) {
-        if (sync.failure != null) {
-          failure = sync.failure;
+        boolean isDurable = sync.failure == null && storeLoss == null;
+        if (!isDurable) {
+          failure = failure != null ? failure : sync.failure;
           modifiedFiles.add(sync.file);
         }
-        sync.commit.finishCommit(sync.failure == null);
+        sync.commit.finishCommit(isDurable);
+      }
+      if (failure != null) {
+        failureListener.accept(failure);
       }
       // A failure also discards the writes that later requests cover.
       int finishedCount = failure == null ? callbackCount : callbacks.size();

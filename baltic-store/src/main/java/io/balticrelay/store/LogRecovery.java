@@ -6,15 +6,17 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 
 /** Replays a log's records from its index files, and from the segments where those end. */
 final class LogRecovery {
-  private final Disk disk;
+  private final StoreContext context;
   private final SegmentDirectory directory;
   private final long startPosition;
   private final long maxSegmentBytes;
+  private final LogPrefix checkpoint;
   private final RecordConsumer consumer;
   private long indexFileBytes;
   private long indexedBytes;
@@ -22,26 +24,37 @@ final class LogRecovery {
   private final List<IndexEntry> unindexedRecords = new ArrayList<>();
 
   private LogRecovery(
-      Disk disk, SegmentDirectory directory, int segmentIndex, RecordConsumer consumer) {
-    long[] positions = directory.getStartPositions();
-    this.disk = disk;
+      StoreContext context,
+      SegmentDirectory directory,
+      long startPosition,
+      LogPrefix checkpoint,
+      RecordConsumer consumer) {
+    this.context = context;
     this.directory = directory;
-    this.startPosition = positions[segmentIndex];
-    this.maxSegmentBytes =
-        segmentIndex + 1 < positions.length
-            ? positions[segmentIndex + 1] - startPosition
-            : Long.MAX_VALUE;
+    this.startPosition = startPosition;
+    this.maxSegmentBytes = directory.findEndPosition(startPosition) - startPosition;
+    this.checkpoint = checkpoint;
     this.consumer = consumer;
   }
 
-  /** Passes every record to {@code consumer}, makes them all durable, and returns the log's end. */
-  static ActiveSegment replayLog(Disk disk, SegmentDirectory directory, RecordConsumer consumer)
+  /**
+   * Passes every record after {@code checkpoint} to {@code consumer}, makes them all durable, and
+   * returns the log's end.
+   */
+  static ActiveSegment replayLog(
+      StoreContext context,
+      SegmentDirectory directory,
+      LogPrefix checkpoint,
+      RecordConsumer consumer)
       throws IOException {
-    int lastIndex = directory.getStartPositions().length - 1;
-    for (int index = 0; index < lastIndex; index++) {
-      new LogRecovery(disk, directory, index, consumer).replaySealedSegment();
+    long lastStart = directory.getStartPositions().last();
+    for (long start :
+        directory
+            .getStartPositions()
+            .subSet(directory.findStartPosition(checkpoint.position()), lastStart)) {
+      new LogRecovery(context, directory, start, checkpoint, consumer).replaySealedSegment();
     }
-    return new LogRecovery(disk, directory, lastIndex, consumer).replayLastSegment();
+    return new LogRecovery(context, directory, lastStart, checkpoint, consumer).replayLastSegment();
   }
 
   private void replaySealedSegment() throws IOException {
@@ -49,7 +62,7 @@ final class LogRecovery {
     if (!unindexedRecords.isEmpty()) {
       try {
         // Replaced, not extended: other stores may share the file through a hard link.
-        disk.replaceFile(directory.getIndexPath(startPosition), this::emitCompleteIndex);
+        context.replaceFile(directory.getIndexPath(startPosition), this::emitCompleteIndex);
       } catch (IOException expected) {
         // On a full disk, the next recovery scans the segment again.
       }
@@ -61,32 +74,38 @@ final class LogRecovery {
     if (segmentFileBytes < indexedBytes) {
       // An append would fill the missing end with zeros, and hide the loss from the next recovery.
       directory.addSegment(startPosition + indexedBytes);
-      return new ActiveSegment(disk, directory, startPosition + indexedBytes, 0, 0, List.of());
+      return new ActiveSegment(context, directory, startPosition + indexedBytes, 0, 0, List.of());
     }
     ActiveSegment segment =
         new ActiveSegment(
-            disk, directory, startPosition, indexFileBytes, indexedBytes, unindexedRecords);
-    try {
-      segment.syncPrefix(segment.getSize());
-    } catch (IOException e) {
-      segment.close();
-      throw e;
-    }
+            context, directory, startPosition, indexFileBytes, indexedBytes, unindexedRecords);
+    segment.syncPrefix(segment.getSize());
     return segment;
   }
 
   private void replaySegment(boolean isSealed) throws IOException {
+    Disk disk = context.disk();
     try (BlockScanner index = new BlockScanner(disk, directory.getIndexPath(startPosition), true);
         BlockScanner segment =
             new BlockScanner(disk, directory.getSegmentPath(startPosition), true)) {
       segmentFileBytes = segment.getFileBytes();
-      replayIndex(index, segment);
+      long checkpointBytes = checkpoint.position() - startPosition;
+      // An index file that ends before the checkpoint is completed, if the segment's headers allow.
+      if (checkpointBytes <= 0 || index.getFileBytes() < checkpoint.headerBytes()) {
+        replayIndex(index);
+        if (scanRecords(segment, isSealed) >= checkpointBytes) {
+          return;
+        }
+        unindexedRecords.clear();
+      }
+      indexFileBytes = checkpoint.headerBytes();
+      indexedBytes = checkpointBytes;
+      replayIndex(index);
       scanRecords(segment, isSealed);
     }
   }
 
-  private void replayIndex(BlockScanner index, BlockScanner segment) throws IOException {
-    boolean hasDamage = directory.isMarkedDamaged(startPosition);
+  private void replayIndex(BlockScanner index) throws IOException {
     while (indexedBytes < maxSegmentBytes) {
       int headerBytes = index.readBlockBytes(indexFileBytes);
       RecordHeader header = index.readBlock(indexFileBytes, headerBytes, RecordHeader::readFrom);
@@ -95,57 +114,66 @@ final class LogRecovery {
       }
       indexFileBytes += headerBytes;
       indexedBytes += headerBytes + header.bodyBytes();
-      boolean isIntact =
-          hasDamage
-              ? isBodyIntact(segment, header, indexedBytes)
-              : indexedBytes <= segmentFileBytes;
-      consumer.addRecord(header, startPosition + indexedBytes, isIntact);
+      emitRecord(header, indexedBytes, indexFileBytes);
     }
   }
 
   /**
-   * Reads up to the first invalid header. A record with an invalid body is damaged if a later
-   * header proves that it was synced. Otherwise it starts the torn tail, even if intact records
-   * follow: a power loss can keep any subset of the unsynced pages.
+   * Reads up to the first invalid header, and returns the end of the last record that is kept. A
+   * record with an invalid body is damaged if the checkpoint or a later header proves that it was
+   * synced. Otherwise it starts the torn tail, even if intact records follow: a power loss can keep
+   * any subset of the unsynced pages.
    */
-  private void scanRecords(BlockScanner segment, boolean isSealed) throws IOException {
+  private long scanRecords(BlockScanner segment, boolean isSealed) throws IOException {
     Queue<ScannedRecord> undecidedRecords = new ArrayDeque<>();
     long position = indexedBytes;
+    long keptEnd = indexedBytes;
+    long keptHeaderBytes = indexFileBytes;
     while (position < maxSegmentBytes) {
       int headerBytes = segment.readBlockBytes(position);
       RecordHeader header = segment.readBlock(position, headerBytes, RecordHeader::readFrom);
       if (header == null) {
-        return;
+        break;
       }
+      boolean isIntact =
+          header.isFloor()
+              || segment.readBlock(position + headerBytes, header.bodyBytes(), RecordBody::readFrom)
+                  != null;
       position += headerBytes + header.bodyBytes();
-      undecidedRecords.add(
-          new ScannedRecord(header, position, isBodyIntact(segment, header, position)));
-      long syncedBytes = isSealed ? position : header.syncedBytes();
+      undecidedRecords.add(new ScannedRecord(header, position, isIntact));
+      long syncedBytes =
+          isSealed
+              ? position
+              : Math.max(header.syncedBytes(), checkpoint.position() - startPosition);
       while (!undecidedRecords.isEmpty()
           && (undecidedRecords.element().isIntact
               || undecidedRecords.element().end <= syncedBytes)) {
         ScannedRecord record = undecidedRecords.remove();
-        consumer.addRecord(record.header, startPosition + record.end, record.isIntact);
-        unindexedRecords.add(
-            new IndexEntry(Blocks.encodeBlock(record.header::writeTo), record.end));
+        byte[] headerBlock = Blocks.encodeBlock(record.header::writeTo);
+        keptEnd = record.end;
+        keptHeaderBytes += headerBlock.length;
+        emitRecord(record.header, keptEnd, keptHeaderBytes);
+        unindexedRecords.add(new IndexEntry(headerBlock, record.end));
         if (!record.isIntact) {
-          directory.markDamaged(disk, startPosition);
+          directory.setDamaged(context, startPosition, true);
         }
       }
     }
+    return keptEnd;
   }
 
-  private static boolean isBodyIntact(BlockScanner segment, RecordHeader header, long recordEnd)
+  private void emitRecord(RecordHeader header, long recordEnd, long headerBytes)
       throws IOException {
-    return segment.readBlock(
-            recordEnd - header.bodyBytes(), header.bodyBytes(), RecordBody::readFrom)
-        != null;
+    if (startPosition + recordEnd > checkpoint.position()) {
+      consumer.addRecord(header, startPosition + recordEnd, headerBytes);
+    }
   }
 
   private void emitCompleteIndex(OutputStream output) throws IOException {
     if (indexFileBytes > 0) {
-      byte[] oldIndex = Files.readAllBytes(directory.getIndexPath(startPosition));
-      output.write(oldIndex, 0, (int) indexFileBytes);
+      output.write(
+          Arrays.copyOf(
+              Files.readAllBytes(directory.getIndexPath(startPosition)), (int) indexFileBytes));
     }
     for (IndexEntry entry : unindexedRecords) {
       output.write(entry.block());
@@ -156,7 +184,7 @@ final class LogRecovery {
 
   /** Receives a log's records in append order. */
   interface RecordConsumer {
-    /** Takes a record that ends at {@code endPosition}; {@code isIntact} is false if it is lost. */
-    void addRecord(RecordHeader header, long endPosition, boolean isIntact);
+    /** Takes a record, its end in the log, and the end of its entry in its segment's index file. */
+    void addRecord(RecordHeader header, long endPosition, long headerBytes) throws IOException;
   }
 }

@@ -1,115 +1,142 @@
 package io.balticrelay.store;
 
-import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.RangeResult;
+import io.balticrelay.protocol.port.ReadStatus;
+import io.balticrelay.store.RecordReader.Message;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Assembles signed ranges of one branch from the log's records. */
+/** Assembles signed ranges of one chain from the log's records. Not thread-safe. */
 final class RangeReader {
-  private final MessageSlots slots;
-  private final MemberId author;
-  private final Branch branch;
-  private final RecordCursor cursor;
-  private final LongConsumer damageHandler;
+  private final ChannelId channel;
+  private final Chain chain;
+  private final RecordReader records;
+  private final IndexView.FeedCursor extents;
 
-  /** Reads from the chain that ends in {@code branch}, and reports damaged positions. */
-  RangeReader(
-      MessageSlots slots,
-      MemberId author,
-      Branch branch,
-      RecordReader reader,
-      LongConsumer damageHandler) {
-    this.slots = slots;
-    this.author = author;
-    this.branch = branch;
-    this.cursor = new RecordCursor(reader);
-    this.damageHandler = damageHandler;
+  RangeReader(ChannelId channel, Chain chain, RecordReader records) {
+    this.channel = channel;
+    this.chain = chain;
+    this.records = records;
+    this.extents = records.getView().new FeedCursor(chain.author().value());
   }
 
-  /** Returns the hash of the message at {@code sequence}, or null if its record is damaged. */
-  @Nullable Hash readHash(long sequence) throws IOException {
-    if (sequence == branch.getLastSequence()) {
-      return branch.getLastHash();
-    }
-    MessageLocation location = getLocation(sequence);
-    RecordBody body = readRecord(sequence, location);
-    return body == null ? null : body.getHash(location.index());
-  }
-
-  /** Implements {@link ChannelLog#readRange} for the head at {@code headSequence}. */
-  @Nullable MessageRange readRange(
-      long headSequence, long firstSequence, long lastSequence, int maxPayloadBytes)
+  /** Reads one range, as {@link ChannelLog#readRange} specifies. */
+  RangeResult readRange(long firstSequence, long lastSequence, int maxPayloadBytes)
       throws IOException {
-    MessageLocation first = getLocation(firstSequence);
-    RecordBody firstBody = readRecord(firstSequence, first);
-    if (firstBody == null) {
-      return null;
+    if (firstSequence >= 1 && firstSequence < chain.getFirstSequence()) {
+      return new RangeResult(ReadStatus.PRUNED, List.of());
     }
-    long endSequence = findSignedEnd(headSequence, firstSequence, lastSequence, maxPayloadBytes);
+    Message first =
+        firstSequence < 1 || firstSequence > chain.lastSequence()
+            ? null
+            : readMessage(firstSequence);
+    if (first == null) {
+      return new RangeResult(ReadStatus.NOT_FOUND, List.of());
+    }
+    long maxSequence =
+        Math.min(chain.lastSequence(), firstSequence + MessageRange.MAX_MESSAGE_COUNT - 1);
     List<Post> posts = new ArrayList<>();
-    MessageRange lastRecord = firstBody.range();
-    if (endSequence < firstSequence) {
-      // The chain has no signature in reach. The first record's own end authenticates its prefix.
-      posts.addAll(lastRecord.posts().subList(first.index(), lastRecord.posts().size()));
-    }
-    for (long sequence = firstSequence; sequence <= endSequence; sequence++) {
-      MessageLocation location = getLocation(sequence);
-      RecordBody body = readRecord(sequence, location);
-      if (body == null) {
-        return null;
-      }
-      lastRecord = body.range();
-      posts.add(lastRecord.posts().get(location.index()));
-    }
-    return new MessageRange(
-        lastRecord.author(),
-        firstSequence,
-        firstBody.getHash(first.index() - 1),
-        firstSequence == 1 ? firstBody.range().credential() : null,
-        posts,
-        lastRecord.signature());
-  }
-
-  /** Returns the signed message at which the range ends, or 0 if the format's limits allow none. */
-  private long findSignedEnd(
-      long headSequence, long firstSequence, long lastSequence, int maxPayloadBytes) {
-    long maxSequence = Math.min(headSequence, firstSequence + MessageRange.MAX_MESSAGE_COUNT - 1);
-    long endSequence = 0;
+    Message end = null;
     int payloadBytes = 0;
+    int headerBytes = 0;
     for (long sequence = firstSequence; sequence <= maxSequence; sequence++) {
-      MessageLocation location = getLocation(sequence);
-      payloadBytes += location.payloadBytes();
-      boolean isBeyondRequest = sequence > lastSequence || payloadBytes > maxPayloadBytes;
-      if (payloadBytes > MessageRange.MAX_PAYLOAD_BYTES || (isBeyondRequest && endSequence > 0)) {
+      Extent extent = getExtent(sequence);
+      if (end != null
+          && sequence == extent.getFirstSequence()
+          && (extent.getLastSequence() > lastSequence
+              || payloadBytes + extent.getPayloadBytes() > maxPayloadBytes)) {
+        break; // The next signature is beyond the request, so its record is not read.
+      }
+      Message message = records.readMessage(extent, sequence);
+      if (message == null) {
+        return new RangeResult(ReadStatus.NOT_FOUND, List.of());
+      }
+      Post post = message.getPost();
+      payloadBytes += post.payload().remaining();
+      headerBytes += post.getHeaderBytes();
+      boolean isBeyondRequest =
+          sequence > lastSequence
+              || payloadBytes > maxPayloadBytes
+              || post.hasDependencyIn(channel);
+      if (payloadBytes > MessageRange.MAX_PAYLOAD_BYTES
+          || headerBytes > MessageRange.MAX_HEADER_BYTES
+          || (isBeyondRequest && end != null)) {
         break;
       }
-      if (location.isSigned()) {
-        endSequence = sequence;
+      posts.add(post);
+      end = message.isSigned() ? message : end;
+    }
+    // If the chain has no signature in reach, the first record's own end authenticates its prefix.
+    MessageRange lastRecord = (end == null ? first : end).body().range();
+    MessageRange range =
+        new MessageRange(
+            chain.author(),
+            firstSequence,
+            first.body().getHash(first.index() - 1),
+            selectCredential(firstSequence, first),
+            end == null
+                ? lastRecord.posts().subList(first.index(), lastRecord.posts().size())
+                : posts.subList(0, (int) (lastRecord.getLastSequence() - firstSequence + 1)),
+            lastRecord.signature());
+    return new RangeResult(ReadStatus.OK, List.of(range));
+  }
+
+  /** Implements {@link ChannelLog#findFloor}. */
+  @Nullable FeedFloor findFloor(Credential credential, long sinceMillis) throws IOException {
+    long sequence = chain.lastSequence();
+    for (int branch : chain.branches().values()) {
+      Extent recent =
+          records
+              .getView()
+              .findFirstExtent(
+                  chain.author().value(),
+                  branch,
+                  0,
+                  extent -> extent.getMaxTimestamp() >= sinceMillis);
+      if (recent != null && chain.getBranch(recent.getFirstSequence()) == branch) {
+        sequence = Math.min(sequence, recent.getFirstSequence() - 1);
+        break;
       }
     }
-    return endSequence;
-  }
-
-  private MessageLocation getLocation(long sequence) {
-    return slots.getLocation(branch.getSlot(sequence));
-  }
-
-  private @Nullable RecordBody readRecord(long sequence, MessageLocation location)
-      throws IOException {
-    RecordBody body = cursor.readRecord(location);
-    if (body == null
-        || !body.range().author().equals(author)
-        || body.range().firstSequence() + location.index() != sequence) {
-      damageHandler.accept(location.position());
-      return null;
+    Message message = sequence < chain.getFirstSequence() ? null : readMessage(sequence);
+    if (message != null) {
+      MessageHeader header = message.getPost().header();
+      return new FeedFloor(
+          credential, sequence, message.getHash(), header == null ? 0 : header.clock());
     }
-    return body;
+    FeedFloor floor = chain.floor();
+    if (floor == null || floor.sequence() == chain.getFirstSequence() - 1) {
+      return floor;
+    }
+    // The chain forks among pruned messages, and only its first record has that predecessor's hash.
+    Message first = readMessage(chain.getFirstSequence());
+    return first == null
+        ? null
+        : new FeedFloor(
+            credential, chain.getFirstSequence() - 1, first.body().getHash(first.index() - 1), 0);
+  }
+
+  private @Nullable Credential selectCredential(long firstSequence, Message first) {
+    FeedFloor floor = chain.floor();
+    if (floor != null && firstSequence == chain.getFirstSequence()) {
+      return floor.credential();
+    }
+    return firstSequence == 1 ? first.body().range().credential() : null;
+  }
+
+  private Extent getExtent(long sequence) throws IOException {
+    return extents.getExtent(chain.getBranch(sequence), sequence);
+  }
+
+  private @Nullable Message readMessage(long sequence) throws IOException {
+    return records.readMessage(getExtent(sequence), sequence);
   }
 }

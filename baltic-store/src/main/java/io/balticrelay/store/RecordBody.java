@@ -15,8 +15,11 @@ import java.nio.ByteBuffer;
  * @param hashes decoded on demand, because a read needs at most one
  */
 record RecordBody(MessageRange range, ByteBuffer hashes) {
-  /** Exceeds the largest range: its payloads, 43 bytes per message, and under 256 bytes more. */
-  static final int MAX_BLOCK_BYTES = 176 * 1024;
+  /**
+   * Exceeds the largest range: its payloads and headers, 44 bytes per message, and under 256 bytes
+   * more.
+   */
+  static final int MAX_BLOCK_BYTES = 272 * 1024;
 
   static RecordBody readFrom(WireReader reader) {
     MessageRange range = MessageRange.readFrom(reader);

@@ -2,116 +2,264 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
-import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.util.Objects;
 
 /**
- * The first block of a record, which is also the record's entry in the segment's index file. It
- * holds everything that the in-memory index needs.
+ * The first block of a record, which is also the record's entry in the segment's index file. A
+ * channel's index is a function of these headers. A header without messages adds a floor below
+ * {@code firstSequence}, and has no body.
  *
- * @param credential the encoded credential if {@code firstSequence} is 1, else empty
+ * @param format the store format that wrote it: 2 or 3. Format 2 has no clocks and no placements.
+ * @param credential the encoded credential of a floor or of a feed's first message, else empty
+ * @param previousBranch the branch of the first message's predecessor
+ * @param placements each message's {@link Placement}
+ * @param lastHash the hash of the last message, or of the floor
  * @param bodyBytes the size of the record's second block
  * @param syncedBytes the part of the segment that was durable when the record was written
  */
 @SuppressWarnings("ArrayRecordComponent") // Headers are never compared.
 record RecordHeader(
+    int format,
     MemberId author,
     long firstSequence,
     int previousShortHash,
+    int previousBranch,
     byte[] credential,
     long[] postIds,
     int[] shortHashes,
     int[] payloadSizes,
     int[] payloadChecksums,
+    long[] timestamps,
+    long[] clocks,
+    int[] placements,
     Hash lastHash,
+    long floorClock,
     int bodyBytes,
     long syncedBytes) {
+  /** Exceeds the largest header block: 37 bytes per message, and under 256 bytes more. */
+  static final int MAX_BLOCK_BYTES = 38 * 1024;
+
+  /** The encoding of a body that is not compressed. Other values are reserved. */
+  private static final int PLAIN_CODEC = 0;
+
+  private static final int CREDENTIAL_BYTES =
+      Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES;
   private static final byte[] NO_CREDENTIAL = {};
 
-  static RecordHeader fromRange(VerifiedRange verified, int bodyBytes, long syncedBytes) {
+  /** Creates a header whose placements the caller fills in, and which has no sizes yet. */
+  static RecordHeader fromRange(VerifiedRange verified, int previousBranch) {
     MessageRange range = verified.range();
     int count = range.posts().size();
-    Credential credential = range.credential();
+    byte[] credential =
+        range.firstSequence() == 1
+            ? WireWriter.encodeValue(Objects.requireNonNull(range.credential())::writeTo)
+            : NO_CREDENTIAL;
     RecordHeader header =
-        new RecordHeader(
+        allocateHeader(
+            3,
             range.author(),
             range.firstSequence(),
             range.previousHash().getShortHash(),
-            credential == null ? NO_CREDENTIAL : WireWriter.encodeValue(credential::writeTo),
-            new long[count],
-            new int[count],
-            new int[count],
-            new int[count],
+            previousBranch,
+            credential,
+            count,
             verified.getLastHash(),
-            bodyBytes,
-            syncedBytes);
+            0);
     for (int index = 0; index < count; index++) {
       Post post = range.posts().get(index);
       header.postIds[index] = post.id();
       header.shortHashes[index] = verified.hashes().get(index).getShortHash();
       header.payloadSizes[index] = post.payload().remaining();
-      header.payloadChecksums[index] = Blocks.computeChecksum(post.payload().duplicate());
+      header.payloadChecksums[index] = Crc32c.computeChecksum(post.payload().duplicate());
+      MessageHeader messageHeader = post.header();
+      if (messageHeader != null) {
+        header.timestamps[index] = messageHeader.timestampMillis();
+        header.clocks[index] = messageHeader.clock();
+      }
     }
     return header;
   }
 
+  static RecordHeader fromFloor(FeedFloor floor) {
+    return allocateHeader(
+        3,
+        floor.credential().getMemberId(),
+        floor.sequence() + 1,
+        floor.hash().getShortHash(),
+        Placement.NO_BRANCH,
+        WireWriter.encodeValue(floor.credential()::writeTo),
+        0,
+        floor.hash(),
+        floor.clock());
+  }
+
+  /** Reads either format. Format 3 has a zero where format 2 has the first sequence number. */
   static RecordHeader readFrom(WireReader reader) {
     MemberId author = MemberId.readFrom(reader);
     long firstSequence = reader.readVarint();
-    int previousShortHash = firstSequence == 1 ? 0 : reader.readInt();
-    byte[] credential =
-        firstSequence == 1
-            ? reader.readBytes(Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES)
-            : NO_CREDENTIAL;
-    int count = reader.readCount(MessageRange.MAX_MESSAGE_COUNT);
-    if (firstSequence == 0 || count == 0) {
-      throw new MalformedDataException(
-          "invalid record: firstSequence " + firstSequence + ", " + count + " messages");
+    int format = firstSequence == 0 ? 3 : 2;
+    int previousBranch = Placement.NO_BRANCH;
+    if (format == 3) {
+      WireReader.requireRange("codec", reader.readByte(), PLAIN_CODEC, PLAIN_CODEC);
+      previousBranch = reader.readCount(Placement.MAX_BRANCH_COUNT) - 1;
+      firstSequence =
+          WireReader.requireRange("firstSequence", reader.readVarint(), 1, Long.MAX_VALUE);
     }
+    int previousShortHash = firstSequence == 1 ? 0 : reader.readInt();
+    byte[] credential = firstSequence == 1 ? reader.readBytes(CREDENTIAL_BYTES) : NO_CREDENTIAL;
+    int minCount = format == 3 && firstSequence > 1 ? 0 : 1;
+    int count =
+        (int)
+            WireReader.requireRange(
+                "messageCount", reader.readVarint(), minCount, MessageRange.MAX_MESSAGE_COUNT);
+    credential = count == 0 ? reader.readBytes(CREDENTIAL_BYTES) : credential;
+    long floorClock = count == 0 ? reader.readLong() : 0;
     RecordHeader header =
-        new RecordHeader(
-            author,
-            firstSequence,
-            previousShortHash,
-            credential,
-            new long[count],
-            new int[count],
-            new int[count],
-            new int[count],
-            Hash.readFrom(reader),
-            reader.readCount(RecordBody.MAX_BLOCK_BYTES),
-            reader.readVarint());
+        allocateHeader(
+                format,
+                author,
+                firstSequence,
+                previousShortHash,
+                previousBranch,
+                credential,
+                count,
+                Hash.readFrom(reader),
+                floorClock)
+            .withSizes(
+                reader.readCount(count == 0 ? 0 : RecordBody.MAX_BLOCK_BYTES), reader.readVarint());
     for (int index = 0; index < count; index++) {
       header.postIds[index] = reader.readLong();
       header.shortHashes[index] = reader.readInt();
       header.payloadSizes[index] = reader.readCount(Post.MAX_PAYLOAD_BYTES);
       header.payloadChecksums[index] = reader.readInt();
+      if (format == 3) {
+        header.placements[index] = reader.readCount(Placement.MAX_VALUE);
+        header.timestamps[index] = readTime(reader, index == 0 ? 0 : header.timestamps[index - 1]);
+        header.clocks[index] = readTime(reader, header.timestamps[index]);
+      }
     }
     return header;
   }
 
   void writeTo(WireWriter writer) {
     author.writeTo(writer);
+    if (format == 3) {
+      writer.writeVarint(0);
+      writer.writeByte(PLAIN_CODEC);
+      writer.writeVarint(previousBranch + 1L);
+    }
     writer.writeVarint(firstSequence);
     if (firstSequence == 1) {
       writer.writeBytes(credential);
     } else {
       writer.writeInt(previousShortHash);
     }
-    writer.writeVarint(postIds.length);
+    writer.writeVarint(getCount());
+    if (isFloor()) {
+      writer.writeBytes(credential);
+      writer.writeLong(floorClock);
+    }
     lastHash.writeTo(writer);
     writer.writeVarint(bodyBytes);
     writer.writeVarint(syncedBytes);
-    for (int index = 0; index < postIds.length; index++) {
+    for (int index = 0; index < getCount(); index++) {
       writer.writeLong(postIds[index]);
       writer.writeInt(shortHashes[index]);
       writer.writeVarint(payloadSizes[index]);
       writer.writeInt(payloadChecksums[index]);
+      if (format == 3) {
+        writer.writeVarint(placements[index]);
+        writer.writeSignedVarint(timestamps[index] - (index == 0 ? 0 : timestamps[index - 1]));
+        writer.writeSignedVarint(clocks[index] - timestamps[index]);
+      }
     }
+  }
+
+  RecordHeader withSizes(int newBodyBytes, long newSyncedBytes) {
+    return new RecordHeader(
+        format,
+        author,
+        firstSequence,
+        previousShortHash,
+        previousBranch,
+        credential,
+        postIds,
+        shortHashes,
+        payloadSizes,
+        payloadChecksums,
+        timestamps,
+        clocks,
+        placements,
+        lastHash,
+        floorClock,
+        newBodyBytes,
+        newSyncedBytes);
+  }
+
+  int getCount() {
+    return postIds.length;
+  }
+
+  boolean isFloor() {
+    return postIds.length == 0;
+  }
+
+  /** Returns a payload's size and checksum. Equal digests do not prove equal payloads. */
+  long getPayloadDigest(int index) {
+    return Rows.joinWords(payloadSizes[index], payloadChecksums[index]);
+  }
+
+  /** Cursors hold sums of these values, so the function is part of the store's format. */
+  int hashMessage(int index) {
+    return (int)
+        mixBits(mixBits(mixBits(author.value()) + postIds[index]) + payloadChecksums[index]);
+  }
+
+  private static long mixBits(long value) {
+    long product = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
+    return product ^ (product >>> 32);
+  }
+
+  private static long readTime(WireReader reader, long base) {
+    return WireReader.requireRange(
+        "time", base + reader.readSignedVarint(), 0, MessageHeader.MAX_CLOCK);
+  }
+
+  private static RecordHeader allocateHeader(
+      int format,
+      MemberId author,
+      long firstSequence,
+      int previousShortHash,
+      int previousBranch,
+      byte[] credential,
+      int count,
+      Hash lastHash,
+      long floorClock) {
+    return new RecordHeader(
+        format,
+        author,
+        firstSequence,
+        previousShortHash,
+        previousBranch,
+        credential,
+        new long[count],
+        new int[count],
+        new int[count],
+        new int[count],
+        new long[count],
+        new long[count],
+        new int[count],
+        lastHash,
+        floorClock,
+        0,
+        0);
   }
 }

@@ -1,76 +1,137 @@
 package io.balticrelay.store;
 
-import java.io.Closeable;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.StandardOpenOption;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and checks record bodies. Not thread-safe: each thread has its own descriptors, because an
- * interrupt closes a {@link FileChannel} for all its users.
+ * Reads and checks messages for one operation, with one disk read for consecutive messages of the
+ * same record. Not thread-safe.
  */
-final class RecordReader implements Closeable {
-  private final Disk disk;
+final class RecordReader {
+  private final FileCache files;
   private final SegmentDirectory directory;
-  private final int maxOpenFileCount;
-  private final Map<Long, FileChannel> filesByStartPosition = new LinkedHashMap<>();
+  private final IndexView view;
+  private final DamageHandler damageHandler;
 
-  RecordReader(Disk disk, SegmentDirectory directory, int maxOpenFileCount) {
-    this.disk = disk;
+  // The last original record, and the last one that repairs another.
+  private final long[] cachedPositions = {-1, -1};
+  private final @Nullable RecordBody[] cachedBodies = new RecordBody[2];
+
+  RecordReader(
+      FileCache files, SegmentDirectory directory, IndexView view, DamageHandler damageHandler) {
+    this.files = files;
     this.directory = directory;
-    this.maxOpenFileCount = maxOpenFileCount;
+    this.view = view;
+    this.damageHandler = damageHandler;
+  }
+
+  IndexView getView() {
+    return view;
   }
 
   /**
-   * Returns the record that holds the message at {@code location}, or null if it is damaged.
+   * Returns a message of {@code extent}, or null if it is damaged.
    *
-   * @throws IOException for failures that say nothing about the data, such as a descriptor limit
+   * @throws IOException for failures that say nothing about the record, such as a descriptor limit
    */
-  @Nullable RecordBody readRecord(MessageLocation location) throws IOException {
-    if (location.isDamaged()) {
+  @Nullable Message readMessage(Extent extent, long sequence) throws IOException {
+    RecordBody body = readBody(0, extent.getPosition(), extent.getBodyBytes());
+    Message message = selectMessage(body, extent.getRecordIndex(sequence), extent, sequence);
+    long[] repair = message == null ? view.findRepair(extent, sequence) : null;
+    if (repair != null) {
+      body = readBody(1, Rows.getPosition(repair), (int) repair[5]);
+      message = selectMessage(body, (int) repair[6], extent, sequence);
+    }
+    if (message == null) {
+      damageHandler.onDamage(extent, sequence);
+    }
+    return message;
+  }
+
+  @Nullable Message readMessage(PostRow post) throws IOException {
+    return readMessage(
+        view.getExtent(post.author(), post.branch(), post.sequence()), post.sequence());
+  }
+
+  /** Returns the hash of a message that {@code branch} holds, or null if it is damaged. */
+  @Nullable Hash readHash(MemberId author, Branch branch, long sequence) throws IOException {
+    if (sequence == branch.getLastSequence()) {
+      return branch.getLastHash();
+    }
+    Message message =
+        readMessage(view.getExtent(author.value(), branch.getIndex(), sequence), sequence);
+    return message == null ? null : message.getHash();
+  }
+
+  private @Nullable RecordBody readBody(int cacheIndex, long position, int bodyBytes)
+      throws IOException {
+    if (cachedPositions[cacheIndex] != position) {
+      cachedBodies[cacheIndex] =
+          Blocks.decodeBlock(
+              directory.readBytes(files, position, Math.min(bodyBytes, RecordBody.MAX_BLOCK_BYTES)),
+              RecordBody::readFrom);
+      cachedPositions[cacheIndex] = position;
+    }
+    return cachedBodies[cacheIndex];
+  }
+
+  private static @Nullable Message selectMessage(
+      @Nullable RecordBody body, int index, Extent extent, long sequence) {
+    if (body == null) {
       return null;
     }
-    long startPosition = directory.findStartPosition(location.position());
-    FileChannel file;
-    try {
-      file = getFile(startPosition);
-    } catch (NoSuchFileException e) {
-      return null;
-    }
-    ByteBuffer block = ByteBuffer.allocate(location.bodyBytes());
-    Disk.readIntactPrefix(file, block, location.position() - startPosition);
-    return Blocks.decodeBlock(block, RecordBody::readFrom);
+    MessageRange range = body.range();
+    boolean isExpected =
+        range.author().value() == extent.getAuthor()
+            && range.firstSequence() + index == sequence
+            && index < range.posts().size()
+            && extent.matchesPost(sequence, range.posts().get(index));
+    return isExpected ? new Message(body, index) : null;
   }
 
-  @Override
-  public void close() throws IOException {
-    while (!filesByStartPosition.isEmpty()) {
-      closeOldestFile();
-    }
+  /** Receives each message that has no readable copy. */
+  interface DamageHandler {
+    void onDamage(Extent extent, long sequence) throws IOException;
   }
 
-  private FileChannel getFile(long startPosition) throws IOException {
-    FileChannel file = filesByStartPosition.get(startPosition);
-    if (file == null) {
-      if (filesByStartPosition.size() == maxOpenFileCount) {
-        closeOldestFile();
-      }
-      file = disk.openFile(directory.getSegmentPath(startPosition), StandardOpenOption.READ);
-      filesByStartPosition.put(startPosition, file);
+  /** The message at {@code index} of a record. */
+  record Message(RecordBody body, int index) {
+    Post getPost() {
+      return body.range().posts().get(index);
     }
-    return file;
-  }
 
-  private void closeOldestFile() throws IOException {
-    Iterator<FileChannel> files = filesByStartPosition.values().iterator();
-    FileChannel oldest = files.next();
-    files.remove();
-    oldest.close();
+    Hash getHash() {
+      return body.getHash(index);
+    }
+
+    FeedPosition getPosition() {
+      return new FeedPosition(
+          body.range().author(), body.range().firstSequence() + index, getHash());
+    }
+
+    /** Returns whether it is the record's last message, whose signature the record holds. */
+    boolean isSigned() {
+      return index == body.range().posts().size() - 1;
+    }
+
+    StoredMessage toStoredMessage(long offset, int prefixHash) {
+      Post post = getPost();
+      MessageRange range = body.range();
+      return new StoredMessage(
+          offset,
+          range.author(),
+          range.firstSequence() + index,
+          post.id(),
+          post.header(),
+          post.payload(),
+          body.hashes().getInt(index * Hash.BYTES),
+          prefixHash);
+    }
   }
 }

@@ -3,104 +3,153 @@ package io.balticrelay.store;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * The files of one channel's log. A position is a byte offset in the whole log. A segment is named
- * after the position of its first byte, and ends where the next one starts, even if its file is
- * longer. Only the last segment is ever written.
+ * The segments of one channel's log. A position is a byte offset in the whole log. A segment is
+ * named after the position of its first byte, and ends where the next one starts, even if its file
+ * is longer. Only the last segment is ever written. Thread-safe.
  */
 final class SegmentDirectory {
-  private static final String SEGMENT_SUFFIX = ".segment";
+  static final String CHANNEL_PREFIX = "channel-";
+  static final String SEGMENT_SUFFIX = ".segment";
   private static final String INDEX_SUFFIX = ".index";
   private static final String DAMAGE_SUFFIX = ".damaged";
-  private static final Pattern FILE_NAME = Pattern.compile("(00[0-9a-f]{14})\\.(segment|index)");
+  private static final int POSITION_DIGIT_COUNT = 16;
 
   private final Path path;
 
-  /** Ascending and never empty. Replaced as a whole, because readers use it without a lock. */
-  private volatile long[] startPositions;
+  /** The segments' paths by their start positions. Never empty. */
+  private final ConcurrentNavigableMap<Long, Path> segments = new ConcurrentSkipListMap<>();
 
-  /** Lists the segments of {@code path}, which need not exist. */
-  SegmentDirectory(Path path) throws IOException {
+  private final Set<Long> markedSegments = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Lists the segments of {@code path}, which need not exist. One starts at {@code floorPosition}.
+   */
+  SegmentDirectory(Path path, long floorPosition) throws IOException {
     this.path = path;
-    Set<Long> positions = new TreeSet<>();
-    positions.add(0L);
-    if (Files.exists(path)) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(path)) {
-        for (Path file : files) {
-          Matcher name = FILE_NAME.matcher(file.getFileName().toString());
-          if (name.matches()) {
-            positions.add(Identifiers.parseHex(name.group(1)));
-          }
-        }
+    addSegment(floorPosition);
+    for (String name : Disk.listFileNames(path)) {
+      long position = parsePosition(name);
+      String suffix = position < 0 ? "" : name.substring(POSITION_DIGIT_COUNT);
+      if (suffix.equals(DAMAGE_SUFFIX)) {
+        markedSegments.add(position);
+      } else if (suffix.equals(SEGMENT_SUFFIX) || suffix.equals(INDEX_SUFFIX)) {
+        addSegment(position);
       }
     }
-    long[] sorted = new long[positions.size()];
-    int index = 0;
-    for (long position : positions) {
-      sorted[index++] = position;
-    }
-    startPositions = sorted;
   }
 
   static Path getChannelPath(Path storeDirectory, ChannelId channel) {
-    return storeDirectory.resolve("channel-" + channel);
+    return storeDirectory.resolve(CHANNEL_PREFIX + channel);
   }
 
   Path getPath() {
     return path;
   }
 
-  /** Returns the start of each segment. The caller must not modify the array. */
-  long[] getStartPositions() {
-    return startPositions;
+  /** Returns a view of the segments' start positions. */
+  NavigableSet<Long> getStartPositions() {
+    return segments.keySet();
   }
 
+  /** Returns the start of the segment with {@code position}, or of the first one. */
   long findStartPosition(long position) {
-    long[] positions = startPositions;
-    int index = Arrays.binarySearch(positions, position);
-    return positions[index >= 0 ? index : -index - 2];
+    Long start = segments.floorKey(position);
+    return start != null ? start : segments.firstKey();
+  }
+
+  /** Returns the start of the next segment, or {@link Long#MAX_VALUE}. */
+  long findEndPosition(long position) {
+    Long end = segments.higherKey(position);
+    return end != null ? end : Long.MAX_VALUE;
   }
 
   void addSegment(long startPosition) {
-    long[] positions = Arrays.copyOf(startPositions, startPositions.length + 1);
-    positions[positions.length - 1] = startPosition;
-    startPositions = positions;
+    segments.computeIfAbsent(startPosition, this::getSegmentPath);
   }
 
   Path getSegmentPath(long startPosition) {
-    return path.resolve(Identifiers.formatHex(startPosition) + SEGMENT_SUFFIX);
+    return getFilePath(startPosition, SEGMENT_SUFFIX);
   }
 
-  /** Makes every later recovery check each record of the segment, whatever its index says. */
-  void markDamaged(Disk disk, long startPosition) {
+  Path getIndexPath(long startPosition) {
+    return getFilePath(startPosition, INDEX_SUFFIX);
+  }
+
+  /** Reads from one segment, as {@link FileCache#readBytes} does. */
+  ByteBuffer readBytes(FileCache files, long position, int byteCount) throws IOException {
+    Map.Entry<Long, Path> segment = segments.floorEntry(position);
+    return segment == null
+        ? ByteBuffer.allocate(0)
+        : files.readBytes(segment.getValue(), position - segment.getKey(), byteCount);
+  }
+
+  /** Sets whether each recovery checks all records of the segment. */
+  void setDamaged(StoreContext context, long startPosition, boolean isDamaged) {
+    Path marker = getFilePath(startPosition, DAMAGE_SUFFIX);
     try {
-      if (!isMarkedDamaged(startPosition)) {
-        Files.createFile(getDamageMarkerPath(startPosition));
-        disk.syncDirectory(path);
+      if (!isDamaged) {
+        markedSegments.remove(startPosition);
+        context.files().deleteFile(marker);
+      } else if (markedSegments.add(startPosition) || !Files.exists(marker)) {
+        context.replaceFile(marker, output -> {});
       }
     } catch (IOException expected) {
       // On a full or failing disk, a read finds the damage again after a restart.
     }
   }
 
-  boolean isMarkedDamaged(long startPosition) {
-    return Files.exists(getDamageMarkerPath(startPosition));
+  /** Returns the segments that are marked as damaged, or whose files are short. */
+  List<Long> listSuspectSegments() {
+    List<Long> suspects = new ArrayList<>(markedSegments);
+    for (Map.Entry<Long, Path> segment : segments.headMap(segments.lastKey()).entrySet()) {
+      long start = segment.getKey();
+      if (segment.getValue().toFile().length() < findEndPosition(start) - start) {
+        suspects.add(start);
+      }
+    }
+    return suspects;
   }
 
-  private Path getDamageMarkerPath(long startPosition) {
-    return path.resolve(Identifiers.formatHex(startPosition) + DAMAGE_SUFFIX);
+  void deleteIndexFilesBefore(long startPosition, FileCache files) {
+    for (long start : segments.headMap(startPosition).keySet()) {
+      files.deleteFile(getIndexPath(start));
+    }
   }
 
-  Path getIndexPath(long startPosition) {
-    return path.resolve(Identifiers.formatHex(startPosition) + INDEX_SUFFIX);
+  void deleteSegmentsBefore(long startPosition, FileCache files) {
+    for (long start : segments.headMap(startPosition).keySet()) {
+      segments.remove(start);
+      for (String suffix : List.of(DAMAGE_SUFFIX, INDEX_SUFFIX, SEGMENT_SUFFIX)) {
+        files.deleteFile(getFilePath(start, suffix));
+      }
+    }
+  }
+
+  private Path getFilePath(long startPosition, String suffix) {
+    return path.resolve(Identifiers.formatHex(startPosition) + suffix);
+  }
+
+  /** Returns the position with which {@code name} starts, or -1. */
+  private static long parsePosition(String name) {
+    try {
+      return name.length() > POSITION_DIGIT_COUNT && name.startsWith("00")
+          ? Long.parseLong(name.substring(0, POSITION_DIGIT_COUNT), 16)
+          : -1;
+    } catch (NumberFormatException e) {
+      return -1;
+    }
   }
 }

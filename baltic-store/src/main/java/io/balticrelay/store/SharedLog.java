@@ -1,27 +1,39 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.VerifiedRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.TreeSet;
 
 /**
  * Writes a log of which many stores then take a prefix through hard links, without copying. It
+ * keeps each checkpoint, so that such a store starts as one that received the messages itself. It
  * seeds the stores of a test fleet.
  */
 public final class SharedLog implements Closeable {
-  private final Disk disk = new Disk();
-  private final LogWriter writer;
+  private static final String SNAPSHOT_PREFIX = "snapshot-";
 
-  /** Starts a log in {@code logDirectory}, which must not exist. */
-  public SharedLog(Path logDirectory) throws IOException {
-    SegmentDirectory directory =
-        new SegmentDirectory(Files.createDirectory(logDirectory).toAbsolutePath());
-    ActiveSegment segment = new ActiveSegment(disk, directory, 0, 0, 0, List.of());
-    writer = new LogWriter(disk, directory, LogWriter.DEFAULT_SEGMENT_BYTES, segment);
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Path directory;
+  private final DiskStore store;
+  private final DiskChannelLog log;
+
+  /** Starts a log of {@code channel} in {@code logDirectory}, which must not exist. */
+  public SharedLog(Path logDirectory, ChannelId channel) throws IOException {
+    directory = Files.createDirectory(logDirectory);
+    store = DiskStore.open(directory, new MemberId(0), tasks::add, tasks::add);
+    store.setFailureListener(
+        failure -> {
+          throw failure;
+        });
+    log = store.getLog(channel);
   }
 
   /**
@@ -32,17 +44,22 @@ public final class SharedLog implements Closeable {
       Path logDirectory, long endPosition, Path storeDirectory, ChannelId channel)
       throws IOException {
     Disk disk = new Disk();
-    SegmentDirectory source = new SegmentDirectory(logDirectory);
+    SegmentDirectory source =
+        new SegmentDirectory(SegmentDirectory.getChannelPath(logDirectory, channel), 0);
     try (StoreLock lock = StoreLock.acquireLock(disk, storeDirectory)) {
       Path path = SegmentDirectory.getChannelPath(lock.getDirectory(), channel);
-      SegmentDirectory target = new SegmentDirectory(Files.createDirectory(path));
+      SegmentDirectory target = new SegmentDirectory(Files.createDirectory(path), 0);
       // An empty last segment seals the linked ones, and ends the previous one at endPosition.
       Files.createFile(target.getSegmentPath(endPosition));
-      for (long position : source.getStartPositions()) {
-        if (position < endPosition) {
-          Files.createLink(target.getSegmentPath(position), source.getSegmentPath(position));
-          Files.createLink(target.getIndexPath(position), source.getIndexPath(position));
-        }
+      for (long position : source.getStartPositions().headSet(endPosition)) {
+        Files.createLink(target.getSegmentPath(position), source.getSegmentPath(position));
+        Files.createLink(target.getIndexPath(position), source.getIndexPath(position));
+      }
+      String snapshot =
+          new TreeSet<>(Disk.listFileNames(logDirectory))
+              .floor(SNAPSHOT_PREFIX + Identifiers.formatHex(endPosition));
+      if (snapshot != null && snapshot.startsWith(SNAPSHOT_PREFIX)) {
+        linkCheckpoint(logDirectory.resolve(snapshot), path);
       }
       disk.syncDirectory(path);
       disk.syncDirectory(lock.getDirectory());
@@ -51,15 +68,36 @@ public final class SharedLog implements Closeable {
 
   /** Appends {@code range}, whose predecessor is in the log, and returns the log's end position. */
   public long appendRange(VerifiedRange range) throws IOException {
-    writer.appendRange(range);
-    return writer.getSegment().getEndPosition();
+    log.appendRange(range);
+    if (log.getOpenLog().getIndex().getMemtableWeight() >= StoreLimits.DEFAULT.memtableBytes()) {
+      syncLog();
+      Path snapshot =
+          directory.resolve(SNAPSHOT_PREFIX + Identifiers.formatHex(log.getAppendPosition()));
+      linkCheckpoint(log.getDirectory(), Files.createDirectory(snapshot));
+    }
+    return log.getAppendPosition();
   }
 
   /** Makes the log durable. */
   @Override
   public void close() throws IOException {
-    try (writer) {
-      writer.getSegment().syncPrefix(writer.getSegment().getSize());
+    try (store) {
+      syncLog();
+    }
+  }
+
+  private void syncLog() {
+    store.syncWrites(failure -> {});
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  private static void linkCheckpoint(Path source, Path target) throws IOException {
+    for (String name : Disk.listFileNames(source)) {
+      if (name.equals(Checkpoint.FILE_NAME) || name.endsWith(RunList.SUFFIX)) {
+        Files.createLink(target.resolve(name), source.resolve(name));
+      }
     }
   }
 }

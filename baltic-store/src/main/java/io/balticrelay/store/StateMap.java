@@ -1,36 +1,63 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Small values by key, held in memory and logged to one file. */
-final class StateMap implements CompactingLog.State, Closeable {
+final class StateMap implements StateStore, CompactingLog.State, Closeable {
   static final String FILE_NAME = "state";
 
-  private final Map<String, byte[]> values = new TreeMap<>();
+  private static final int MIN_OBSOLETE_CHANNEL_BYTES = 64 * 1024;
+
+  /** The size of a removed value. No block can hold a value of that size. */
+  private static final int REMOVED = Blocks.MAX_CONTENT_BYTES;
+
+  private final NavigableMap<String, byte[]> values = new TreeMap<>();
   private long liveBytes;
   private final CompactingLog log;
 
-  StateMap(StoreContext context) throws IOException {
-    log = new CompactingLog(context, FILE_NAME, this);
+  private StateMap(StoreContext context, Path directory, int copyCount, int minObsoleteBytes)
+      throws IOException {
+    log =
+        new CompactingLog(context, directory.resolve(FILE_NAME), this, copyCount, minObsoleteBytes);
   }
 
-  byte @Nullable [] getValue(String key) {
+  static StateMap openDeviceState(StoreContext context) throws IOException {
+    return new StateMap(context, context.getDirectory(), 1, CompactingLog.MIN_OBSOLETE_BYTES);
+  }
+
+  /** Each update is written twice, so that one damaged block loses nothing. */
+  static StateMap openChannelState(StoreContext context, ChannelId channel) throws IOException {
+    return new StateMap(
+        context,
+        SegmentDirectory.getChannelPath(context.getDirectory(), channel),
+        2,
+        MIN_OBSOLETE_CHANNEL_BYTES);
+  }
+
+  @Override
+  public byte @Nullable [] readValue(String key) {
     byte[] value = values.get(key);
     return value == null ? null : value.clone();
   }
 
-  void setValue(String key, byte[] value) {
+  @Override
+  public void writeValue(String key, byte[] value) {
     if (!Arrays.equals(values.get(key), value)) {
       log.appendUpdate(encodeUpdate(key, value));
       applyUpdate(key, value.clone());
@@ -38,16 +65,33 @@ final class StateMap implements CompactingLog.State, Closeable {
   }
 
   @Override
-  public Runnable readUpdate(WireReader reader) {
-    String key = new String(readArray(reader), StandardCharsets.UTF_8);
-    byte[] value = readArray(reader);
+  public void removeValue(String key) {
+    if (values.containsKey(key)) {
+      log.appendUpdate(encodeUpdate(key, null));
+      applyUpdate(key, null);
+    }
+  }
+
+  @Override
+  public List<String> listKeys(String prefix) {
+    return new ArrayList<>(values.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
+  }
+
+  @Override
+  public CompactingLog.Update readUpdate(WireReader reader) {
+    String key =
+        new String(
+            reader.readBytes(reader.readCount(Blocks.MAX_CONTENT_BYTES)), StandardCharsets.UTF_8);
+    WireReader.requireRange("key length", key.length(), 1, Blocks.MAX_CONTENT_BYTES);
+    int valueBytes = reader.readCount(REMOVED);
+    byte[] value = valueBytes == REMOVED ? null : reader.readBytes(valueBytes);
     return () -> applyUpdate(key, value);
   }
 
   @Override
-  public void emitSnapshot(OutputStream output) throws IOException {
+  public void emitSnapshot(CompactingLog.UpdateSink sink) throws IOException {
     for (Map.Entry<String, byte[]> entry : values.entrySet()) {
-      output.write(Blocks.encodeBlock(encodeUpdate(entry.getKey(), entry.getValue())));
+      sink.addUpdate(encodeUpdate(entry.getKey(), entry.getValue()));
     }
   }
 
@@ -57,25 +101,27 @@ final class StateMap implements CompactingLog.State, Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     log.close();
   }
 
-  private void applyUpdate(String key, byte[] value) {
-    byte[] previous = values.put(key, value);
-    liveBytes +=
-        value.length
-            + (previous == null ? 2L * Blocks.FRAME_BYTES + key.length() : -previous.length);
+  private void applyUpdate(String key, byte @Nullable [] value) {
+    byte[] previous = value == null ? values.remove(key) : values.put(key, value);
+    liveBytes += countBytes(key, value) - countBytes(key, previous);
   }
 
-  private static byte[] readArray(WireReader reader) {
-    return reader.readBytes(reader.readCount(Blocks.MAX_CONTENT_BYTES));
+  private static long countBytes(String key, byte @Nullable [] value) {
+    return value == null ? 0 : 2L * Blocks.FRAME_BYTES + key.length() + value.length;
   }
 
-  private static Consumer<WireWriter> encodeUpdate(String key, byte[] value) {
+  private static Consumer<WireWriter> encodeUpdate(String key, byte @Nullable [] value) {
     return writer -> {
       writer.writeBuffer(ByteBuffer.wrap(key.getBytes(StandardCharsets.UTF_8)));
-      writer.writeBuffer(ByteBuffer.wrap(value));
+      if (value == null) {
+        writer.writeVarint(REMOVED);
+      } else {
+        writer.writeBuffer(ByteBuffer.wrap(value));
+      }
     };
   }
 }

@@ -2,20 +2,49 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.StoreException;
+import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.Consumer;
 
-/**
- * What the logs of one store share.
- *
- * @param deliveryListener takes a channel in which the application can read more
- * @param damageListener takes a channel whose vector has shrunk
- */
+/** What the logs of one store share. */
 record StoreContext(
     Disk disk,
-    Path directory,
+    StoreLock lock,
+    FileCache files,
+    PageCache pages,
     MemberId self,
-    int segmentBytes,
+    StoreLimits limits,
     GroupCommitter committer,
-    Consumer<ChannelId> deliveryListener,
-    Consumer<ChannelId> damageListener) {}
+    Listener listener) {
+  Path getDirectory() {
+    return lock.getDirectory();
+  }
+
+  /** Atomically and durably replaces a file of the store, and returns its size. */
+  long replaceFile(Path path, Disk.BlockSource source) throws IOException {
+    lock.requireIntactStore();
+    return disk.replaceFile(path, source);
+  }
+
+  /** Describes a failed {@code operation}, and reports it to the listener. */
+  StoreException reportFailure(String operation, Path directory, IOException cause) {
+    StoreException failure = Disk.createFailure(operation, directory, cause);
+    listener.onFailure(failure);
+    return failure;
+  }
+
+  /** Receives the events of a store's logs, on the protocol thread except where noted. */
+  interface Listener {
+    /** The application can read more. */
+    void onDelivery(ChannelId channel);
+
+    /** The vector has shrunk. */
+    void onDamage(ChannelId channel);
+
+    /** A memtable has grown. */
+    void onMemtableGrowth();
+
+    /** Runs on any thread. */
+    void onFailure(StoreException failure);
+  }
+}

@@ -3,12 +3,14 @@ package io.balticrelay.store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -18,17 +20,25 @@ final class StoreLock implements Closeable {
   /** The version is the name of an empty file, which damage to file contents cannot change. */
   private static final String FORMAT_PREFIX = "format-";
 
-  private static final String FORMAT_VERSION = "2";
+  private static final String CURRENT_FORMAT = FORMAT_PREFIX + 3;
+
+  /** Exists beside the current marker until the migration ends. Release 0.1.0 refuses that pair. */
+  private static final String PREVIOUS_FORMAT = FORMAT_PREFIX + 2;
 
   /** Checked before the lock file is opened: closing any descriptor of it releases a POSIX lock. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
+  private final Path lockPath;
   private @Nullable FileChannel lockFile;
-  private boolean isReleased;
+  private @Nullable Object lockFileKey;
+  private volatile boolean isReleased;
+  private volatile boolean isStoreLost;
+  private boolean isMigrating;
 
   private StoreLock(Path directory) {
     this.directory = directory;
+    lockPath = directory.resolve("lock");
   }
 
   /** Creates the directory if it is missing, and locks it. */
@@ -57,6 +67,35 @@ final class StoreLock implements Closeable {
     return directory;
   }
 
+  /**
+   * Throws, now and at each later call, if the directory has been deleted or replaced. Open files
+   * would still take writes, which the next start would not find. Thread-safe.
+   */
+  void requireIntactStore() throws IOException {
+    if (isReleased) {
+      throw new IOException("the store is closed");
+    }
+    try {
+      // The lock file stays open, so no other file can get its identity.
+      if (!isStoreLost && Objects.equals(lockFileKey, Disk.readFileKey(lockPath))) {
+        return;
+      }
+    } catch (NoSuchFileException expected) {
+      // Reported below.
+    }
+    isStoreLost = true;
+    throw new IOException(directory + " was deleted or replaced while in use; restart the node");
+  }
+
+  boolean isMigrating() {
+    return isMigrating;
+  }
+
+  void finishMigration() throws IOException {
+    Files.delete(directory.resolve(PREVIOUS_FORMAT));
+    isMigrating = false;
+  }
+
   @Override
   public synchronized void close() throws IOException {
     if (isReleased) {
@@ -81,34 +120,37 @@ final class StoreLock implements Closeable {
   }
 
   private void lockDirectory(Disk disk) throws IOException {
-    lockFile =
-        disk.openFile(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lockFile = disk.openFile(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lockFile.tryLock() == null) {
       throw new IOException(directory + " is in use by another process");
     }
+    lockFileKey = Disk.readFileKey(lockPath);
   }
 
   private void checkFormat(Disk disk) throws IOException {
-    boolean hasFormat = false;
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-      for (Path file : files) {
-        String name = file.getFileName().toString();
-        if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_PREFIX + FORMAT_VERSION)) {
-          throw new IOException(
-              directory
-                  + " has "
-                  + name
-                  + ", but this release reads only version "
-                  + FORMAT_VERSION);
-        }
-        hasFormat |= name.startsWith(FORMAT_PREFIX);
+    List<String> names = Disk.listFileNames(directory);
+    for (String name : names) {
+      if (name.startsWith(FORMAT_PREFIX)
+          && !name.equals(CURRENT_FORMAT)
+          && !name.equals(PREVIOUS_FORMAT)) {
+        throw new IOException(
+            directory
+                + " has "
+                + name
+                + ", but this release reads only "
+                + PREVIOUS_FORMAT
+                + " and "
+                + CURRENT_FORMAT);
       }
     }
-    if (!hasFormat) {
+    if (!names.contains(CURRENT_FORMAT)) {
       // The marker comes second, so that it proves that the directory itself is durable.
       disk.syncDirectory(Disk.getParent(directory));
-      Files.createFile(directory.resolve(FORMAT_PREFIX + FORMAT_VERSION));
+      Files.createFile(directory.resolve(CURRENT_FORMAT));
+    }
+    isMigrating = names.contains(PREVIOUS_FORMAT);
+    if (isMigrating) {
+      disk.syncDirectory(directory);
     }
   }
 }

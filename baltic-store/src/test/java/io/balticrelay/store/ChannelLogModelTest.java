@@ -40,11 +40,21 @@ class ChannelLogModelTest {
 
   @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
   void matchesModel(@ForAll long seed) throws IOException {
+    checkModel(seed, StoreLimits.DEFAULT.memtableBytes());
+  }
+
+  @Property(tries = 60, seed = "2", shrinking = ShrinkingMode.OFF)
+  void matchesModelWithFrequentCheckpoints(@ForAll long seed) throws IOException {
+    checkModel(seed, 500 + Math.floorMod(seed, 5000));
+  }
+
+  private void checkModel(long seed, int memtableBytes) throws IOException {
     Path directory = Files.createTempDirectory("baltic-model");
     random = new Random(seed);
     created.clear();
     truncateModel(0);
-    try (TestStore opened = new TestStore(directory, 500 + random.nextInt(8000))) {
+    try (TestStore opened =
+        new TestStore(directory, new StoreLimits(500 + random.nextInt(8000), memtableBytes))) {
       store = opened;
       for (int step = 0; step < 120; step++) {
         runStep();

@@ -202,7 +202,7 @@ class DiskStoreTest {
     chain.forEach(message -> store.appendChain(List.of(message)));
     store.close();
     SegmentDirectory segments = store.listSegments();
-    Files.delete(segments.getSegmentPath(segments.getStartPositions()[1]));
+    Files.delete(segments.getSegmentPath(segments.findEndPosition(0)));
     store.openStore();
     assertThat(store.readMessages()).hasSizeLessThan(chain.size());
     store.appendChain(chain);
@@ -213,11 +213,13 @@ class DiskStoreTest {
   void neverModifiesSharedLog() throws IOException {
     Path shared = directory.resolve("shared");
     long prefixEnd;
-    try (SharedLog log = new SharedLog(shared)) {
+    try (SharedLog log = new SharedLog(shared, TestStore.CHANNEL)) {
       prefixEnd = log.appendRange(TestMessage.toRange(chain.subList(0, 5)));
       log.appendRange(TestMessage.toRange(chain.subList(5, 12)));
     }
-    Path segment = new SegmentDirectory(shared).getSegmentPath(0);
+    Path segment =
+        new SegmentDirectory(SegmentDirectory.getChannelPath(shared, TestStore.CHANNEL), 0)
+            .getSegmentPath(0);
     byte[] original = Files.readAllBytes(segment);
     store.close();
     SharedLog.linkPrefix(shared, prefixEnd, store.directory, TestStore.CHANNEL);
@@ -239,7 +241,7 @@ class DiskStoreTest {
   @Test
   void refusesOtherFormatVersion() throws IOException {
     store.close();
-    Files.move(store.directory.resolve("format-2"), store.directory.resolve("format-9"));
+    Files.move(store.directory.resolve("format-3"), store.directory.resolve("format-9"));
     assertThatThrownBy(store::openStore).hasMessageContaining("has format-9");
   }
 }

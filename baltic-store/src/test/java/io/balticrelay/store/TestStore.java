@@ -24,19 +24,25 @@ final class TestStore implements Closeable {
   final FaultyDisk disk = new FaultyDisk();
   final Queue<Runnable> tasks = new ArrayDeque<>();
   final Path directory;
-  private final int segmentBytes;
+  private final StoreLimits limits;
+  final List<StoreException> failures = new ArrayList<>();
+  MigrationListener migrationListener = (doneBytes, totalBytes) -> {};
   DiskStore store;
   int damageCount;
   int deliveryCount;
 
   TestStore(Path directory, int segmentBytes) throws IOException {
+    this(directory, new StoreLimits(segmentBytes, StoreLimits.DEFAULT.memtableBytes()));
+  }
+
+  TestStore(Path directory, StoreLimits limits) throws IOException {
     this.directory = Files.createDirectories(directory).toRealPath();
-    this.segmentBytes = segmentBytes;
+    this.limits = limits;
     openStore();
   }
 
   TestStore(Path directory) throws IOException {
-    this(directory, LogWriter.DEFAULT_SEGMENT_BYTES);
+    this(directory, StoreLimits.DEFAULT);
   }
 
   static void deleteTree(Path root) throws IOException {
@@ -57,11 +63,8 @@ final class TestStore implements Closeable {
     tasks.clear();
     store =
         DiskStore.open(
-            disk,
-            directory,
-            TestMessage.ALICE,
-            segmentBytes,
-            new GroupCommitter(tasks::add, tasks::add));
+            disk, directory, TestMessage.ALICE, limits, tasks::add, tasks::add, migrationListener);
+    store.setFailureListener(failures::add);
     store.setDamageListener(channel -> damageCount++);
     store.setDeliveryListener(channel -> deliveryCount++);
   }
@@ -114,13 +117,17 @@ final class TestStore implements Closeable {
               message.author(),
               message.sequence(),
               post.id(),
-              post.payload()));
+              post.header(),
+              post.payload(),
+              message.hash().getShortHash(),
+              getReader()
+                  .getPrefixHash(Math.min(messages.size() + 1L, getReader().getMessageCount()))));
     }
     assertThat(readMessages()).isEqualTo(messages);
   }
 
   SegmentDirectory listSegments() throws IOException {
-    return new SegmentDirectory(SegmentDirectory.getChannelPath(directory, CHANNEL));
+    return new SegmentDirectory(SegmentDirectory.getChannelPath(directory, CHANNEL), 0);
   }
 
   @Override

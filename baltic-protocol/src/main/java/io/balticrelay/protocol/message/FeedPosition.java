@@ -45,11 +45,6 @@ public record FeedPosition(MemberId author, long sequence, long hashHigh, long h
     return WireReader.decodePacked(field, maxSize, FeedPosition::readFrom);
   }
 
-  /** Returns the first 4 bytes of the hash, as the index of store format 2 has them. */
-  public int shortHash() {
-    return (int) (hashHigh >>> Integer.SIZE);
-  }
-
   /** Returns a well-mixed value; a vector's hash is the sum of these over its positions. */
   public long getFingerprint() {
     return Identifiers.mixBits(Identifiers.mixBits(author.value() + sequence) + hashHigh);

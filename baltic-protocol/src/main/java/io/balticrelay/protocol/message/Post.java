@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.message;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -38,9 +39,22 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
 
   /** Returns the value by which a {@link Dependency} names this post, also before it is signed. */
   public int getTag() {
-    return (int)
-        Identifiers.mixBits(
-            Identifiers.mixBits(id) + (header == null ? 0 : header.timestampMillis()));
+    return computeTag(id, header == null ? 0 : header.timestampMillis());
+  }
+
+  /** Returns {@link #getTag} of a post; {@code timestampMillis} is 0 if it has no header. */
+  public static int computeTag(long id, long timestampMillis) {
+    return (int) Identifiers.mixBits(Identifiers.mixBits(id) + timestampMillis);
+  }
+
+  /** Returns whether it depends on a message in {@code channel}, and so starts a range there. */
+  public boolean hasDependencyIn(ChannelId channel) {
+    for (int index = 0; header != null && index < header.dependencies().size(); index++) {
+      if (header.dependencies().get(index).channel().equals(channel)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the bytes that count towards {@link MessageRange#MAX_HEADER_BYTES}. */

@@ -2,67 +2,170 @@ package io.balticrelay.protocol.port;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One channel's messages. The log holds a message only with all its predecessors. An author's
+ * One channel's messages. The log holds a message only with its predecessors, back to the feed's
+ * first message or to a {@link FeedFloor}, and with its dependencies in this channel. An author's
  * messages form a chain, or a tree if the author has reused a sequence number. The application sees
- * them in append order, without those whose post id is already on another branch of their feed.
+ * them in append order, without those whose post id and payload are already in their forked feed.
  */
 public interface ChannelLog {
-  /** Returns a snapshot of the version vector, in a deterministic order. */
-  List<FeedPosition> getHeads();
+  /** The limit on one feed's branches, which bounds what a faulty author can cost. */
+  int MAX_BRANCH_COUNT = 256;
 
-  /**
-   * Returns the heads of one author's feed, in the order in which this log began their branches.
-   */
+  /** Returns a snapshot of the version vector, in unsigned order of the authors. */
+  default List<FeedPosition> getHeads() {
+    return getHeads(0, -1);
+  }
+
+  /** Returns the heads of an inclusive range of author ids that consists of one binary prefix. */
+  List<FeedPosition> getHeads(long fromAuthor, long toAuthor);
+
+  /** Returns the heads of one feed, in the order in which this log began their branches. */
   List<FeedPosition> getHeads(MemberId author);
 
+  /** Summarizes {@link #getHeads(long, long)} by {@link FeedPosition#getFingerprint}. */
+  SetSummary summarizeHeads(long fromAuthor, long toAuthor);
+
   /** Returns the sum of {@link FeedPosition#getFingerprint} over the vector, in constant time. */
-  long getVectorHash();
+  default long getVectorHash() {
+    return summarizeHeads(0, -1).hash();
+  }
 
   /** Returns the hash of {@code head}, which is in the current vector. */
   Hash getHeadHash(FeedPosition head);
 
+  /** Returns whether the log holds the message. It holds none at or below a floor. */
   boolean contains(FeedPosition position);
 
-  /** Returns the credential of {@code author}, or null if the log has no message of it. */
+  /** Returns the credential of {@code author}, or null if the log has no message or floor of it. */
   @Nullable Credential getCredential(MemberId author);
+
+  /** Returns the timestamp and clock of the header with the highest clock, even if it is pruned. */
+  @Nullable MessageHeader getNewestHeader();
 
   /** Appends, atomically, those messages of {@code range} that the log lacks. */
   AppendResult appendRange(VerifiedRange range);
 
+  /** Returns whether the feed has fewer than {@link #MAX_BRANCH_COUNT} branches. */
+  boolean canAddBranch(MemberId author);
+
   /**
-   * Reads from the chain that leads to {@code head}, starting at {@code firstSequence}. The range
-   * ends at a message whose signature is stored (the end of an appended range): the last such one
-   * within {@code lastSequence}, {@code maxPayloadBytes} and the limits of {@link MessageRange}, or
-   * else the first one beyond them.
+   * Reads from the chain that leads to {@code head}, starting at {@code firstSequence}, and blocks
+   * on the disk. The range ends at a message whose signature is stored (the end of an appended
+   * range): the last such one within {@code lastSequence}, {@code maxPayloadBytes} and the limits
+   * of {@link MessageRange}, or else the first one beyond them. It has the credential if it starts
+   * directly above a floor.
    *
-   * @return null if the log lacks {@code head}, or if the messages are damaged
+   * @return null for any failure
    */
   @Nullable MessageRange readRange(
       FeedPosition head, long firstSequence, long lastSequence, int maxPayloadBytes);
 
-  /** Returns the position of this device's own post {@code postId}, or null. */
+  /**
+   * Answers {@code queries} in order, off the protocol thread, with ranges as of {@link
+   * #readRange}. It stops after the range that reaches {@code maxPayloadBytes}, so the last result
+   * may be partial, and later queries have none.
+   *
+   * @param callback runs later on the protocol thread
+   */
+  void readRanges(
+      List<RangeQuery> queries, int maxPayloadBytes, Consumer<List<RangeResult>> callback);
+
+  /** Reads one post, or returns null, as {@link #readRange} does. */
+  default @Nullable Post readPost(FeedPosition position) {
+    MessageRange range = readRange(position, position.sequence(), position.sequence(), 0);
+    return range == null ? null : range.posts().get(0);
+  }
+
+  /**
+   * Returns the position of this device's own post {@code postId}, or null.
+   *
+   * @throws StoreException if a read fails, since a wrong null would duplicate the post
+   */
   @Nullable FeedPosition findOwnPost(long postId);
 
+  /** Returns the first message from {@code minSequence} on any branch with {@link Post#getTag}. */
+  @Nullable FeedPosition findMessage(MemberId author, long minSequence, int tag);
+
+  /**
+   * Finds the last {@code maxCount} messages in conversation order, newest first.
+   *
+   * @param callback runs later on the protocol thread; a failed read shortens its list
+   */
+  void findNewestMessages(int maxCount, Consumer<List<FeedPosition>> callback);
+
+  /** Returns the floors of a feed, at most one for each branch, also if no message is left. */
+  List<FeedFloor> getFloors(MemberId author);
+
+  /** Returns whether the sequence number of {@code position} is at most that of a floor. */
+  default boolean isBelowFloor(FeedPosition position) {
+    for (FeedFloor floor : getFloors(position.author())) {
+      if (position.sequence() <= floor.sequence()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Lets the successors of {@code floor} be appended, unless the log holds that message. It deletes
+   * nothing, but the feed's heads below the floor leave the vector until they are extended. The
+   * floor disappears when an append reaches it.
+   *
+   * @return false if the feed has {@link #MAX_BRANCH_COUNT} branches
+   */
+  boolean addFloor(FeedFloor floor);
+
+  /**
+   * Finds a late message on the chain to {@code head} such that it and all held messages before it
+   * have timestamps below {@code sinceMillis}; or else the chain's floor.
+   *
+   * @param callback runs later on the protocol thread, with null if there is neither
+   */
+  void findFloor(FeedPosition head, long sinceMillis, Consumer<@Nullable FeedFloor> callback);
+
+  /** Returns a value that grows with each append, across restarts and pruning. */
+  long getAppendPosition();
+
+  /**
+   * Deletes messages that were appended before {@link #getAppendPosition} was {@code position}, and
+   * no others. It may finish later, and may leave some to a later call with a higher position.
+   */
+  void pruneBefore(long position);
+
+  /** Returns the number of held messages. */
   long getMessageCount();
 
-  /** Returns the sum of all payload sizes. */
+  /** Returns the sum of the held payloads' sizes. */
   long getPayloadBytes();
 
   /** The outcome of an append. */
   enum AppendResult {
     /** At least one message was new. */
     APPENDED,
-    /** The log already held every message. */
+    /**
+     * The log holds every message, or has pruned the last: its sequence number and its clock are at
+     * most those of a floor that pruning has made.
+     */
     DUPLICATE,
-    /** The log lacks the message that {@link MessageRange#previousHash} names. */
-    MISSING_PREDECESSOR
+    /**
+     * The log lacks the message that {@link MessageRange#previousHash} names, or a dependency of
+     * the first new message in this channel that is above all floors.
+     */
+    MISSING_PREDECESSOR,
+    /** The range would start a branch beyond {@link #MAX_BRANCH_COUNT}. */
+    TOO_MANY_BRANCHES
   }
 }

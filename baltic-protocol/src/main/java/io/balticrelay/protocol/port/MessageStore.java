@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.port;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +14,32 @@ public interface MessageStore {
   /** Returns the log of {@code channel}, which is empty if it is new. Repeated calls are cheap. */
   ChannelLog openLog(ChannelId channel);
 
+  /** Releases the memory of a log that the protocol no longer references. It deletes nothing. */
+  void closeLog(ChannelId channel);
+
+  /** Returns the channels that have stored messages or state, in ascending order. Opens no log. */
+  List<ChannelId> listLogs();
+
+  /** Returns the disk space that {@code channel} takes. Opens no log. */
+  long getLogBytes(ChannelId channel);
+
   Outbox getOutbox();
 
-  /** Returns the value last written under {@code key}, or null. */
-  byte @Nullable [] readState(String key);
+  /** Returns the device's values. */
+  StateStore getState();
 
-  /** Atomically replaces the small value under {@code key}, which matches {@code [a-z0-9-]+}. */
-  void writeState(String key, byte[] value);
+  /** Returns the values that are kept with the log of {@code channel}. Opens no log. */
+  StateStore getChannelState(ChannelId channel);
+
+  /** Reads a value of {@link #getState}. */
+  default byte @Nullable [] readState(String key) {
+    return getState().readValue(key);
+  }
+
+  /** Writes a value of {@link #getState}. */
+  default void writeState(String key, byte[] value) {
+    getState().writeValue(key, value);
+  }
 
   /**
    * Makes all earlier writes durable, and then delivers their messages to the application. Calls

@@ -21,6 +21,11 @@ public interface Outbox {
   /** Records the holders of a post, which is then no longer pending. */
   void markSaved(ChannelId channel, long postId, List<MemberId> holders);
 
-  /** Returns the holders that {@link #markSaved} recorded, or an empty list. */
+  /**
+   * Returns the holders that {@link #markSaved} recorded, or an empty list. They may be forgotten
+   * once the post is pruned.
+   *
+   * @throws StoreException if a read fails
+   */
   List<MemberId> getHolders(ChannelId channel, long postId);
 }

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.FakeSignatures;
+import io.balticrelay.protocol.FakeState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -18,6 +19,7 @@ import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.Frame;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -211,6 +213,29 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   @Override
   public ChannelLog openLog(ChannelId channel) {
     throw new AssertionError("the membership opens no log");
+  }
+
+  @Override
+  public void closeLog(ChannelId channel) {}
+
+  @Override
+  public List<ChannelId> listLogs() {
+    return List.of();
+  }
+
+  @Override
+  public long getLogBytes(ChannelId channel) {
+    return 0;
+  }
+
+  @Override
+  public StateStore getState() {
+    return new FakeState(state, () -> false);
+  }
+
+  @Override
+  public StateStore getChannelState(ChannelId channel) {
+    throw new AssertionError("the membership has no channel state");
   }
 
   @Override

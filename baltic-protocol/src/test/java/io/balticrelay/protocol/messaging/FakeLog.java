@@ -1,44 +1,74 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeadIndex;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.RangeQuery;
+import io.balticrelay.protocol.port.RangeResult;
+import io.balticrelay.protocol.port.ReadStatus;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** A channel log in memory. */
 final class FakeLog implements ChannelLog {
+  /** Whether {@link #readRanges} reports a transient failure. */
+  boolean isReadFailing;
+
+  private final ChannelId channel;
   private final MemberId self;
   private final BooleanSupplier isDiskFull;
+  private final Executor callbackExecutor;
   private final List<VerifiedRange> ranges = new ArrayList<>();
   private final Map<FeedPosition, Message> messages = new LinkedHashMap<>();
-  private final Map<MemberId, List<FeedPosition>> heads = new TreeMap<>();
+  private final Map<MemberId, List<FeedPosition>> heads = new HashMap<>();
+  private final HeadIndex headIndex = new HeadIndex();
   private final Map<MemberId, Credential> credentials = new HashMap<>();
+  private final Map<FeedPosition, FeedFloor> floors = new LinkedHashMap<>();
+  private final Set<FeedPosition> prunedPositions = new HashSet<>();
+  private MessageHeader newestHeader;
   private long payloadBytes;
 
   private static final class Message {
     FeedPosition position;
-    Message previous;
+    FeedPosition previous;
+    Hash previousHash;
     Hash hash;
     Post post;
     byte[] signature;
+    int rangeIndex;
+
+    ConversationPosition getOrder() {
+      return ConversationPosition.of(position.author(), position.sequence(), post.header(), hash);
+    }
   }
 
-  FakeLog(MemberId self, BooleanSupplier isDiskFull) {
+  FakeLog(ChannelId channel, MemberId self, BooleanSupplier isDiskFull, Executor callbackExecutor) {
+    this.channel = channel;
     this.self = self;
     this.isDiskFull = isDiskFull;
+    this.callbackExecutor = callbackExecutor;
   }
 
   /** Returns the post ids in append order. */
@@ -54,15 +84,17 @@ final class FakeLog implements ChannelLog {
     List<VerifiedRange> kept = List.copyOf(ranges.subList(0, rangeCount));
     ranges.clear();
     messages.clear();
+    getHeads().forEach(headIndex::removeItem);
     heads.clear();
-    credentials.clear();
+    credentials.keySet().removeIf(author -> getFloors(author).isEmpty());
+    newestHeader = null;
     payloadBytes = 0;
     kept.forEach(this::appendRange);
   }
 
   @Override
-  public List<FeedPosition> getHeads() {
-    return heads.values().stream().flatMap(List::stream).toList();
+  public List<FeedPosition> getHeads(long fromAuthor, long toAuthor) {
+    return headIndex.getItems(fromAuthor, toAuthor);
   }
 
   @Override
@@ -71,8 +103,8 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
-  public long getVectorHash() {
-    return getHeads().stream().mapToLong(FeedPosition::getFingerprint).sum();
+  public SetSummary summarizeHeads(long fromAuthor, long toAuthor) {
+    return headIndex.summarizeItems(fromAuthor, toAuthor);
   }
 
   @Override
@@ -91,69 +123,71 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
+  public MessageHeader getNewestHeader() {
+    return newestHeader;
+  }
+
+  @Override
   public AppendResult appendRange(VerifiedRange verified) {
     MessageRange range = verified.range();
     MemberId author = range.author();
-    long sequence = range.firstSequence();
-    Message previous = messages.get(new FeedPosition(author, sequence - 1, range.previousHash()));
-    if (previous == null && sequence > 1) {
-      return AppendResult.MISSING_PREDECESSOR;
+    List<Message> newMessages = new ArrayList<>();
+    for (int index = 0; index < range.posts().size(); index++) {
+      Message message = new Message();
+      message.hash = verified.hashes().get(index);
+      message.previousHash = index == 0 ? range.previousHash() : verified.hashes().get(index - 1);
+      message.position = new FeedPosition(author, range.firstSequence() + index, message.hash);
+      message.previous =
+          new FeedPosition(author, range.firstSequence() + index - 1, message.previousHash);
+      message.post = range.posts().get(index);
+      message.rangeIndex = ranges.size();
+      if (!contains(message.position) && !prunedPositions.contains(message.position)) {
+        newMessages.add(message);
+      }
     }
-    if (contains(verified.getEnd())) {
+    if (newMessages.isEmpty() || prunedPositions.contains(verified.getEnd())) {
       return AppendResult.DUPLICATE;
     }
-    if (isDiskFull.getAsBoolean()) {
-      throw new StoreException("the disk is full", true, null);
+    FeedPosition previous = newMessages.get(0).previous;
+    if ((previous.sequence() > 0 && !contains(previous) && !floors.containsKey(previous))
+        || !hasDependencies(author, newMessages.get(0).post)) {
+      return AppendResult.MISSING_PREDECESSOR;
     }
+    if (!canAddBranch(author) && !getHeads(author).contains(previous)) {
+      return AppendResult.TOO_MANY_BRANCHES;
+    }
+    requireSpace();
     ranges.add(verified);
     credentials.putIfAbsent(author, range.credential());
-    for (int index = 0; index < range.posts().size(); index++) {
-      Hash hash = verified.hashes().get(index);
-      FeedPosition position = new FeedPosition(author, sequence + index, hash);
-      if (!contains(position)) {
-        addMessage(position, previous, hash, range.posts().get(index));
-      }
-      previous = messages.get(position);
-    }
-    previous.signature = range.signature();
+    newMessages.forEach(this::addMessage);
+    messages.get(verified.getEnd()).signature = range.signature();
     return AppendResult.APPENDED;
   }
 
-  private void addMessage(FeedPosition position, Message previous, Hash hash, Post post) {
-    Message message = new Message();
-    message.position = position;
-    message.previous = previous;
-    message.hash = hash;
-    message.post = post;
-    messages.put(position, message);
-    payloadBytes += post.payload().remaining();
-    List<FeedPosition> feedHeads =
-        heads.computeIfAbsent(position.author(), unused -> new ArrayList<>());
-    int index = previous == null ? -1 : feedHeads.indexOf(previous.position);
-    if (index < 0) {
-      feedHeads.add(position);
-    } else {
-      feedHeads.set(index, position);
-    }
+  @Override
+  public boolean canAddBranch(MemberId author) {
+    return getHeads(author).size() < MAX_BRANCH_COUNT;
   }
 
   @Override
   public MessageRange readRange(
       FeedPosition head, long firstSequence, long lastSequence, int maxPayloadBytes) {
-    ArrayDeque<Message> chain = new ArrayDeque<>();
-    for (Message message = messages.get(head);
-        message != null && message.position.sequence() >= firstSequence;
-        message = message.previous) {
-      chain.addFirst(message);
+    ArrayDeque<Message> chain = getChain(head, firstSequence);
+    if (chain.isEmpty() || chain.getFirst().position.sequence() != firstSequence) {
+      return null;
     }
     List<Post> posts = new ArrayList<>();
     Message end = null;
     int byteCount = 0;
+    int headerBytes = 0;
     for (Message message : chain) {
       byteCount += message.post.payload().remaining();
+      headerBytes += message.post.getHeaderBytes();
       boolean isBeyondLimits =
           message.position.sequence() > lastSequence
               || byteCount > maxPayloadBytes
+              || headerBytes > MessageRange.MAX_HEADER_BYTES
+              || message.post.hasDependencyIn(channel)
               || posts.size() == MessageRange.MAX_MESSAGE_COUNT;
       if (end != null && isBeyondLimits) {
         break;
@@ -163,23 +197,27 @@ final class FakeLog implements ChannelLog {
     }
     if (end == null) {
       // The head is inside an appended range, whose end has the next signature.
-      return ranges.stream()
-          .filter(
-              range ->
-                  !chain.isEmpty()
-                      && range.hashes().contains(chain.getLast().hash)
-                      && !range.getEnd().equals(head))
-          .findFirst()
-          .map(range -> readRange(range.getEnd(), firstSequence, lastSequence, maxPayloadBytes))
-          .orElse(null);
+      return readRange(
+          ranges.get(chain.getLast().rangeIndex).getEnd(),
+          firstSequence,
+          lastSequence,
+          maxPayloadBytes);
     }
     return new MessageRange(
         head.author(),
         firstSequence,
-        firstSequence == 1 ? Hash.ZERO : chain.getFirst().previous.hash,
-        firstSequence == 1 ? credentials.get(head.author()) : null,
+        chain.getFirst().previousHash,
+        contains(chain.getFirst().previous) ? null : credentials.get(head.author()),
         posts.subList(0, (int) (end.position.sequence() - firstSequence + 1)),
         end.signature);
+  }
+
+  @Override
+  public void readRanges(
+      List<RangeQuery> queries, int maxPayloadBytes, Consumer<List<RangeResult>> callback) {
+    List<RangeResult> results =
+        RangeResult.collectResults(queries, maxPayloadBytes, this::readFirstRange);
+    callbackExecutor.execute(() -> callback.accept(results));
   }
 
   @Override
@@ -192,6 +230,81 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
+  public FeedPosition findMessage(MemberId author, long minSequence, int tag) {
+    return messages.values().stream()
+        .filter(message -> message.post.getTag() == tag)
+        .map(message -> message.position)
+        .filter(position -> position.author().equals(author) && position.sequence() >= minSequence)
+        .min(Comparator.comparingLong(FeedPosition::sequence))
+        .orElse(null);
+  }
+
+  @Override
+  public void findNewestMessages(int maxCount, Consumer<List<FeedPosition>> callback) {
+    List<FeedPosition> positions =
+        messages.values().stream()
+            .sorted(Comparator.comparing(Message::getOrder).reversed())
+            .limit(maxCount)
+            .map(message -> message.position)
+            .toList();
+    callbackExecutor.execute(() -> callback.accept(positions));
+  }
+
+  @Override
+  public List<FeedFloor> getFloors(MemberId author) {
+    return floors.values().stream()
+        .filter(floor -> floor.getPosition().author().equals(author))
+        .toList();
+  }
+
+  @Override
+  public boolean addFloor(FeedFloor floor) {
+    FeedPosition position = floor.getPosition();
+    if (!canAddBranch(position.author())) {
+      return false;
+    }
+    if (!contains(position) && !floors.containsKey(position)) {
+      requireSpace();
+      floors.put(position, floor);
+      credentials.put(position.author(), floor.credential());
+      updateHeads(
+          position.author(), list -> list.removeIf(head -> head.sequence() < floor.sequence()));
+    }
+    return true;
+  }
+
+  @Override
+  public void findFloor(FeedPosition head, long sinceMillis, Consumer<FeedFloor> callback) {
+    ArrayDeque<Message> chain = getChain(head, 1);
+    FeedFloor floor =
+        chain.stream()
+            .takeWhile(message -> message.getOrder().timestampMillis() < sinceMillis)
+            .reduce((earlier, later) -> later)
+            .map(this::toFloor)
+            .orElse(chain.isEmpty() ? null : floors.get(chain.getFirst().previous));
+    callbackExecutor.execute(() -> callback.accept(floor));
+  }
+
+  @Override
+  public long getAppendPosition() {
+    return ranges.size();
+  }
+
+  @Override
+  public void pruneBefore(long position) {
+    for (Message message : List.copyOf(messages.values())) {
+      if (message.rangeIndex < position) {
+        messages.remove(message.position);
+        payloadBytes -= message.post.payload().remaining();
+        prunedPositions.add(message.position);
+        floors.remove(message.previous);
+        floors.put(message.position, toFloor(message));
+        updateHeads(message.position.author(), list -> list.remove(message.position));
+      }
+    }
+  }
+
+  @Override
   public long getMessageCount() {
     return messages.size();
   }
@@ -199,5 +312,88 @@ final class FakeLog implements ChannelLog {
   @Override
   public long getPayloadBytes() {
     return payloadBytes;
+  }
+
+  private void addMessage(Message message) {
+    messages.put(message.position, message);
+    payloadBytes += message.post.payload().remaining();
+    MessageHeader header = message.post.header();
+    if (header != null && (newestHeader == null || header.clock() > newestHeader.clock())) {
+      newestHeader = header;
+    }
+    boolean hasSuccessor =
+        floors.remove(message.position) != null
+            && messages.values().stream()
+                .anyMatch(other -> other.previous.equals(message.position));
+    updateHeads(
+        message.position.author(),
+        list -> {
+          int index = list.indexOf(message.previous);
+          list.remove(message.previous);
+          if (!hasSuccessor) {
+            list.add(index < 0 ? list.size() : index, message.position);
+          }
+        });
+  }
+
+  private void updateHeads(MemberId author, Consumer<List<FeedPosition>> update) {
+    List<FeedPosition> feedHeads = heads.computeIfAbsent(author, unused -> new ArrayList<>());
+    feedHeads.forEach(headIndex::removeItem);
+    update.accept(feedHeads);
+    feedHeads.forEach(headIndex::addItem);
+  }
+
+  private boolean hasDependencies(MemberId author, Post post) {
+    return !post.hasDependencyIn(channel)
+        || post.header().dependencies().stream()
+            .filter(dependency -> dependency.channel().equals(channel))
+            .allMatch(
+                dependency ->
+                    findMessage(author, dependency.sequence(), dependency.tag()) != null
+                        || isBelowFloor(
+                            new FeedPosition(author, dependency.sequence(), Hash.ZERO)));
+  }
+
+  private RangeResult readFirstRange(RangeQuery query) {
+    FeedPosition head = query.head();
+    MessageRange range =
+        readRange(
+            head, query.firstSequence(), query.lastSequence(), MessageRange.MAX_PAYLOAD_BYTES);
+    if (range != null) {
+      return isReadFailing
+          ? new RangeResult(ReadStatus.RETRY, List.of())
+          : new RangeResult(ReadStatus.OK, List.of(range));
+    }
+    boolean isPruned =
+        isBelowFloor(
+            contains(head)
+                ? new FeedPosition(head.author(), query.firstSequence(), Hash.ZERO)
+                : head);
+    return new RangeResult(isPruned ? ReadStatus.PRUNED : ReadStatus.NOT_FOUND, List.of());
+  }
+
+  private ArrayDeque<Message> getChain(FeedPosition head, long firstSequence) {
+    ArrayDeque<Message> chain = new ArrayDeque<>();
+    for (Message message = messages.get(head);
+        message != null && message.position.sequence() >= firstSequence;
+        message = messages.get(message.previous)) {
+      chain.addFirst(message);
+    }
+    return chain;
+  }
+
+  private FeedFloor toFloor(Message message) {
+    FeedPosition position = message.position;
+    return new FeedFloor(
+        credentials.get(position.author()),
+        position.sequence(),
+        message.hash,
+        message.getOrder().clock());
+  }
+
+  private void requireSpace() {
+    if (isDiskFull.getAsBoolean()) {
+      throw new StoreException("the disk is full", true, null);
+    }
   }
 }

@@ -1,11 +1,13 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.FakeState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A store in memory, whose writes and syncs can be made to fail. */
 final class FakeStore implements MessageStore, Outbox {
@@ -27,6 +30,7 @@ final class FakeStore implements MessageStore, Outbox {
   private final Map<ChannelId, FakeLog> logs = new HashMap<>();
   final Map<String, byte[]> states = new HashMap<>();
   private Map<String, byte[]> syncedStates = Map.of();
+  private final Map<ChannelId, Map<String, byte[]>> channelStates = new HashMap<>();
   private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
   private final Map<Long, List<MemberId>> holdersByPostId = new HashMap<>();
 
@@ -37,7 +41,10 @@ final class FakeStore implements MessageStore, Outbox {
 
   @Override
   public FakeLog openLog(ChannelId channel) {
-    return logs.computeIfAbsent(channel, unused -> new FakeLog(self, () -> isDiskFull));
+    return logs.computeIfAbsent(
+        channel,
+        unused ->
+            new FakeLog(channel, self, () -> isDiskFull, task -> scheduler.schedule(0, task)));
   }
 
   @Override
@@ -46,16 +53,33 @@ final class FakeStore implements MessageStore, Outbox {
   }
 
   @Override
-  public byte[] readState(String key) {
-    return states.get(key);
+  public void closeLog(ChannelId channel) {}
+
+  @Override
+  public List<ChannelId> listLogs() {
+    return Stream.concat(
+            logs.keySet().stream().filter(channel -> logs.get(channel).getAppendPosition() > 0),
+            channelStates.keySet().stream()
+                .filter(channel -> !channelStates.get(channel).isEmpty()))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   @Override
-  public void writeState(String key, byte[] value) {
-    if (isDiskFull) {
-      throw new StoreException("the disk is full", true, null);
-    }
-    states.put(key, value);
+  public long getLogBytes(ChannelId channel) {
+    return openLog(channel).getPayloadBytes();
+  }
+
+  @Override
+  public StateStore getState() {
+    return new FakeState(states, () -> isDiskFull);
+  }
+
+  @Override
+  public StateStore getChannelState(ChannelId channel) {
+    return new FakeState(
+        channelStates.computeIfAbsent(channel, unused -> new HashMap<>()), () -> isDiskFull);
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class HistoryCache {
     ChannelId channelId = getChannelId(channel);
     Map<Integer, Hash> lastHashes = new HashMap<>();
     long[] positions = new long[messageCount + 1];
-    try (SharedLog log = new SharedLog(getLogDirectory(channel))) {
+    try (SharedLog log = new SharedLog(getLogDirectory(channel), channelId)) {
       for (int index = 0; index < messageCount; index++) {
         int author = messages.getAuthor(index);
         long postId = messages.getPostId(index);

@@ -12,17 +12,12 @@ final class HeadTable {
 
   private @Nullable StoredMessage[] firstHeads = NO_HEADS;
   private final TreeMap<Integer, List<StoredMessage>> forkedHeads = new TreeMap<>();
-  private long vectorHash;
-  private long messageCount;
-  private long payloadBytes;
 
   HeadTable copyTable() {
     HeadTable copy = new HeadTable();
     copy.firstHeads = firstHeads.clone();
     copy.forkedHeads.putAll(forkedHeads);
-    copy.vectorHash = vectorHash;
-    copy.messageCount = messageCount;
-    copy.payloadBytes = payloadBytes;
+
     return copy;
   }
 
@@ -52,26 +47,13 @@ final class HeadTable {
     if (slot >= firstHeads.length) {
       firstHeads = Arrays.copyOf(firstHeads, slotCount);
     }
-    addTotals(getHeads(slot), -1);
-    addTotals(heads, 1);
+
     firstHeads[slot] = heads.isEmpty() ? null : heads.get(0);
     if (heads.size() > 1) {
       forkedHeads.put(slot, heads);
     } else if (!forkedHeads.isEmpty()) {
       forkedHeads.remove(slot);
     }
-  }
-
-  long getVectorHash() {
-    return vectorHash;
-  }
-
-  long getMessageCount() {
-    return messageCount;
-  }
-
-  long getPayloadBytes() {
-    return payloadBytes;
   }
 
   /** Returns the last message up to {@code message} that one of {@code heads} includes, or null. */
@@ -88,16 +70,5 @@ final class HeadTable {
       }
     }
     return lastHeld;
-  }
-
-  private void addTotals(List<StoredMessage> heads, int sign) {
-    for (int index = 0; index < heads.size(); index++) {
-      StoredMessage head = heads.get(index);
-      StoredMessage shared = index == 0 ? null : findLastHeld(heads.subList(0, index), head);
-      vectorHash += sign * head.fingerprint;
-      messageCount += sign * (long) (head.sequence - (shared == null ? 0 : shared.sequence));
-      payloadBytes +=
-          sign * (head.prefixPayloadBytes - (shared == null ? 0 : shared.prefixPayloadBytes));
-    }
   }
 }

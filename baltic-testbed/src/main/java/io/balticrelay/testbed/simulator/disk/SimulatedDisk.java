@@ -8,17 +8,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
 
 /** A device's files. They outlive its processes, except for writes that a crash finds unsynced. */
 public final class SimulatedDisk {
   final WriteCache writeCache = new WriteCache();
   final SimulatedOutbox outbox = new SimulatedOutbox(writeCache);
+  final SimulatedState state = new SimulatedState(writeCache);
   private final Archive archive;
   private final MemberId owner;
   private final DeliveryListener listener;
   private final Map<ChannelId, SimulatedLog> logs = new LinkedHashMap<>();
-  private final Map<String, byte[]> states = new HashMap<>();
+  private final Map<ChannelId, SimulatedState> channelStates = new HashMap<>();
+
+  /** Runs the callbacks of reads in the current process. */
+  Executor callbackExecutor = Runnable::run;
 
   /** Creates an empty disk. */
   public SimulatedDisk(Archive archive, MemberId owner, DeliveryListener listener) {
@@ -32,7 +38,8 @@ public final class SimulatedDisk {
     SimulatedDisk copy = new SimulatedDisk(archive, owner, listener);
     logs.forEach((channel, log) -> copy.openLog(channel).copyFrom(log));
     copy.outbox.copyFrom(outbox);
-    copy.states.putAll(states);
+    copy.state.copyFrom(state);
+    channelStates.forEach((channel, values) -> copy.getChannelState(channel).copyFrom(values));
     return copy;
   }
 
@@ -61,7 +68,13 @@ public final class SimulatedDisk {
   SimulatedLog openLog(ChannelId channel) {
     SimulatedLog log = logs.get(channel);
     if (log == null) {
-      log = new SimulatedLog(archive.getChannel(channel), owner, writeCache, listener);
+      log =
+          new SimulatedLog(
+              archive.getChannel(channel),
+              owner,
+              writeCache,
+              listener,
+              task -> callbackExecutor.execute(task));
       logs.put(channel, log);
     }
     return log;
@@ -71,13 +84,15 @@ public final class SimulatedDisk {
     return List.copyOf(logs.keySet());
   }
 
-  byte @Nullable [] readState(String key) {
-    return states.get(key);
+  List<ChannelId> listStoredChannels() {
+    Set<ChannelId> channels = new TreeSet<>(logs.keySet());
+    channels.addAll(channelStates.keySet());
+    return channels.stream()
+        .filter(channel -> openLog(channel).hasFiles() || !getChannelState(channel).isEmpty())
+        .toList();
   }
 
-  void writeState(String key, byte[] value) {
-    writeCache.requireSpace();
-    byte[] previous = states.put(key, value.clone());
-    writeCache.add(key, () -> states.compute(key, (unusedKey, unusedValue) -> previous));
+  SimulatedState getChannelState(ChannelId channel) {
+    return channelStates.computeIfAbsent(channel, unused -> new SimulatedState(writeCache));
   }
 }

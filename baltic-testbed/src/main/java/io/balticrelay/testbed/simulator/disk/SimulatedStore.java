@@ -4,16 +4,19 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
+import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One process's view of its disk, with group commit in virtual time. */
 public final class SimulatedStore implements MessageStore {
+  /** The time to hand a read to a disk thread and back, with a warm page cache. */
+  private static final long READ_MICROS = 100;
+
   private final SimulatedDisk disk;
   private final VirtualProcess process;
   private final long syncMicros;
@@ -27,6 +30,7 @@ public final class SimulatedStore implements MessageStore {
     this.disk = disk;
     this.process = process;
     this.syncMicros = syncMicros;
+    disk.callbackExecutor = task -> process.scheduleMicros(READ_MICROS, task);
     disk.writeCache.commitUntil(Long.MAX_VALUE);
   }
 
@@ -57,13 +61,26 @@ public final class SimulatedStore implements MessageStore {
   }
 
   @Override
-  public byte @Nullable [] readState(String key) {
-    return disk.readState(key);
+  public void closeLog(ChannelId channel) {}
+
+  @Override
+  public List<ChannelId> listLogs() {
+    return disk.listStoredChannels();
   }
 
   @Override
-  public void writeState(String key, byte[] value) {
-    disk.writeState(key, value);
+  public long getLogBytes(ChannelId channel) {
+    return disk.openLog(channel).getPayloadBytes();
+  }
+
+  @Override
+  public StateStore getState() {
+    return disk.state;
+  }
+
+  @Override
+  public StateStore getChannelState(ChannelId channel) {
+    return disk.getChannelState(channel);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.balticrelay.testbed.simulator.disk;
 
+import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.Post;
@@ -10,7 +12,7 @@ public final class StoredMessage {
   final Post post;
   final Hash hash;
   final FeedPosition position;
-  final long fingerprint;
+
   final Branch branch;
   final int sequence;
 
@@ -27,7 +29,7 @@ public final class StoredMessage {
     this.bitIndex = bitIndex;
     this.sequence = parent == null ? 1 : parent.sequence + 1;
     this.position = new FeedPosition(branch.feed.getAuthor(), sequence, hash);
-    this.fingerprint = position.getFingerprint();
+
     this.prefixPayloadBytes =
         (parent == null ? 0 : parent.prefixPayloadBytes) + post.payload().remaining();
   }
@@ -52,5 +54,13 @@ public final class StoredMessage {
   /** Returns whether {@code other} is this message or one of its predecessors. */
   boolean includesMessage(StoredMessage other) {
     return other.sequence <= sequence && getAncestor(other.sequence) == other;
+  }
+
+  ConversationPosition getConversationPosition() {
+    return ConversationPosition.of(position.author(), sequence, post.header(), hash);
+  }
+
+  FeedFloor toFloor() {
+    return new FeedFloor(branch.feed.credential, sequence, hash, getConversationPosition().clock());
   }
 }

@@ -1,0 +1,91 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index of a log's records up to {@code end}, all of which are durable.
+ *
+ * @param floor the pruned records
+ * @param runEnds for each message run, the records that it and the older runs cover
+ */
+record Checkpoint(
+    LogPrefix floor,
+    LogPrefix end,
+    RunList feedRuns,
+    RunList messageRuns,
+    List<LogPrefix> runEnds) {
+  static final Checkpoint EMPTY =
+      new Checkpoint(LogPrefix.EMPTY, LogPrefix.EMPTY, RunList.EMPTY, RunList.EMPTY, List.of());
+
+  /** The newest checkpoint, from which a start replays. */
+  static final String FILE_NAME = "checkpoint";
+
+  /** The checkpoint at the end of the pruned records, from which a rebuild replays. */
+  static final String FLOOR_FILE_NAME = "floor";
+
+  /** Returns null if the file is missing or invalid, or if a run does not have its size. */
+  static @Nullable Checkpoint readFile(StoreContext context, Path path) throws IOException {
+    Path directory = Disk.getParent(path);
+    Function<WireReader, SortedRun> runDecoder =
+        reader ->
+            new SortedRun(
+                context, RunList.getRunPath(directory, reader.readLong()), reader.readVarint());
+    Checkpoint checkpoint;
+    try (BlockScanner scanner = new BlockScanner(context.disk(), path, true)) {
+      checkpoint =
+          scanner.readBlock(
+              0,
+              scanner.readBlockBytes(0),
+              reader ->
+                  new Checkpoint(
+                      LogPrefix.readFrom(reader),
+                      LogPrefix.readFrom(reader),
+                      new RunList(reader.readList(Blocks.MAX_CONTENT_BYTES, runDecoder)),
+                      new RunList(reader.readList(Blocks.MAX_CONTENT_BYTES, runDecoder)),
+                      reader.readList(Blocks.MAX_CONTENT_BYTES, LogPrefix::readFrom)));
+    }
+    if (checkpoint == null
+        || checkpoint.runEnds.size() != checkpoint.messageRuns.runs().size()
+        || checkpoint.floor.position() > checkpoint.end.position()) {
+      return null;
+    }
+    for (SortedRun run : checkpoint.listRuns()) {
+      if (run.getPath().toFile().length() != run.getFileBytes()) {
+        return null;
+      }
+    }
+    return checkpoint;
+  }
+
+  void writeFile(StoreContext context, Path path) throws IOException {
+    BiConsumer<SortedRun, WireWriter> runEncoder =
+        (run, writer) -> {
+          writer.writeLong(RunList.getRunId(run.getPath()));
+          writer.writeVarint(run.getFileBytes());
+        };
+    byte[] block =
+        Blocks.encodeBlock(
+            writer -> {
+              floor.writeTo(writer);
+              end.writeTo(writer);
+              writer.writeList(feedRuns.runs(), runEncoder);
+              writer.writeList(messageRuns.runs(), runEncoder);
+              writer.writeList(runEnds, LogPrefix::writeTo);
+            });
+    context.replaceFile(path, output -> output.write(block));
+  }
+
+  List<SortedRun> listRuns() {
+    List<SortedRun> runs = new ArrayList<>(feedRuns.runs());
+    runs.addAll(messageRuns.runs());
+    return runs;
+  }
+}

@@ -1,0 +1,171 @@
+package io.balticrelay.store;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a log's checkpoints, and deletes the files that they make obsolete. Thread-safe. */
+final class CheckpointWriter {
+  /** Merges about four runs of equal size. */
+  private static final double MESSAGE_SIZE_RATIO = 2.5;
+
+  /** A start reads all feed runs, so they are merged as soon as they double the rows. */
+  private static final double FEED_SIZE_RATIO = 1;
+
+  private final StoreContext context;
+  private final SegmentDirectory directory;
+  private volatile boolean isCancelled;
+
+  CheckpointWriter(StoreContext context, SegmentDirectory directory) {
+    this.context = context;
+    this.directory = directory;
+  }
+
+  /** What a new checkpoint adds to the checkpoint {@code base}. */
+  record Changes(
+      Checkpoint base,
+      LogPrefix floor,
+      LogPrefix end,
+      List<Memtable> memtables,
+      List<long[]> feedRows) {}
+
+  /** Writes the runs, and then the file that names them. The records must be durable. */
+  synchronized Checkpoint writeCheckpoint(Changes changes) throws IOException {
+    requireNotCancelled();
+    Checkpoint base = changes.base;
+    boolean hasPruned = changes.floor.position() > base.floor().position();
+    if (hasPruned) {
+      // These copies are redundant, and their space lets pruning finish on a full disk.
+      directory.deleteIndexFilesBefore(changes.floor.position(), context.files());
+    }
+    try {
+      int feedStart = base.feedRuns().findMergeStart(changes.feedRows.size(), FEED_SIZE_RATIO);
+      RowCursor feedRows =
+          base.feedRuns()
+              .mergeRows(
+                  feedStart,
+                  List.of(RowCursor.iterateRows(changes.feedRows)),
+                  FeedTable.KEY_LENGTH);
+      RunList feedRuns = base.feedRuns().replaceSuffix(feedStart, writeRun(feedRows, row -> row));
+      Checkpoint checkpoint = addMessageRun(changes, feedRuns);
+      if (hasPruned) {
+        writeFloor(changes.floor, feedRuns);
+      }
+      checkpoint.writeFile(context, directory.getPath().resolve(Checkpoint.FILE_NAME));
+      return checkpoint;
+    } catch (IOException e) {
+      deleteUnusedFiles(base);
+      throw e;
+    }
+  }
+
+  /**
+   * Deletes the runs that neither {@code current} nor a checkpoint file names, and pruned segments.
+   */
+  synchronized void deleteUnusedFiles(Checkpoint current) {
+    try {
+      requireNotCancelled();
+      Set<Path> usedPaths = new HashSet<>();
+      current.listRuns().forEach(run -> usedPaths.add(run.getPath()));
+      for (String name : List.of(Checkpoint.FILE_NAME, Checkpoint.FLOOR_FILE_NAME)) {
+        Checkpoint checkpoint = Checkpoint.readFile(context, directory.getPath().resolve(name));
+        if (checkpoint != null) {
+          checkpoint.listRuns().forEach(run -> usedPaths.add(run.getPath()));
+        }
+      }
+      for (String name : Disk.listFileNames(directory.getPath())) {
+        if (name.contains(RunList.SUFFIX)
+            && !usedPaths.contains(directory.getPath().resolve(name))) {
+          context.files().deleteFile(directory.getPath().resolve(name));
+        }
+      }
+      directory.deleteSegmentsBefore(current.floor().position(), context.files());
+    } catch (IOException expected) {
+      // The next checkpoint retries.
+    }
+  }
+
+  /** Aborts the write in progress, waits for it, and prevents further writes. */
+  void cancelWrites() {
+    isCancelled = true;
+    synchronized (this) {
+      context.files().evictFiles(directory.getPath());
+    }
+  }
+
+  private Checkpoint addMessageRun(Changes changes, RunList feedRuns) throws IOException {
+    long floorPosition = changes.floor.position();
+    List<SortedRun> keptRuns = new ArrayList<>(changes.base.messageRuns().runs());
+    List<LogPrefix> runEnds = new ArrayList<>(changes.base.runEnds());
+    while (!runEnds.isEmpty() && runEnds.get(0).position() <= floorPosition) {
+      runEnds.remove(0);
+      keptRuns.remove(0);
+    }
+    List<RowCursor> newRows = new ArrayList<>();
+    long newRowCount = 0;
+    for (Memtable memtable : changes.memtables) {
+      newRows.addAll(memtable.scanRows());
+      newRowCount += memtable.getRowCount();
+    }
+    RunList runs = new RunList(keptRuns);
+    int start = runs.findMergeStart(newRowCount, MESSAGE_SIZE_RATIO);
+    SortedRun merged =
+        writeRun(
+            runs.mergeRows(start, newRows, Integer.MAX_VALUE),
+            row -> Rows.getPosition(row) < floorPosition ? null : row);
+    runEnds.subList(start, runEnds.size()).clear();
+    runEnds.add(changes.end);
+    return new Checkpoint(
+        changes.floor, changes.end, feedRuns, runs.replaceSuffix(start, merged), runEnds);
+  }
+
+  /** Preserves what a rebuild of the index would need from the pruned records. */
+  private void writeFloor(LogPrefix floor, RunList feedRuns) throws IOException {
+    SortedRun feeds =
+        writeRun(
+            feedRuns.mergeRows(0, List.of(), FeedTable.KEY_LENGTH),
+            row -> {
+              Feed feed = Feed.fromRow(row);
+              feed.truncateToFloor(floor.position());
+              return feed.getBranches().isEmpty() ? null : feed.toRow();
+            });
+    new Checkpoint(floor, floor, new RunList(List.of(feeds)), RunList.EMPTY, List.of())
+        .writeFile(context, directory.getPath().resolve(Checkpoint.FLOOR_FILE_NAME));
+  }
+
+  /**
+   * The name is random, so that a checkpoint from a backup cannot name a run of another history.
+   */
+  private SortedRun writeRun(RowCursor rows, RowMapper mapper) throws IOException {
+    return SortedRun.writeRun(
+        context,
+        RunList.getRunPath(directory.getPath(), ThreadLocalRandom.current().nextLong()),
+        () -> {
+          requireNotCancelled();
+          for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
+            long[] mapped = mapper.mapRow(row);
+            if (mapped != null) {
+              return mapped;
+            }
+          }
+          return null;
+        });
+  }
+
+  private void requireNotCancelled() throws IOException {
+    if (isCancelled) {
+      throw new InterruptedIOException("the log is closed");
+    }
+  }
+
+  private interface RowMapper {
+    /** Returns the row to write, or null for none. */
+    long @Nullable [] mapRow(long[] row);
+  }
+}

@@ -1,0 +1,181 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.message.Post;
+
+/**
+ * Consecutive messages of one record on one branch, which either all have offsets or all repeat
+ * posts of their forked feed. It is a view of an OFFSET or a FEED row. Both have the same fields,
+ * with their own key first, and then one word for each message: the prefix hash and the post id's
+ * low half in an OFFSET row, and the short hash and the tag in a FEED row.
+ */
+final class Extent {
+  private static final int KEY_LENGTH = 3;
+  private static final int BODY_BYTES = 7;
+  private static final int IS_DELIVERED = 8;
+  private static final int PAYLOAD_BYTES = 9;
+  private static final int MAX_CLOCK = 10;
+  private static final int MAX_TIMESTAMP_MINUS_CLOCK = 11;
+  private static final int FIRST_MESSAGE = 12;
+
+  private final long[] row;
+  private final int offsetKeyStart;
+  private final int feedKeyStart;
+
+  Extent(long[] row) {
+    this.row = row;
+    offsetKeyStart = row[0] == Rows.OFFSET ? 1 : 1 + KEY_LENGTH;
+    feedKeyStart = row[0] == Rows.OFFSET ? 1 + KEY_LENGTH : 1;
+  }
+
+  /**
+   * Creates the FEED row of the messages of {@code header} from {@code start} to {@code end},
+   * exclusive, which are the last of {@code branch}.
+   *
+   * @param lastOffset the log's last offset after these messages
+   */
+  static Extent createFeedExtent(
+      RecordHeader header, int start, int end, Branch branch, long position, long lastOffset) {
+    long[] row = new long[FIRST_MESSAGE + end - start];
+    row[0] = Rows.FEED;
+    row[1] = header.author().value();
+    row[2] = branch.getIndex();
+    row[3] = branch.getLastSequence();
+    row[4] = lastOffset;
+    row[5] = position;
+    row[6] = start;
+    row[BODY_BYTES] = header.bodyBytes();
+    row[IS_DELIVERED] = Placement.isRepeated(header.placements()[start]) ? 0 : 1;
+    for (int index = start; index < end; index++) {
+      row[PAYLOAD_BYTES] += header.payloadSizes()[index];
+      row[MAX_CLOCK] = Math.max(row[MAX_CLOCK], header.clocks()[index]);
+      int tag = Post.computeTag(header.postIds()[index], header.timestamps()[index]);
+      row[FIRST_MESSAGE + index - start] = Rows.joinWords(header.shortHashes()[index], tag);
+    }
+    row[MAX_TIMESTAMP_MINUS_CLOCK] = branch.getMaxTimestamp() - row[MAX_CLOCK];
+    return new Extent(row);
+  }
+
+  /**
+   * Creates the OFFSET row of this FEED row, after messages that have {@code previousPrefixHash}.
+   */
+  Extent createOffsetExtent(RecordHeader header, int previousPrefixHash) {
+    long[] copy = row.clone();
+    copy[0] = Rows.OFFSET;
+    System.arraycopy(row, offsetKeyStart, copy, feedKeyStart, KEY_LENGTH);
+    System.arraycopy(row, feedKeyStart, copy, offsetKeyStart, KEY_LENGTH);
+    int prefixHash = previousPrefixHash;
+    for (int index = 0; index < getCount(); index++) {
+      int recordIndex = getFirstIndex() + index;
+      prefixHash += isDelivered() ? header.hashMessage(recordIndex) : 0;
+      copy[FIRST_MESSAGE + index] = Rows.joinWords(prefixHash, (int) header.postIds()[recordIndex]);
+    }
+    return new Extent(copy);
+  }
+
+  long[] getRow() {
+    return row;
+  }
+
+  long getAuthor() {
+    return row[feedKeyStart];
+  }
+
+  int getBranch() {
+    return (int) row[feedKeyStart + 1];
+  }
+
+  int getCount() {
+    return row.length - FIRST_MESSAGE;
+  }
+
+  long getFirstSequence() {
+    return getLastSequence() - getCount() + 1;
+  }
+
+  long getLastSequence() {
+    return row[feedKeyStart + 2];
+  }
+
+  boolean hasMessage(int branch, long sequence) {
+    return branch == getBranch() && sequence >= getFirstSequence() && sequence <= getLastSequence();
+  }
+
+  boolean isDelivered() {
+    return row[IS_DELIVERED] != 0;
+  }
+
+  /** Returns the last offset that the log had assigned after these messages. */
+  long getLastOffset() {
+    return row[offsetKeyStart];
+  }
+
+  /** Returns the offset of a delivered message. */
+  long getOffset(long sequence) {
+    return getLastOffset() - (getLastSequence() - sequence);
+  }
+
+  long getSequence(long offset) {
+    return getLastSequence() - (getLastOffset() - offset);
+  }
+
+  long getPosition() {
+    return row[offsetKeyStart + 1];
+  }
+
+  /** Returns the first message's index in its record. */
+  int getFirstIndex() {
+    return (int) row[offsetKeyStart + 2];
+  }
+
+  int getRecordIndex(long sequence) {
+    return getFirstIndex() + (int) (sequence - getFirstSequence());
+  }
+
+  int getBodyBytes() {
+    return (int) row[BODY_BYTES];
+  }
+
+  long getPayloadBytes() {
+    return row[PAYLOAD_BYTES];
+  }
+
+  long getMaxClock() {
+    return row[MAX_CLOCK];
+  }
+
+  /** Returns an upper bound on the timestamps of these messages and their predecessors. */
+  long getMaxTimestamp() {
+    return row[MAX_CLOCK] + row[MAX_TIMESTAMP_MINUS_CLOCK];
+  }
+
+  /** Requires a FEED row. */
+  int getShortHash(long sequence) {
+    return (int) (getMessageWord(sequence) >>> Integer.SIZE);
+  }
+
+  /** Requires a FEED row. */
+  int getTag(long sequence) {
+    return (int) getMessageWord(sequence);
+  }
+
+  /** Requires an OFFSET row. */
+  int getPrefixHash(long sequence) {
+    return (int) (getMessageWord(sequence) >>> Integer.SIZE);
+  }
+
+  /** Compares the low half of the id. Requires an OFFSET row. */
+  boolean mayHavePostId(long sequence, long postId) {
+    return (int) getMessageWord(sequence) == (int) postId;
+  }
+
+  /** Returns false if {@code post}, which a valid record has, cannot be the indexed message. */
+  boolean matchesPost(long sequence, Post post) {
+    return row[0] == Rows.OFFSET
+        ? mayHavePostId(sequence, post.id())
+        : getTag(sequence) == post.getTag();
+  }
+
+  private long getMessageWord(long sequence) {
+    return row[FIRST_MESSAGE + (int) (sequence - getFirstSequence())];
+  }
+}

@@ -1,0 +1,349 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+import io.balticrelay.store.Rows.PostRow;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where messages belong in one feed. Short hashes and checksums from the index only select
+ * candidates; identity is decided by the hashes and payloads in the records. The exceptions are a
+ * damaged candidate, and the replay of store format 2, whose offsets must not change.
+ */
+final class FeedMatcher {
+  private final Feed feed;
+  private final RecordReader records;
+  private final IndexView.FeedCursor extents;
+
+  FeedMatcher(Feed feed, RecordReader records) {
+    this.feed = feed;
+    this.records = records;
+    this.extents = records.getView().new FeedCursor(feed.getAuthor().value());
+  }
+
+  /** The outcome of an append, and for {@link AppendResult#APPENDED} the record to write. */
+  record AppendPlan(AppendResult result, VerifiedRange range, @Nullable RecordHeader header) {}
+
+  AppendPlan planAppend(ChannelId channel, VerifiedRange verified) throws IOException {
+    int skippedCount = countSkippedMessages(verified);
+    if (skippedCount == verified.hashes().size() || isPruned(verified.range())) {
+      return new AppendPlan(AppendResult.DUPLICATE, verified, null);
+    }
+    VerifiedRange missing = skippedCount == 0 ? verified : removePrefix(verified, skippedCount);
+    MessageRange range = missing.range();
+    Branch previous = findAttachment(range.firstSequence() - 1, range.previousHash());
+    if ((previous == null && range.firstSequence() > 1)
+        || !hasDependencies(channel, range.posts().get(0))) {
+      return new AppendPlan(AppendResult.MISSING_PREDECESSOR, missing, null);
+    }
+    RecordHeader header =
+        RecordHeader.fromRange(
+            missing, previous == null ? Placement.NO_BRANCH : previous.getIndex());
+    int branchCount = placeMessages(header, previous, missing);
+    return branchCount > Math.max(feed.getBranches().size(), ChannelLog.MAX_BRANCH_COUNT)
+        ? new AppendPlan(AppendResult.TOO_MANY_BRANCHES, missing, null)
+        : new AppendPlan(AppendResult.APPENDED, missing, header);
+  }
+
+  /**
+   * Prepares a stored header, and fills in the placements of format 2.
+   *
+   * @return the branch of its predecessor, {@link Placement#NO_BRANCH} if it needs none, or null if
+   *     the record does not fit the feed, as after the loss of an earlier header in both its files
+   */
+  @Nullable Integer planReplay(RecordHeader header) throws IOException {
+    long previousSequence = header.firstSequence() - 1;
+    Branch previous = null;
+    for (Branch branch : feed.getBranches()) {
+      if (previous == null
+          && (header.format() == 2 || branch.getIndex() == header.previousBranch())
+          && hasShortHash(branch, previousSequence, header.previousShortHash())) {
+        previous = branch;
+      }
+    }
+    boolean isValid =
+        (previous != null || previousSequence == 0)
+            && (header.format() == 2
+                ? placeMessages(header, previous, null) <= Placement.MAX_BRANCH_COUNT
+                : hasValidPlacements(header, previous));
+    return !isValid
+        ? null
+        : Integer.valueOf(previous == null ? Placement.NO_BRANCH : previous.getIndex());
+  }
+
+  /** Returns the branch on which {@code position} is available and readable, or null. */
+  @Nullable Branch findAvailableBranch(FeedPosition position) throws IOException {
+    long sequence = position.sequence();
+    for (Branch branch : feed.getBranches()) {
+      if (branch.isAvailable(sequence)
+          && hasShortHash(branch, sequence, (int) (position.hashHigh() >>> Integer.SIZE))) {
+        Hash hash = records.readHash(feed.getAuthor(), branch, sequence);
+        if (hash != null && position.equals(new FeedPosition(feed.getAuthor(), sequence, hash))) {
+          return branch;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Implements {@link ChannelLog#findMessage}, up to {@code maxSequence}. */
+  @Nullable FeedPosition findMessage(long minSequence, long maxSequence, int tag)
+      throws IOException {
+    FeedPosition first = null;
+    for (Branch branch : feed.getBranches()) {
+      long sequence =
+          records
+              .getView()
+              .findTag(
+                  feed.getAuthor().value(),
+                  branch.getIndex(),
+                  Math.max(minSequence, branch.getFirstHeldSequence()),
+                  Math.min(
+                      first == null ? maxSequence : first.sequence() - 1,
+                      branch.getLastIntactSequence()),
+                  tag);
+      Hash hash = sequence == 0 ? null : records.readHash(feed.getAuthor(), branch, sequence);
+      first = hash == null ? first : new FeedPosition(feed.getAuthor(), sequence, hash);
+    }
+    return first;
+  }
+
+  /** Returns the available message with {@code postId} and the highest sequence number, or null. */
+  @Nullable FeedPosition findPost(long postId) throws IOException {
+    FeedPosition position = null;
+    for (PostRow post : records.getView().findPosts(feed.getAuthor().value(), postId, postId)) {
+      Branch branch = feed.getBranches().get(post.branch());
+      if (branch.isAvailable(post.sequence())
+          && (position == null || post.sequence() >= position.sequence())) {
+        Hash hash = records.readHash(feed.getAuthor(), branch, post.sequence());
+        if (hash == null) {
+          throw new IOException("the record of own message " + post.sequence() + " is damaged");
+        }
+        position = new FeedPosition(feed.getAuthor(), post.sequence(), hash);
+      }
+    }
+    return position;
+  }
+
+  /**
+   * Returns the length of the prefix that the feed holds, or that is below a floor and cannot
+   * attach.
+   */
+  private int countSkippedMessages(VerifiedRange verified) throws IOException {
+    MessageRange range = verified.range();
+    int count = findLastAttachment(verified, verified.hashes().size());
+    for (Branch branch : feed.getBranches()) {
+      long floorIndex = branch.getFloorSequence() - range.firstSequence();
+      if (branch.hasOpenFloor() && floorIndex >= 0 && floorIndex < count) {
+        int lowerCount = findLastAttachment(verified, (int) floorIndex);
+        if (lowerCount > 0
+            || range.firstSequence() == 1
+            || findAttachment(range.firstSequence() - 1, range.previousHash()) != null) {
+          count = lowerCount;
+        }
+      }
+    }
+    return count;
+  }
+
+  /** Returns the longest prefix within {@code maxCount} to whose end a successor can attach. */
+  private int findLastAttachment(VerifiedRange verified, int maxCount) throws IOException {
+    int count = feed.getBranches().isEmpty() ? 0 : maxCount;
+    while (count > 0
+        && findAttachment(
+                verified.range().firstSequence() + count - 1, verified.hashes().get(count - 1))
+            == null) {
+      count--;
+    }
+    return count;
+  }
+
+  /** Returns the branch on which the message is available or is the floor, or null. */
+  @Nullable Branch findAttachment(long sequence, Hash hash) throws IOException {
+    for (int index = 0; index < feed.getBranches().size(); index++) {
+      Branch branch = feed.getBranches().get(index);
+      if (branch.isAvailable(sequence)
+          ? hasHash(branch, sequence, hash)
+          : sequence == branch.getFloorSequence()
+              && branch.hasFloor()
+              && hash.equals(branch.getFloorHash())) {
+        return branch;
+      }
+    }
+    return null;
+  }
+
+  private boolean isPruned(MessageRange range) {
+    MessageHeader last = range.posts().get(range.posts().size() - 1).header();
+    for (Branch branch : feed.getBranches()) {
+      if (branch.isPruned()
+          && range.getLastSequence() <= branch.getFloorSequence()
+          && (last == null || last.clock() <= branch.getFloorClock())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasDependencies(ChannelId channel, Post post) throws IOException {
+    MessageHeader header = post.header();
+    for (Dependency dependency : header == null ? List.<Dependency>of() : header.dependencies()) {
+      long sequence = dependency.sequence();
+      if (dependency.channel().equals(channel)
+          && feed.getFloors().stream().noneMatch(floor -> sequence <= floor.sequence())
+          && findMessage(sequence, sequence, dependency.tag()) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Fills in the placements of {@code header}, and returns the resulting number of branches.
+   *
+   * @param verified the messages, or null to decide by short hashes and checksums, as format 2 did
+   */
+  private int placeMessages(
+      RecordHeader header, @Nullable Branch previous, @Nullable VerifiedRange verified)
+      throws IOException {
+    int branchCount = feed.getBranches().size();
+    int branchIndex = previous == null ? Placement.NO_BRANCH : previous.getIndex();
+    long branchEnd = previous == null ? -1 : previous.getLastSequence();
+    boolean isForked = feed.isForked();
+    boolean mayBeKnown = true;
+    for (int index = 0; index < header.getCount(); index++) {
+      long sequence = header.firstSequence() + index;
+      int shortHash = header.shortHashes()[index];
+      Hash hash = verified == null ? null : verified.hashes().get(index);
+      Branch owner = mayBeKnown ? findOwner(sequence, shortHash, hash) : null;
+      if (owner != null) {
+        branchIndex = owner.getIndex();
+        branchEnd = owner.getLastSequence();
+        header.placements()[index] = Placement.encodePlacement(branchIndex, false, false);
+        continue;
+      }
+      branchIndex = branchEnd == sequence - 1 ? branchIndex : branchCount++;
+      branchEnd = sequence;
+      isForked |= feed.hasUsedSequence(sequence);
+      Branch above = feed.findOpenFloor(sequence, shortHash);
+      mayBeKnown = above != null && above.getFloorHash().equals(hash);
+      header.placements()[index] =
+          Placement.encodePlacement(
+              branchIndex, mayBeKnown, isForked && isRepeated(header, index, verified));
+    }
+    return branchCount;
+  }
+
+  private boolean hasValidPlacements(RecordHeader header, @Nullable Branch previous)
+      throws IOException {
+    List<Branch> branches = feed.getBranches();
+    int branchCount = branches.size();
+    int previousIndex = previous == null ? Placement.NO_BRANCH : previous.getIndex();
+    long branchEnd = previous == null ? -1 : previous.getLastSequence();
+    for (int index = 0; index < header.getCount(); index++) {
+      long sequence = header.firstSequence() + index;
+      int branchIndex = Placement.getBranch(header.placements()[index]);
+      Branch branch = branchIndex < branches.size() ? branches.get(branchIndex) : null;
+      if (branchIndex == branchCount
+          || (branchIndex == previousIndex && branchEnd == sequence - 1)) {
+        branchCount = Math.max(branchCount, branchIndex + 1);
+        branchEnd = sequence;
+      } else if (branch != null
+          && (sequence <= branch.getFloorSequence()
+              || hasShortHash(branch, sequence, header.shortHashes()[index]))) {
+        branchEnd = branch.getLastSequence();
+      } else {
+        return false;
+      }
+      previousIndex = branchIndex;
+    }
+    return true;
+  }
+
+  /** A post id that an author has reused for another payload names a message of its own. */
+  private boolean isRepeated(RecordHeader header, int index, @Nullable VerifiedRange verified)
+      throws IOException {
+    long postId = header.postIds()[index];
+    long digest = header.getPayloadDigest(index);
+    List<Post> posts = verified == null ? null : verified.range().posts();
+    for (int other = 0; other < index; other++) {
+      if (header.postIds()[other] == postId
+          && header.getPayloadDigest(other) == digest
+          && (posts == null || posts.get(other).payload().equals(posts.get(index).payload()))) {
+        return true;
+      }
+    }
+    for (PostRow other : records.getView().findPosts(feed.getAuthor().value(), postId, postId)) {
+      if (other.payloadDigest() == digest) {
+        RecordReader.Message copy = posts == null ? null : records.readMessage(other);
+        if (posts == null
+            || copy == null
+            || copy.getPost().payload().equals(posts.get(index).payload())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the branch that holds the message, intact or not. */
+  private @Nullable Branch findOwner(long sequence, int shortHash, @Nullable Hash hash)
+      throws IOException {
+    for (Branch branch : feed.getBranches()) {
+      if (branch.hasSequence(sequence)
+          && (hash == null
+              ? hasShortHash(branch, sequence, shortHash)
+              : hasHash(branch, sequence, hash))) {
+        return branch;
+      }
+    }
+    return null;
+  }
+
+  private boolean hasHash(Branch branch, long sequence, Hash hash) throws IOException {
+    if (!hasShortHash(branch, sequence, hash.getShortHash())) {
+      return false;
+    }
+    Hash stored = records.readHash(feed.getAuthor(), branch, sequence);
+    return stored == null || stored.equals(hash);
+  }
+
+  /** A message below a pruned branch's floor matches, since a replayed fork can start there. */
+  private boolean hasShortHash(Branch branch, long sequence, int shortHash) throws IOException {
+    if (!branch.hasSequence(sequence)) {
+      return sequence == branch.getFloorSequence()
+          ? sequence > 0 && branch.getFloorHash().getShortHash() == shortHash
+          : sequence >= branch.getFirstSequence() - 1
+              && sequence > 0
+              && sequence < branch.getFloorSequence();
+    }
+    return shortHash
+        == (sequence == branch.getLastSequence()
+            ? branch.getLastHash().getShortHash()
+            : extents.getExtent(branch.getIndex(), sequence).getShortHash(sequence));
+  }
+
+  private static VerifiedRange removePrefix(VerifiedRange verified, int prefixCount) {
+    MessageRange range = verified.range();
+    int count = range.posts().size();
+    return new VerifiedRange(
+        new MessageRange(
+            range.author(),
+            range.firstSequence() + prefixCount,
+            verified.hashes().get(prefixCount - 1),
+            null,
+            range.posts().subList(prefixCount, count),
+            range.signature()),
+        verified.hashes().subList(prefixCount, count));
+  }
+}

@@ -1,0 +1,135 @@
+package io.balticrelay.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A store's open files. It closes the least recently used ones beyond a limit. Thread-safe. */
+final class FileCache implements Closeable {
+  /** The limit on idle descriptors, for reading and again for writing. */
+  static final int MAX_FILE_COUNT = 64;
+
+  private final Disk disk;
+  private final StoreLock lock;
+
+  // Separate, because an interrupted reader closes a FileChannel for all its users.
+  private final Map<Path, OpenFile> readableFiles = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Path, OpenFile> writableFiles = new LinkedHashMap<>(16, 0.75f, true);
+  private boolean isClosed;
+
+  FileCache(Disk disk, StoreLock lock) {
+    this.disk = disk;
+    this.lock = lock;
+  }
+
+  /**
+   * Reads up to {@code byteCount} bytes. The result is shorter if the file is missing, ends, or has
+   * an unreadable sector.
+   *
+   * @throws IOException for failures that say nothing about the data, such as a descriptor limit
+   */
+  ByteBuffer readBytes(Path path, long position, int byteCount) throws IOException {
+    while (true) {
+      try (OpenFile file = acquireFile(readableFiles, path, StandardOpenOption.READ)) {
+        ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+        Disk.readIntactPrefix(file.channel, bytes, position);
+        return bytes;
+      } catch (NoSuchFileException e) {
+        return ByteBuffer.allocate(0);
+      } catch (ClosedByInterruptException e) {
+        throw e;
+      } catch (ClosedChannelException expected) {
+        // Another thread was interrupted. The next iteration opens the file again.
+      }
+    }
+  }
+
+  /** Returns an existing file, which stays open until the caller closes the result. */
+  OpenFile openForWriting(Path path) throws IOException {
+    return acquireFile(writableFiles, path, StandardOpenOption.WRITE);
+  }
+
+  /** Closes the file {@code prefix}, or those below it, so that their next use opens them again. */
+  synchronized void evictFiles(Path prefix) {
+    for (Map<Path, OpenFile> files : List.of(readableFiles, writableFiles)) {
+      for (Path path : new ArrayList<>(files.keySet())) {
+        if (path.startsWith(prefix)) {
+          evictFile(files, path);
+        }
+      }
+    }
+  }
+
+  /** Deletes a file that is no longer needed. The log's next opening retries after a failure. */
+  void deleteFile(Path path) {
+    try {
+      lock.requireIntactStore();
+      Files.deleteIfExists(path);
+    } catch (IOException expected) {
+      // The file only takes space.
+    }
+    evictFiles(path);
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    evictFiles(lock.getDirectory());
+  }
+
+  private synchronized OpenFile acquireFile(
+      Map<Path, OpenFile> files, Path path, StandardOpenOption mode) throws IOException {
+    OpenFile file = files.get(path);
+    if (file == null || !file.channel.isOpen()) {
+      if (isClosed) {
+        throw new IOException("the store is closed");
+      }
+      lock.requireIntactStore();
+      file = new OpenFile(disk.openFile(path, mode));
+      files.put(path, file);
+      if (files.size() > MAX_FILE_COUNT) {
+        evictFile(files, files.keySet().iterator().next());
+      }
+    }
+    file.referenceCount.incrementAndGet();
+    return file;
+  }
+
+  private static void evictFile(Map<Path, OpenFile> files, Path path) {
+    Objects.requireNonNull(files.remove(path)).close();
+  }
+
+  /** A descriptor, with one reference from the cache and one from each user. */
+  static final class OpenFile implements Closeable {
+    final FileChannel channel;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    private OpenFile(FileChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void close() {
+      if (referenceCount.decrementAndGet() == 0) {
+        try {
+          channel.close();
+        } catch (IOException expected) {
+          // The descriptor is released, and only a sync decides whether writes are durable.
+        }
+      }
+    }
+  }
+}

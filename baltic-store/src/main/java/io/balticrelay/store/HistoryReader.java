@@ -1,0 +1,123 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.store.RecordReader.Message;
+import io.balticrelay.store.Rows.OrderRow;
+import io.balticrelay.store.Rows.PostRow;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads durable messages in conversation order, for one operation. A post that is on several
+ * branches appears at its earliest copy, whichever this device received first.
+ */
+final class HistoryReader {
+  private static final int MAX_BATCH_COUNT = 1024;
+
+  private final ChannelIndex index;
+  private final RecordReader records;
+  private final IndexView view;
+  private final long endPosition;
+
+  HistoryReader(OpenLog log, RecordReader records) {
+    this.index = log.getIndex();
+    this.records = records;
+    this.view = records.getView();
+    this.endPosition = log.getDurableEnd().position();
+  }
+
+  HistoryPage readPage(@Nullable ConversationPosition before, int maxCount, int maxPayloadBytes)
+      throws IOException {
+    List<StoredMessage> messages = new ArrayList<>();
+    boolean hasDamage = false;
+    long payloadBytes = 0;
+    int batchCount = Math.min(maxCount, MAX_BATCH_COUNT) + 1;
+    for (ConversationPosition next = before; ; ) {
+      List<OrderRow> rows = view.findNewest(next, batchCount, endPosition);
+      for (OrderRow row : rows) {
+        if (messages.size() == maxCount) {
+          return new HistoryPage(messages, true, hasDamage);
+        }
+        next = row.toConversationPosition();
+        Extent extent = view.getExtent(row.author(), row.branch(), row.sequence());
+        Message message = records.readMessage(extent, row.sequence());
+        hasDamage |= message == null;
+        long offset =
+            message == null || hasEarlierCopy(message, next)
+                ? 0
+                : findDeliveredOffset(extent, row.sequence());
+        if (message != null && offset > 0) {
+          payloadBytes += message.getPost().payload().remaining();
+          if (payloadBytes > maxPayloadBytes && !messages.isEmpty()) {
+            return new HistoryPage(messages, true, hasDamage);
+          }
+          messages.add(message.toStoredMessage(offset, view.getPrefixHash(offset)).copyPayload());
+        }
+      }
+      if (rows.size() < batchCount) {
+        return new HistoryPage(messages, false, hasDamage);
+      }
+    }
+  }
+
+  List<FeedPosition> findNewestPositions(int maxCount) throws IOException {
+    List<FeedPosition> positions = new ArrayList<>();
+    for (OrderRow row :
+        maxCount < 1 ? List.<OrderRow>of() : view.findNewest(null, maxCount, endPosition)) {
+      Message message =
+          records.readMessage(
+              view.getExtent(row.author(), row.branch(), row.sequence()), row.sequence());
+      if (message != null) {
+        positions.add(message.getPosition());
+      }
+    }
+    return positions;
+  }
+
+  /** Returns the offset of a message, or of the copy that it repeats, or 0 if that is gone. */
+  long findDeliveredOffset(Extent extent, long sequence) throws IOException {
+    if (extent.isDelivered()) {
+      return extent.getOffset(sequence);
+    }
+    Message message = records.readMessage(extent, sequence);
+    if (message != null) {
+      Post post = message.getPost();
+      for (PostRow row : view.findPosts(extent.getAuthor(), post.id(), post.id())) {
+        Extent other = view.getExtent(row.author(), row.branch(), row.sequence());
+        if (other.isDelivered() && readCopy(row, post) != null) {
+          return other.getOffset(row.sequence());
+        }
+      }
+    }
+    return 0;
+  }
+
+  private boolean hasEarlierCopy(Message message, ConversationPosition position)
+      throws IOException {
+    if (!index.isForked(position.author())) {
+      return false;
+    }
+    Post post = message.getPost();
+    for (PostRow row : view.findPosts(position.author().value(), post.id(), post.id())) {
+      Message copy = row.position() < endPosition ? readCopy(row, post) : null;
+      if (copy != null
+          && ConversationPosition.of(
+                      position.author(), row.sequence(), copy.getPost().header(), copy.getHash())
+                  .compareTo(position)
+              < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the message of {@code row} if it is readable and has the payload of {@code post}. */
+  private @Nullable Message readCopy(PostRow row, Post post) throws IOException {
+    Message copy = records.readMessage(row);
+    return copy != null && copy.getPost().payload().equals(post.payload()) ? copy : null;
+  }
+}

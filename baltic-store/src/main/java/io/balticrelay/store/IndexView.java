@@ -1,0 +1,249 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.store.Rows.OrderRow;
+import io.balticrelay.store.Rows.PostRow;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches a channel's message index: a checkpoint's runs and then the memtables, each of which
+ * covers the records after the previous one. Thread-safe. The last memtable keeps growing.
+ */
+final class IndexView {
+  private final LogPrefix floor;
+  private final List<LogPrefix> runEnds;
+  private final List<RowSource> sources;
+
+  IndexView(Checkpoint checkpoint, List<Memtable> memtables, LogPrefix floor) {
+    this.floor = floor;
+    runEnds = checkpoint.runEnds();
+    sources = new ArrayList<>(checkpoint.messageRuns().runs());
+    sources.addAll(memtables);
+  }
+
+  /** Returns the totals of the pruned records. */
+  LogPrefix getFloor() {
+    return floor;
+  }
+
+  /**
+   * Returns the OFFSET rows in log order, from the first whose last offset is {@code offset} or
+   * more.
+   */
+  RowCursor scanOffsets(long offset) {
+    return new RowCursor() {
+      private int nextSource = findFirstSource(offset);
+      private RowCursor rows = () -> null;
+
+      @Override
+      public long @Nullable [] readRow() throws IOException {
+        long[] row = rows.readRow();
+        while ((row == null || row[0] != Rows.OFFSET) && nextSource < sources.size()) {
+          rows =
+              sources
+                  .get(nextSource++)
+                  .seekRow(
+                      Rows.OFFSET, offset, offset == floor.lastOffset() ? floor.position() : 0);
+          row = rows.readRow();
+        }
+        return row == null || row[0] != Rows.OFFSET ? null : row;
+      }
+    };
+  }
+
+  /** Returns the extent with {@code offset}, which must be assigned and not pruned. */
+  Extent getExtentAt(long offset) throws IOException {
+    long[] row = scanOffsets(offset).readRow();
+    if (row == null) {
+      throw new IndexDamagedException("the index lacks offset " + offset);
+    }
+    return new Extent(row);
+  }
+
+  /** Returns the prefix hash of an assigned offset, from the last pruned one. */
+  int getPrefixHash(long offset) throws IOException {
+    if (offset == floor.lastOffset()) {
+      return floor.prefixHash();
+    }
+    Extent extent = getExtentAt(offset);
+    return extent.getPrefixHash(extent.getSequence(offset));
+  }
+
+  /** Returns the last offset, up to {@code maxOffset}, whose record is before {@code position}. */
+  long findOffsetBefore(long position, long maxOffset) throws IOException {
+    long low = floor.lastOffset();
+    long high = maxOffset;
+    while (low < high) {
+      long middle = (low + high + 1) >>> 1;
+      if (getExtentAt(middle).getPosition() < position) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the extent of a message that the feed holds. */
+  Extent getExtent(long author, int branch, long sequence) throws IOException {
+    return new FeedCursor(author).getExtent(branch, sequence);
+  }
+
+  /** Returns the first extent of a branch that passes {@code test}, as all later ones must. */
+  @Nullable Extent findFirstExtent(long author, int branch, long minOffset, Predicate<Extent> test)
+      throws IOException {
+    for (RowSource source : sources.subList(findFirstSource(minOffset), sources.size())) {
+      // An exponential and then a binary search. The extents that end before low fail the test.
+      Extent result = null;
+      long low = 0;
+      long high = Long.MAX_VALUE;
+      for (long step = 0; low < high; step = 2 * step + 1) {
+        long sequence = low + (high == Long.MAX_VALUE ? step : (high - low) / 2);
+        Extent extent =
+            toExtent(source.seekRow(Rows.FEED, author, branch, sequence).readRow(), author, branch);
+        if (extent == null || (extent.getPosition() >= floor.position() && test.test(extent))) {
+          result = extent == null ? result : extent;
+          high = sequence;
+        } else {
+          low = Math.max(sequence, extent.getLastSequence()) + 1;
+        }
+      }
+      if (result != null) {
+        return result;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the first sequence number of a branch in the inclusive range with {@code tag}, or 0.
+   */
+  long findTag(long author, int branch, long minSequence, long maxSequence, int tag)
+      throws IOException {
+    FeedCursor cursor = new FeedCursor(author);
+    for (long sequence = minSequence; sequence <= maxSequence; sequence++) {
+      if (cursor.getExtent(branch, sequence).getTag(sequence) == tag) {
+        return sequence;
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * Returns the held messages of {@code author} whose post ids are in an unsigned, inclusive range.
+   */
+  List<PostRow> findPosts(long author, long minPostId, long maxPostId) throws IOException {
+    List<PostRow> posts = new ArrayList<>(1);
+    long[] maxKey = {Rows.POST, author, maxPostId};
+    for (RowSource source : sources) {
+      RowCursor rows = source.seekRow(Rows.POST, author, minPostId);
+      for (long[] row = rows.readRow();
+          row != null && RowCursor.compareKeys(row, maxKey, maxKey.length) <= 0;
+          row = rows.readRow()) {
+        if (Rows.getPosition(row) >= floor.position()) {
+          posts.add(PostRow.fromRow(row));
+        }
+      }
+    }
+    return posts;
+  }
+
+  /** Returns the newest REPAIR row of a message, or null. */
+  long @Nullable [] findRepair(Extent extent, long sequence) throws IOException {
+    long[] key = {Rows.REPAIR, extent.getAuthor(), extent.getBranch(), sequence};
+    for (int index = sources.size() - 1;
+        index >= findFirstSource(extent.getLastOffset());
+        index--) {
+      long[] row = sources.get(index).findRow(key);
+      if (row != null) {
+        return row;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the last {@code maxCount} messages in conversation order that precede {@code before},
+   * newest first, among the held records before {@code endPosition}.
+   */
+  List<OrderRow> findNewest(@Nullable ConversationPosition before, int maxCount, long endPosition)
+      throws IOException {
+    long[] key = before == null ? new long[] {Rows.ORDER} : OrderRow.createKeyBefore(before);
+    NavigableSet<long[]> newest = new TreeSet<>(RowCursor::compareRows);
+    for (int index = sources.size() - 1; index >= 0; index--) {
+      if (newest.size() == maxCount
+          && index < runEnds.size()
+          && runEnds.get(index).newestClock() < OrderRow.fromRow(newest.last()).clock()) {
+        break;
+      }
+      RowCursor rows = sources.get(index).seekRow(key);
+      for (long[] row = rows.readRow();
+          row != null
+              && (newest.size() < maxCount || RowCursor.compareRows(row, newest.last()) < 0);
+          row = rows.readRow()) {
+        long position = Rows.getPosition(row);
+        if (position >= floor.position()
+            && position < endPosition
+            && newest.add(row)
+            && newest.size() > maxCount) {
+          newest.pollLast();
+        }
+      }
+    }
+    List<OrderRow> result = new ArrayList<>(newest.size());
+    newest.forEach(row -> result.add(OrderRow.fromRow(row)));
+    return result;
+  }
+
+  private int findFirstSource(long offset) {
+    int index = 0;
+    while (index < runEnds.size() && runEnds.get(index).lastOffset() < offset) {
+      index++;
+    }
+    return index;
+  }
+
+  private static @Nullable Extent toExtent(long @Nullable [] row, long author, int branch) {
+    return row != null && row[0] == Rows.FEED && row[1] == author && row[2] == branch
+        ? new Extent(row)
+        : null;
+  }
+
+  /** Finds the extents of one feed. Ascending sequence numbers need no further search. */
+  final class FeedCursor {
+    private final long author;
+    private RowCursor rows = () -> null;
+    private @Nullable Extent current;
+
+    FeedCursor(long author) {
+      this.author = author;
+    }
+
+    /** Returns the extent of a message that the feed holds. */
+    Extent getExtent(int branch, long sequence) throws IOException {
+      Extent extent = current;
+      if (extent != null && !extent.hasMessage(branch, sequence)) {
+        extent = toExtent(rows.readRow(), author, branch);
+      }
+      for (int index = sources.size() - 1;
+          extent == null || !extent.hasMessage(branch, sequence);
+          index--) {
+        if (index < 0) {
+          throw new IndexDamagedException(
+              "the index lacks message " + sequence + " of " + new MemberId(author));
+        }
+        rows = sources.get(index).seekRow(Rows.FEED, author, branch, sequence);
+        extent = toExtent(rows.readRow(), author, branch);
+      }
+      current = extent;
+      return extent;
+    }
+  }
+}

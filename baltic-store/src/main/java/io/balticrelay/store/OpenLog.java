@@ -1,0 +1,414 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.VerifiedRange;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A channel's files and index from one recovery, and their upkeep: checkpoints, checks of damaged
+ * segments, and pruning. Each runs its disk work in the background and applies the result on the
+ * protocol thread. Any thread may create it; then the protocol thread owns it, except where noted.
+ */
+final class OpenLog implements Closeable {
+  /** The number of failed checkpoints whose rows stay in memory before appends fail too. */
+  private static final int MAX_MEMTABLE_COUNT = 4;
+
+  private final ChannelId channel;
+  private final StoreContext context;
+  private final SegmentDirectory directory;
+  private final CheckpointWriter checkpoints;
+  private final ChannelIndex index;
+  private final LogWriter writer;
+
+  /** Requests a commit of the log. Thread-safe. */
+  private final Runnable commitRequester;
+
+  /** The start positions of the segments whose check is scheduled. Thread-safe. */
+  private final Set<Long> suspectSegments = ConcurrentHashMap.newKeySet();
+
+  private volatile LogPrefix durableEnd;
+  private volatile boolean isIndexDamaged;
+  private volatile boolean isRecoveryRequired;
+  private volatile boolean isClosed;
+  private boolean isCheckpointRequested;
+  private boolean isCheckpointRunning;
+  private boolean isPruning;
+  private @Nullable IOException checkpointFailure;
+
+  /**
+   * Replays the records after {@code checkpoint}, and writes further checkpoints if they are many.
+   *
+   * @param progressListener takes the position of each such checkpoint
+   */
+  private OpenLog(
+      ChannelId channel,
+      StoreContext context,
+      Checkpoint checkpoint,
+      Runnable commitRequester,
+      LongConsumer progressListener)
+      throws IOException {
+    this.channel = channel;
+    this.context = context;
+    this.commitRequester = commitRequester;
+    directory =
+        new SegmentDirectory(
+            SegmentDirectory.getChannelPath(context.getDirectory(), channel),
+            checkpoint.floor().position());
+    checkpoints = new CheckpointWriter(context, directory);
+    index = new ChannelIndex(context, directory, checkpoint, this::reportDamage);
+    // Until the constructor ends, reported damage only collects in suspectSegments.
+    isClosed = true;
+    ActiveSegment segment =
+        LogRecovery.replayLog(
+            context,
+            directory,
+            checkpoint.end(),
+            (header, endPosition, headerBytes) -> {
+              index.replayRecord(header, endPosition, headerBytes);
+              // A tail of the usual size is left to the background.
+              if (index.getMemtableWeight() >= context.limits().getTotalMemtableBytes()) {
+                writeCheckpointNow();
+                progressListener.accept(endPosition);
+              }
+            });
+    writer = new LogWriter(context, directory, segment);
+    durableEnd = index.getEnd();
+    index.buildVector();
+    checkSuspectSegments();
+    directory.deleteSegmentsBefore(checkpoint.floor().position(), context.files());
+    isClosed = false;
+  }
+
+  /** Opens the log from its newest usable checkpoint. Without one, it rebuilds the whole index. */
+  static OpenLog recoverLog(
+      ChannelId channel,
+      StoreContext context,
+      Runnable commitRequester,
+      LongConsumer progressListener)
+      throws IOException {
+    Path path = SegmentDirectory.getChannelPath(context.getDirectory(), channel);
+    for (String name : List.of(Checkpoint.FILE_NAME, Checkpoint.FLOOR_FILE_NAME)) {
+      Checkpoint checkpoint = Checkpoint.readFile(context, path.resolve(name));
+      try {
+        if (checkpoint != null) {
+          return new OpenLog(channel, context, checkpoint, commitRequester, progressListener);
+        }
+      } catch (IndexDamagedException e) {
+        context.reportFailure("read the index, which is therefore rebuilt,", path, e);
+      }
+      discardCheckpoint(context, path.resolve(name));
+    }
+    return new OpenLog(channel, context, Checkpoint.EMPTY, commitRequester, progressListener);
+  }
+
+  /** Durable, because the checkpoint may not describe the log that a rebuild leaves. */
+  static void discardCheckpoint(StoreContext context, Path path) throws IOException {
+    if (Files.exists(path)) {
+      context.lock().requireIntactStore();
+      Files.delete(path);
+      context.disk().syncDirectory(Disk.getParent(path));
+    }
+  }
+
+  ChannelIndex getIndex() {
+    return index;
+  }
+
+  ActiveSegment getSegment() {
+    return writer.getSegment();
+  }
+
+  /** Returns the totals of the records that the application may see. Thread-safe. */
+  LogPrefix getDurableEnd() {
+    return durableEnd;
+  }
+
+  /** Returns the weight of the memtable, or 0 if its checkpoint is requested. */
+  long getRetainedWeight() {
+    return isCheckpointRequested ? 0 : index.getMemtableWeight();
+  }
+
+  boolean isRecoveryRequired() {
+    return isRecoveryRequired;
+  }
+
+  boolean isIndexDamaged() {
+    return isIndexDamaged;
+  }
+
+  /**
+   * Runs {@code operation} on the current index, and again if a checkpoint has meanwhile deleted a
+   * file of it. Thread-safe.
+   */
+  <T> @Nullable T readIndex(IndexOperation<T> operation) throws IOException {
+    while (true) {
+      RecordReader records = index.createRecordReader();
+      try {
+        return operation.apply(records);
+      } catch (IndexDamagedException e) {
+        if (records.getView() == index.getView()) {
+          requestRecovery(e);
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Writes and indexes a record that {@link FeedMatcher} has planned, or a floor. */
+  void appendRecord(RecordHeader header, @Nullable VerifiedRange range) throws IOException {
+    if (isClosed || isRecoveryRequired) {
+      throw new IOException("the log is closed, or is waiting for its recovery");
+    }
+    if (checkpointFailure != null && index.getMemtableCount() > MAX_MEMTABLE_COUNT) {
+      requestCheckpoint();
+      throw checkpointFailure;
+    }
+    RecordHeader written = writer.appendRecord(header, range);
+    ActiveSegment segment = writer.getSegment();
+    updateIndex(() -> index.addRecord(written, segment.getEndPosition(), segment.getHeaderBytes()));
+  }
+
+  void requestCheckpoint() {
+    if (!isCheckpointRequested) {
+      isCheckpointRequested = true;
+      commitRequester.run();
+    }
+  }
+
+  /** Returns the action to run once the records so far are durable. */
+  Runnable prepareCommit() {
+    LogPrefix end = index.getEnd();
+    boolean isDue =
+        isCheckpointRequested || index.getMemtableWeight() >= context.limits().memtableBytes();
+    if (!isDue || isCheckpointRunning || isRecoveryRequired) {
+      return () -> durableEnd = end;
+    }
+    isCheckpointRunning = true;
+    isCheckpointRequested = false;
+    CheckpointWriter.Changes changes = index.freezeChanges();
+    return () -> {
+      durableEnd = end;
+      context.committer().runInBackground(() -> writeCheckpoint(changes));
+    };
+  }
+
+  /** Implements {@link ChannelLog#pruneBefore}. */
+  void pruneBefore(long position) throws IOException {
+    if (isPruning || isClosed) {
+      return;
+    }
+    ActiveSegment segment = writer.getSegment();
+    if (segment.getSize() > 0 && position > segment.getEndPosition() - segment.getSize()) {
+      writer.startSegment();
+    }
+    long floorPosition = index.getView().getFloor().position();
+    long target = directory.findStartPosition(Math.max(position, floorPosition));
+    LogPrefix end = index.getEnd();
+    if (target <= floorPosition || target > end.position()) {
+      return;
+    }
+    isPruning = true;
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              Pruning pruning =
+                  tryReadIndex(
+                      "prune messages", records -> Pruning.planPruning(records, target, end));
+              return () -> {
+                isPruning = false;
+                if (pruning != null && !isClosed) {
+                  // A segment is synced before the next one starts.
+                  durableEnd = durableEnd.position() < target ? pruning.floor() : durableEnd;
+                  updateIndex(() -> index.applyPruning(pruning));
+                  requestCheckpoint();
+                }
+              };
+            });
+  }
+
+  /** Like {@link #readIndex}, but reports a failure of {@code description} and returns null. */
+  <T> @Nullable T tryReadIndex(String description, IndexOperation<T> operation) {
+    try {
+      return readIndex(operation);
+    } catch (IOException e) {
+      context.reportFailure(description, directory.getPath(), e);
+      return null;
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    writer.getSegment().close();
+    checkpoints.cancelWrites();
+  }
+
+  private void requestRecovery(IOException cause) {
+    if (!isClosed) {
+      isIndexDamaged = cause instanceof IndexDamagedException;
+      isRecoveryRequired = true;
+      commitRequester.run();
+    }
+  }
+
+  /** An update that fails midway leaves the index inconsistent, so the log is recovered. */
+  private void updateIndex(IndexUpdate update) {
+    try {
+      update.apply();
+    } catch (IOException e) {
+      context.reportFailure("update the index", directory.getPath(), e);
+      requestRecovery(e);
+    }
+  }
+
+  /**
+   * Blocks for a checkpoint, and returns whether it is written. A holder with a full disk must
+   * still serve its log, so a failure is thrown only when the rows take a quarter of the heap.
+   */
+  boolean writeCheckpointNow() throws IOException {
+    CheckpointWriter.Changes changes = index.freezeChanges();
+    Path segment =
+        directory.getSegmentPath(directory.findStartPosition(changes.end().position() - 1));
+    try {
+      if (Files.exists(segment)) {
+        try (FileCache.OpenFile file = context.files().openForWriting(segment)) {
+          file.channel.force(false);
+        }
+      }
+      Checkpoint written = checkpoints.writeCheckpoint(changes);
+      index.installCheckpoint(written);
+      checkpoints.deleteUnusedFiles(written);
+      return true;
+    } catch (IOException e) {
+      long weight = changes.memtables().stream().mapToLong(Memtable::getWeight).sum();
+      if (e instanceof IndexDamagedException || weight > Runtime.getRuntime().maxMemory() / 4) {
+        throw e;
+      }
+      context.reportFailure("write a checkpoint", directory.getPath(), e);
+      return false;
+    }
+  }
+
+  /** Runs in the background, and returns its continuation. */
+  private Runnable writeCheckpoint(CheckpointWriter.Changes changes) {
+    try {
+      Checkpoint written = checkpoints.writeCheckpoint(changes);
+      return () -> {
+        index.installCheckpoint(written);
+        context
+            .committer()
+            .runInBackground(
+                () -> {
+                  checkpoints.deleteUnusedFiles(written);
+                  return () -> finishCheckpoint(null);
+                });
+      };
+    } catch (IOException e) {
+      return () -> finishCheckpoint(e);
+    }
+  }
+
+  private void finishCheckpoint(@Nullable IOException failure) {
+    isCheckpointRunning = false;
+    checkpointFailure = failure;
+    if (failure != null && !isClosed) {
+      context.reportFailure("write a checkpoint", directory.getPath(), failure);
+    }
+    if (failure instanceof IndexDamagedException) {
+      requestRecovery(failure);
+    } else if (isCheckpointRequested) {
+      commitRequester.run();
+    }
+  }
+
+  private void checkSuspectSegments() throws IOException {
+    suspectSegments.addAll(directory.listSuspectSegments());
+    Set<Long> checkedSegments = new HashSet<>();
+    while (!checkedSegments.containsAll(suspectSegments)) {
+      for (long startPosition : new TreeSet<>(suspectSegments)) {
+        if (checkedSegments.add(startPosition)) {
+          List<SegmentCheck.LostSpan> spans =
+              SegmentCheck.findLostMessages(
+                  context, directory, index.getView(), startPosition, index.getEnd());
+          directory.setDamaged(context, startPosition, !spans.isEmpty());
+          index.markLost(spans);
+        }
+      }
+    }
+    suspectSegments.clear();
+  }
+
+  /**
+   * Schedules a check of the segment of an unreadable message, unless its loss is known.
+   * Thread-safe.
+   */
+  private void reportDamage(Extent extent, long sequence) throws IOException {
+    if (index.isLostOrPruned(extent, sequence)) {
+      return;
+    }
+    long startPosition = directory.findStartPosition(extent.getPosition());
+    if (suspectSegments.add(startPosition) && !isClosed) {
+      context.committer().scheduleTask(() -> checkSegment(startPosition));
+    }
+  }
+
+  private void checkSegment(long startPosition) {
+    LogPrefix end = index.getEnd();
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              List<SegmentCheck.LostSpan> spans =
+                  tryReadIndex(
+                      "check a segment",
+                      records ->
+                          SegmentCheck.findLostMessages(
+                              context, directory, records.getView(), startPosition, end));
+              return () -> {
+                // After a failed check, the next read of the damaged record schedules another.
+                suspectSegments.remove(startPosition);
+                if (spans != null && !isClosed) {
+                  finishCheck(startPosition, spans);
+                }
+              };
+            });
+  }
+
+  private void finishCheck(long startPosition, List<SegmentCheck.LostSpan> spans) {
+    long previousCount = index.getAvailableCount();
+    if (!spans.isEmpty()) {
+      directory.setDamaged(context, startPosition, true);
+      context.reportFailure(
+          "read messages",
+          directory.getPath(),
+          new IOException(directory.getSegmentPath(startPosition).getFileName() + " is damaged"));
+      updateIndex(() -> index.markLost(spans));
+    }
+    if (index.getAvailableCount() < previousCount) {
+      context.listener().onDamage(channel);
+    } else {
+      // The read error may have been transient, so a waiting reader tries again.
+      context.listener().onDelivery(channel);
+    }
+  }
+
+  /** A read of the index and of the records that it names. */
+  interface IndexOperation<T> {
+    @Nullable T apply(RecordReader records) throws IOException;
+  }
+
+  private interface IndexUpdate {
+    void apply() throws IOException;
+  }
+}

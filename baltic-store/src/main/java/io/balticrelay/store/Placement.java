@@ -1,0 +1,41 @@
+package io.balticrelay.store;
+
+/**
+ * Encodes where a message belongs in its feed. An append decides that from whole hashes and
+ * payloads and writes it into the record's header, so that a replay needs neither.
+ */
+final class Placement {
+  /** The branch of the predecessor of a feed's first message. */
+  static final int NO_BRANCH = -1;
+
+  /**
+   * Store format 2 had no limit on branches. A replay ignores those that no index page can hold.
+   */
+  static final int MAX_BRANCH_COUNT = 4096;
+
+  static final int MAX_VALUE = 4 * MAX_BRANCH_COUNT - 1;
+
+  private Placement() {}
+
+  /**
+   * Returns a placement.
+   *
+   * @param isFloor whether the message is a floor of its feed, which it then removes
+   * @param isRepeated whether the feed already has its post, so that it gets no offset
+   */
+  static int encodePlacement(int branch, boolean isFloor, boolean isRepeated) {
+    return 4 * branch + (isFloor ? 2 : 0) + (isRepeated ? 1 : 0);
+  }
+
+  static int getBranch(int placement) {
+    return placement / 4;
+  }
+
+  static boolean isFloor(int placement) {
+    return (placement & 2) != 0;
+  }
+
+  static boolean isRepeated(int placement) {
+    return (placement & 1) != 0;
+  }
+}

@@ -1,0 +1,22 @@
+package io.balticrelay.store;
+
+/** Retention has deleted the next messages of a reader. */
+public final class PrunedOffsetException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final long floorOffset;
+
+  PrunedOffsetException(long offset, long floorOffset) {
+    super(
+        "retention has deleted the messages up to offset "
+            + floorOffset
+            + ", so no read can start after offset "
+            + offset);
+    this.floorOffset = floorOffset;
+  }
+
+  /** Returns the lowest offset after which a read can start. */
+  public long getFloorOffset() {
+    return floorOffset;
+  }
+}

@@ -1,0 +1,16 @@
+package io.balticrelay.store;
+
+/**
+ * Sizes that tests reduce.
+ *
+ * @param segmentBytes the size after which a log starts a new segment
+ * @param memtableBytes the weight of a memtable after which its log writes a checkpoint
+ */
+record StoreLimits(int segmentBytes, int memtableBytes) {
+  static final StoreLimits DEFAULT = new StoreLimits(32 << 20, 3 << 20);
+
+  /** Returns the limit on all memtables of a store together. */
+  long getTotalMemtableBytes() {
+    return 3L * memtableBytes;
+  }
+}
