@@ -1,0 +1,76 @@
+package io.balticrelay.protocol.delivery;
+
+import io.balticrelay.protocol.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.identity.ChannelId;
+import java.util.Deque;
+/**
+ * A FIFO queue of held messages: all those of one author within a range of one channel's offsets.
+ * Its size is constant, apart from {@link #buffer}, because the messages can be read again.
+ */
+final class HeldRun {
+  final ChannelId channel;
+
+  /** The first messages of the run; possibly none. */
+  final Deque<StreamEntry> buffer = new ArrayDeque<>(1);
+
+  /** The offset before the range. */
+  long afterOffset;
+
+  long lastOffset;
+  long lastSequence;
+
+  /** Includes messages that were pruned while they were held. */
+  long messageCount;
+
+  /** Whether the run ends with the author's last scanned message in the channel. */
+  boolean isOpen = true;
+
+  /** Whether the sequence numbers are not consecutive. */
+  boolean isMixed;
+
+  /** Messages up to this offset do not wait for absent dependencies. */
+  long releasedOffset;
+
+  /** The index of the first message's first unsatisfied dependency. */
+  int dependencyIndex;
+
+  /** The cached lookup of that dependency. */
+  @Nullable Lookup lookup;
+
+  HeldRun(ChannelId channel, long afterOffset) {
+    this.channel = channel;
+    this.afterOffset = afterOffset;
+  }
+
+  static HeldRun readFrom(WireReader reader) {
+    HeldRun run = new HeldRun(ChannelId.readFrom(reader), reader.readVarint());
+    run.lastOffset = reader.readVarint();
+    run.lastSequence = reader.readVarint();
+    run.messageCount = reader.readVarint();
+    run.releasedOffset = reader.readVarint();
+    run.isOpen = reader.readBoolean();
+    run.isMixed = reader.readBoolean();
+    return run;
+  }
+
+  void writeTo(WireWriter writer) {
+    channel.writeTo(writer);
+    writer.writeVarint(afterOffset);
+    writer.writeVarint(lastOffset);
+    writer.writeVarint(lastSequence);
+    writer.writeVarint(messageCount);
+    writer.writeVarint(releasedOffset);
+    writer.writeBoolean(isOpen);
+    writer.writeBoolean(isMixed);
+  }
+
+  boolean containsOffset(ChannelId otherChannel, long offset) {
+    return channel.equals(otherChannel) && offset > afterOffset && offset <= lastOffset;
+  }
+
+  /** A result of {@link ChannelStreams#findDependency}, and the version for which it is valid. */
+  record Lookup(long version, long offset) {}
+}

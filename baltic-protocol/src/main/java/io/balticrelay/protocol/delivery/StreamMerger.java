@@ -1,0 +1,427 @@
+package io.balticrelay.protocol.delivery;
+
+import io.balticrelay.protocol.wire.WireReader;
+import java.util.List;
+import java.util.ArrayList;
+import io.balticrelay.protocol.identity.MemberId;
+import java.util.Map;
+import io.balticrelay.protocol.identity.ChannelId;
+import java.util.TreeMap;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.message.Dependency;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+/**
+ * Merges channel streams into the device stream, which keeps each author's order across channels.
+ *
+ * <p>Invariant: every message up to a channel's scan offset is delivered, pruned, or in exactly one
+ * {@link HeldRun}. A message is delivered after its dependencies, and after the earlier messages of
+ * its feed that have lower sequence numbers. Only messages of the same author can hold it.
+ *
+ * <p>The state grows with the feeds that have held messages, and not with the messages. Not
+ * thread-safe.
+ */
+public final class StreamMerger {
+  private static final int READ_BATCH_SIZE = 256;
+  private static final int MAX_CACHED_FEED_COUNT = 16_384;
+
+  /** The limit on buffered entries plus their dependencies. Reading again may double it. */
+  private static final int MAX_BUFFER_WEIGHT = 32_768;
+
+  /** Beyond this many runs of one feed, its further branches share one run. */
+  private static final int MAX_FEED_RUN_COUNT = 16;
+
+  private final ChannelStreams streams;
+  private final Map<ChannelId, ScanPosition> scanPositions = new TreeMap<>();
+
+  /** Each author's runs, oldest first. No list is empty. */
+  private final Map<MemberId, List<HeldRun>> runsByAuthor = new LinkedHashMap<>();
+
+  /** The authors whose held messages may have become deliverable. */
+  private final Set<MemberId> pendingAuthors = new LinkedHashSet<>();
+
+  /** An LRU cache of each feed's last delivered message, which is the usual dependency. */
+  private final Map<Feed, Dependency> lastDelivered = new LinkedHashMap<>(16, 0.75f, true);
+
+  private Set<ChannelId> channels = Set.of();
+  private long bufferWeight;
+  private long scannedCount;
+
+  /** Whether the channels were scanned to their ends. Until then, slow lookups are deferred. */
+  private boolean isScanComplete;
+
+  private boolean hasDamage;
+
+  public StreamMerger(ChannelStreams streams) {
+    this.streams = streams;
+  }
+
+  /** Restores the state that {@link #writeTo} wrote. */
+  public static StreamMerger readFrom(WireReader reader, ChannelStreams streams) {
+    StreamMerger merger = new StreamMerger(streams);
+    for (long count = reader.readVarint(); count > 0; count--) {
+      merger.scanPositions.put(ChannelId.readFrom(reader), new ScanPosition(reader.readVarint(), reader.readInt(), reader.readVarint()));
+    }
+    for (long count = reader.readVarint(); count > 0; count--) {
+      merger.runsByAuthor.put(MemberId.readFrom(reader), new ArrayList<>(reader.readList(Integer.MAX_VALUE, HeldRun::readFrom)));
+    }
+    return merger;
+  }
+
+  /** Writes a checkpoint. */
+  public void writeTo(WireWriter writer) {
+    writer.writeVarint(scanPositions.size());
+    scanPositions.forEach((channel, position) -> {
+      channel.writeTo(writer);
+      writer.writeVarint(position.offset());
+      writer.writeInt(position.prefixHash());
+      writer.writeVarint(position.timestampMillis());
+    });
+    writer.writeVarint(runsByAuthor.size());
+    runsByAuthor.forEach((author, runs) -> {
+      author.writeTo(writer);
+      writer.writeList(runs, HeldRun::writeTo);
+    });
+  }
+
+  /** Sets the followed channels. Held messages of the others stay held, and hold nothing. */
+  public void setChannels(Set<ChannelId> channels) {
+    this.channels = channels;
+  }
+
+  public ScanPosition getScanPosition(ChannelId channel) {
+    return scanPositions.getOrDefault(channel, ScanPosition.START);
+  }
+
+  /** Returns the number of messages that this instance has scanned. */
+  public long getScannedCount() {
+    return scannedCount;
+  }
+
+  /** Returns the number of held messages of each channel that has any. */
+  public Map<ChannelId, Long> countHeldMessages() {
+    Map<ChannelId, Long> counts = new TreeMap<>();
+    runsByAuthor.values().forEach(runs -> runs.forEach(run -> counts.merge(run.channel, run.messageCount, Long::sum)));
+    return counts;
+  }
+
+  /**
+   * Stops the messages that are held now from waiting for absent ones.
+   *
+   * @param author the author whose messages to release, or null for all
+   */
+  public void releaseMessages(@Nullable MemberId author) {
+    runsByAuthor.forEach((heldAuthor, runs) -> {
+      if (author == null || author.equals(heldAuthor)) {
+        runs.forEach(run -> run.releasedOffset = run.lastOffset);
+      }
+    });
+  }
+
+  /** Merges until about {@code maxCount} messages are scanned or delivered, or nothing is left. */
+  public Step mergeMessages(int maxCount) {
+    List<StreamEntry> output = new ArrayList<>();
+    long scanLimit = scannedCount + maxCount;
+    isScanComplete = false;
+    hasDamage = false;
+    while (output.size() < maxCount && scannedCount < scanLimit) {
+      if (!pendingAuthors.isEmpty()) {
+        MemberId author = pendingAuthors.iterator().next();
+        pendingAuthors.remove(author);
+        // Round robin, so that one author's backlog does not delay the other held authors.
+        if (deliverHeldMessages(author, output)) {
+          pendingAuthors.add(author);
+        }
+      } else if (scanNextBatch(output)) {
+        isScanComplete = false;
+      } else if (isScanComplete) {
+        return new Step(output, true, hasDamage);
+      } else {
+        isScanComplete = true;
+        pendingAuthors.addAll(runsByAuthor.keySet());
+      }
+    }
+    // The next step scans first, so that a released backlog does not delay new messages.
+    pendingAuthors.clear();
+    return new Step(output, false, hasDamage);
+  }
+
+  /**
+   * Repeats a delivery that followed the checkpoint.
+   *
+   * @return false if a damaged message prevents it
+   */
+  public boolean replayDelivery(ChannelId channel, long offset, MemberId author) {
+    if (offset <= streams.getFloorOffset(channel)) {
+      return true;
+    }
+    while (getScanOffset(channel) < offset) {
+      List<StreamEntry> entries = scanChannel(channel);
+      if (entries.isEmpty()) {
+        return false;
+      }
+      // A mixed run could order its messages differently from the recorded deliveries.
+      entries.forEach(entry -> holdMessage(entry, Integer.MAX_VALUE));
+    }
+    HeldRun run = findRun(author, channel, offset);
+    if (run != null) {
+      removeFirstMessage(author, run, offset);
+    }
+    return true;
+  }
+
+  /** Scans the channel that is furthest back in time. Returns false if none has more to read. */
+  private boolean scanNextBatch(List<StreamEntry> output) {
+    List<ChannelId> candidates = new ArrayList<>(channels);
+    candidates.removeIf(channel -> getScanOffset(channel) >= streams.getLastOffset(channel));
+    candidates.sort(Comparator.comparingLong(channel -> getScanPosition(channel).timestampMillis()));
+    for (ChannelId channel : candidates) {
+      List<StreamEntry> entries = scanChannel(channel);
+      for (StreamEntry entry : entries) {
+        if (!runsByAuthor.containsKey(entry.author()) && followsLastDelivered(entry)) {
+          deliverMessage(entry, output);
+        } else {
+          holdMessage(entry, MAX_FEED_RUN_COUNT);
+          pendingAuthors.add(entry.author());
+        }
+      }
+      if (!entries.isEmpty()) {
+        return true;
+      }
+      hasDamage = true;
+    }
+    return false;
+  }
+
+  private long getScanOffset(ChannelId channel) {
+    return Math.max(getScanPosition(channel).offset(), streams.getFloorOffset(channel));
+  }
+
+  private List<StreamEntry> scanChannel(ChannelId channel) {
+    List<StreamEntry> entries = streams.readEntries(channel, getScanOffset(channel), READ_BATCH_SIZE);
+    if (!entries.isEmpty()) {
+      StreamEntry last = entries.get(entries.size() - 1);
+      scanPositions.put(channel, new ScanPosition(last.offset(), last.prefixHash(), last.timestampMillis()));
+      scannedCount += entries.size();
+    }
+    return entries;
+  }
+
+  private void deliverMessage(StreamEntry entry, List<StreamEntry> output) {
+    output.add(entry);
+    lastDelivered.put(new Feed(entry.channel(), entry.author()), new Dependency(entry.channel(), entry.sequence(), entry.tag()));
+    if (lastDelivered.size() > MAX_CACHED_FEED_COUNT) {
+      lastDelivered.remove(lastDelivered.keySet().iterator().next());
+    }
+  }
+
+  /** Starts a run at each change of branch: in one queue, two forked feeds could deadlock. */
+  private void holdMessage(StreamEntry entry, int maxFeedRunCount) {
+    List<HeldRun> runs = runsByAuthor.computeIfAbsent(entry.author(), author -> new ArrayList<>(1));
+    HeldRun run = null;
+    int feedRunCount = 0;
+    for (HeldRun candidate : runs) {
+      if (candidate.channel.equals(entry.channel())) {
+        feedRunCount++;
+        run = candidate;
+      }
+    }
+    if (run != null && run.isOpen && entry.sequence() != run.lastSequence + 1) {
+      run.isOpen = feedRunCount >= maxFeedRunCount;
+      run.isMixed |= run.isOpen;
+    }
+    if (run == null || !run.isOpen) {
+      run = new HeldRun(entry.channel(), entry.offset() - 1);
+      runs.add(run);
+    }
+    if (run.buffer.size() == run.messageCount && (bufferWeight < MAX_BUFFER_WEIGHT || run.messageCount == 0)) {
+      bufferEntry(run, entry);
+    }
+    run.lastOffset = entry.offset();
+    run.lastSequence = entry.sequence();
+    run.messageCount++;
+  }
+
+  /** Delivers up to one batch. Returns whether more messages may be deliverable. */
+  private boolean deliverHeldMessages(MemberId author, List<StreamEntry> output) {
+    for (int count = 0; count < READ_BATCH_SIZE; count++) {
+      HeldRun run = selectRun(author);
+      if (run == null) {
+        return false;
+      }
+      StreamEntry entry = run.buffer.getFirst();
+      removeFirstMessage(author, run, entry.offset());
+      deliverMessage(entry, output);
+    }
+    return true;
+  }
+
+  /**
+   * Returns the run whose first message is the oldest deliverable one, or null. If all runs wait
+   * only for one another, which no arrival can resolve, the oldest breaks the cycle.
+   */
+  private @Nullable HeldRun selectRun(MemberId author) {
+    boolean isCycle = isScanComplete;
+    List<HeldRun> runs = new ArrayList<>(getRuns(author));
+    runs.removeIf(run -> !channels.contains(run.channel) || !fillBuffer(author, run));
+    HeldRun oldestReady = null;
+    HeldRun oldestWaiting = null;
+    for (int index = 0; index < runs.size(); index++) {
+      HeldRun run = runs.get(index);
+      if (run.buffer.isEmpty()) {
+        hasDamage = true;
+        isCycle = false;
+      } else if (!hasHeldPredecessor(run, runs.subList(0, index))) {
+        switch (checkDependencies(author, run)) {
+          case DELIVERED -> oldestReady = selectOlder(oldestReady, run);
+          case HELD -> oldestWaiting = selectOlder(oldestWaiting, run);
+          case AWAITED -> isCycle = false;
+        }
+      }
+    }
+    return oldestReady == null && isCycle ? oldestWaiting : oldestReady;
+  }
+
+  private static HeldRun selectOlder(@Nullable HeldRun first, HeldRun second) {
+    return first != null && first.buffer.getFirst().timestampMillis() <= second.buffer.getFirst().timestampMillis() ? first : second;
+  }
+
+  private static boolean hasHeldPredecessor(HeldRun run, List<HeldRun> olderRuns) {
+    long sequence = run.buffer.getFirst().sequence();
+    for (HeldRun older : olderRuns) {
+      if (older.channel.equals(run.channel)
+          && (older.isMixed || older.buffer.isEmpty() || older.buffer.getFirst().sequence() < sequence)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the state of the first undelivered dependency of the run's first message. */
+  private DependencyState checkDependencies(MemberId author, HeldRun run) {
+    List<Dependency> dependencies = run.buffer.getFirst().dependencies();
+    for (; run.dependencyIndex < dependencies.size(); run.dependencyIndex++) {
+      DependencyState state = checkDependency(author, run, dependencies.get(run.dependencyIndex));
+      if (state != DependencyState.DELIVERED) {
+        return state;
+      }
+      run.lookup = null;
+    }
+    return DependencyState.DELIVERED;
+  }
+
+  private DependencyState checkDependency(MemberId author, HeldRun run, Dependency dependency) {
+    ChannelId channel = dependency.channel();
+    if (isTriviallySatisfied(author, dependency)) {
+      return DependencyState.DELIVERED;
+    }
+    Dependency last = lastDelivered.get(new Feed(channel, author));
+    if (!isScanComplete && last != null && last.sequence() < dependency.sequence()) {
+      return DependencyState.AWAITED;
+    }
+    long version = streams.getVersion(channel);
+    if (run.lookup == null || run.lookup.version() != version) {
+      run.lookup = new HeldRun.Lookup(version, streams.findDependency(author, dependency));
+    }
+    long offset = run.lookup.offset();
+    boolean isReleased = run.buffer.getFirst().offset() <= run.releasedOffset;
+    if ((offset == ChannelStreams.ABSENT && !isReleased) || offset > getScanOffset(channel)) {
+      return DependencyState.AWAITED;
+    }
+    return findRun(author, channel, offset) == null ? DependencyState.DELIVERED : DependencyState.HELD;
+  }
+
+  private boolean followsLastDelivered(StreamEntry entry) {
+    for (Dependency dependency : entry.dependencies()) {
+      if (!isTriviallySatisfied(entry.author(), dependency)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether {@code dependency} is known to be satisfied without a lookup. */
+  private boolean isTriviallySatisfied(MemberId author, Dependency dependency) {
+    Dependency last = lastDelivered.get(new Feed(dependency.channel(), author));
+    return (last != null && last.tag() == dependency.tag() && last.sequence() >= dependency.sequence())
+        || !channels.contains(dependency.channel());
+  }
+
+  private List<HeldRun> getRuns(MemberId author) {
+    return runsByAuthor.getOrDefault(author, List.of());
+  }
+
+  private @Nullable HeldRun findRun(MemberId author, ChannelId channel, long offset) {
+    for (HeldRun run : getRuns(author)) {
+      if (run.containsOffset(channel, offset)) {
+        return run;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Reads the run's first messages if its buffer is empty. It stays empty if the first is damaged.
+   *
+   * @return false if the rest of the run was pruned, which removes it
+   */
+  private boolean fillBuffer(MemberId author, HeldRun run) {
+    if (!run.buffer.isEmpty()) {
+      return true;
+    }
+    long offset = streams.findNextOffset(run.channel, author, run.afterOffset);
+    if (offset == ChannelStreams.ABSENT || offset > run.lastOffset) {
+      removeFirstMessage(author, run, run.lastOffset);
+      return false;
+    }
+    long span = run.lastOffset - offset + 1;
+    boolean isDense = offset == run.afterOffset + 1 && bufferWeight < 2 * MAX_BUFFER_WEIGHT;
+    int maxCount = isDense ? (int) Math.min(span, READ_BATCH_SIZE) : 1;
+    for (StreamEntry entry : streams.readEntries(run.channel, offset - 1, maxCount)) {
+      if (entry.author().equals(author)) {
+        bufferEntry(run, entry);
+      }
+    }
+    return true;
+  }
+
+  private void bufferEntry(HeldRun run, StreamEntry entry) {
+    run.buffer.add(entry);
+    bufferWeight += 1 + entry.dependencies().size();
+  }
+
+  private void removeFirstMessage(MemberId author, HeldRun run, long offset) {
+    if (!run.buffer.isEmpty()) {
+      bufferWeight -= 1 + run.buffer.remove().dependencies().size();
+    }
+    run.afterOffset = offset;
+    run.messageCount--;
+    run.dependencyIndex = 0;
+    run.lookup = null;
+    if (offset == run.lastOffset) {
+      getRuns(author).remove(run);
+      runsByAuthor.remove(author, List.of());
+    }
+  }
+
+  /**
+   * The result of {@link #mergeMessages}.
+   *
+   * @param entries the next messages of the device stream
+   * @param isIdle whether nothing more is deliverable until a channel changes
+   * @param hasDamage whether a damaged message has stopped a channel or a run
+   */
+  public record Step(List<StreamEntry> entries, boolean isIdle, boolean hasDamage) {}
+
+  /** The last scanned message of a channel. */
+  public record ScanPosition(long offset, int prefixHash, long timestampMillis) {
+    static final ScanPosition START = new ScanPosition(0, 0, 0);
+  }
+
+  private record Feed(ChannelId channel, MemberId author) {}
+
+  private enum DependencyState { DELIVERED, HELD, AWAITED }
+}

@@ -1,0 +1,221 @@
+package io.balticrelay.protocol.delivery;
+
+import io.balticrelay.protocol.wire.WireReader;
+import java.util.List;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Random;
+import java.util.Collection;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.balticrelay.protocol.identity.MemberId;
+import java.util.Deque;
+import java.util.stream.Collectors;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.TreeSet;
+import io.balticrelay.protocol.identity.ChannelId;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.Arrays;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.message.Dependency;
+import java.util.Set;
+import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class StreamMergerTest {
+  private static final ChannelId JOBS = new ChannelId(0);
+  private static final ChannelId CHAT = new ChannelId(1);
+  private static final MemberId AUTHOR = new MemberId(1);
+
+  private final FakeStreams streams = new FakeStreams();
+  private final List<StreamEntry> delivered = new ArrayList<>();
+  private final Set<ChannelId> channels = new TreeSet<>(List.of(JOBS, CHAT, new ChannelId(2)));
+  private StreamMerger merger = new StreamMerger(streams);
+  private int lastTag;
+
+  @Test
+  void holdsOnlyTheAuthorThatWaits() {
+    StreamEntry first = createEntry(JOBS, AUTHOR, 1);
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 1, first), createEntry(CHAT, AUTHOR, 2), createEntry(CHAT, new MemberId(2), 1));
+    assertThat(mergeAll()).containsExactly(4);
+    assertThat(merger.countHeldMessages()).isEqualTo(Map.of(CHAT, 2L));
+
+    streams.appendEntries(first);
+
+    assertThat(mergeAll()).containsExactly(4, 1, 2, 3);
+    assertThat(merger.countHeldMessages()).isEmpty();
+  }
+
+  @Test
+  void stopsWaitingForAnUnfollowedChannel() {
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 1, createEntry(JOBS, AUTHOR, 1)));
+    assertThat(mergeAll()).isEmpty();
+
+    channels.remove(JOBS);
+
+    assertThat(mergeAll()).containsExactly(2);
+  }
+
+  @Test
+  void releaseKeepsTheOrderOfTheHeldMessagesAndCoversNoLaterOne() {
+    StreamEntry chat = createEntry(CHAT, AUTHOR, 1, createEntry(new ChannelId(2), AUTHOR, 1));
+    streams.appendEntries(chat, createEntry(JOBS, AUTHOR, 1, chat));
+    assertThat(mergeAll()).isEmpty();
+
+    merger.releaseMessages(AUTHOR);
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 2, createEntry(JOBS, AUTHOR, 2)));
+
+    assertThat(mergeAll()).containsExactly(2, 3);
+  }
+
+  @Test
+  void ordersEachBranchWhenTwoChannelsReceiveTheBranchesInOppositeOrder() {
+    StreamEntry oldChat = createEntry(CHAT, AUTHOR, 1);
+    StreamEntry oldJob = createEntry(JOBS, AUTHOR, 1, oldChat);
+    StreamEntry newJob = createEntry(JOBS, AUTHOR, 1);
+    StreamEntry newChat = createEntry(CHAT, AUTHOR, 1, newJob);
+    streams.appendEntries(oldJob, newJob, newChat, oldChat, createEntry(JOBS, AUTHOR, 2, oldJob, newChat));
+
+    assertThat(mergeAll()).hasSize(5).containsSubsequence(1, 2, 5).containsSubsequence(3, 4, 5);
+  }
+
+  @Test
+  void breaksTheCycleOfAFaultyAuthor() {
+    StreamEntry job = createEntry(JOBS, AUTHOR, 1);
+    StreamEntry chat = createEntry(CHAT, AUTHOR, 1, job);
+    lastTag = 0;
+    streams.appendEntries(createEntry(JOBS, AUTHOR, 1, chat), chat);
+
+    assertThat(mergeAll()).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsAConstantStateForManyHeldMessages(int branchCount) {
+    StreamEntry first = createEntry(JOBS, AUTHOR, 1);
+    for (int index = 0; index < 100_000; index++) {
+      streams.appendEntries(createEntry(CHAT, AUTHOR, 1 + index / branchCount, first));
+    }
+    assertThat(mergeAll()).isEmpty();
+    assertThat(WireWriter.countBytes(merger::writeTo)).isLessThan(512);
+
+    streams.appendEntries(first);
+
+    assertThat(mergeAll()).hasSize(100_001).isSorted();
+  }
+
+  @Test
+  void keepsEachAuthorsOrderUnderRandomArrivalsAndCrashes() {
+    for (int seed = 0; seed < 100; seed++) {
+      new StreamMergerTest().runRandomHistory(seed);
+    }
+  }
+
+  private void runRandomHistory(int seed) {
+    Random random = new Random(seed);
+    List<Deque<StreamEntry>> feeds = new ArrayList<>();
+    for (int author = 0; author < 4; author++) {
+      feeds.addAll(createFeeds(new MemberId(author), random));
+    }
+    byte[] checkpoint = WireWriter.encodeValue(merger::writeTo);
+    int checkpointCount = 0;
+    while (!feeds.isEmpty()) {
+      Deque<StreamEntry> feed = feeds.get(random.nextInt(feeds.size()));
+      for (int count = random.nextInt(30); count > 0 && !feed.isEmpty(); count--) {
+        streams.appendEntries(feed.remove());
+      }
+      feeds.removeIf(Deque::isEmpty);
+      merger.setChannels(channels);
+      switch (random.nextInt(5)) {
+        case 0 -> {
+          checkpoint = WireWriter.encodeValue(merger::writeTo);
+          checkpointCount = delivered.size();
+        }
+        case 1 -> {
+          merger = StreamMerger.readFrom(new WireReader(ByteBuffer.wrap(checkpoint)), streams);
+          for (StreamEntry entry : delivered.subList(checkpointCount, delivered.size())) {
+            assertThat(merger.replayDelivery(entry.channel(), entry.offset(), entry.author())).isTrue();
+          }
+        }
+        default -> delivered.addAll(merger.mergeMessages(1 + random.nextInt(50)).entries());
+      }
+    }
+    assertThat(mergeAll()).as("seed %d", seed).hasSize(lastTag).doesNotHaveDuplicates();
+    delivered.stream().collect(Collectors.groupingBy(StreamEntry::author))
+        .forEach((author, entries) -> assertThat(entries).as("seed %d", seed).extracting(StreamEntry::tag).isSorted());
+  }
+
+  /** Each message depends on the heads that have advanced since its predecessor in its channel. */
+  private Collection<Deque<StreamEntry>> createFeeds(MemberId author, Random random) {
+    Map<ChannelId, Deque<StreamEntry>> feeds = new TreeMap<>();
+    for (int index = 0; index < 300; index++) {
+      ChannelId channel = new ChannelId(random.nextInt(channels.size()));
+      Deque<StreamEntry> feed = feeds.getOrDefault(channel, new ArrayDeque<>());
+      int previousTag = feed.isEmpty() ? 0 : feed.getLast().tag();
+      StreamEntry[] heads = feeds.values().stream().map(Deque::getLast).filter(head -> head.tag() > previousTag).toArray(StreamEntry[]::new);
+      feed.add(createEntry(channel, author, feed.size() + 1L, heads));
+      feeds.put(channel, feed);
+    }
+    return feeds.values();
+  }
+
+  /** Tags and timestamps count from 1, in the order of the calls. */
+  private StreamEntry createEntry(ChannelId channel, MemberId author, long sequence, StreamEntry... predecessors) {
+    List<Dependency> dependencies = Arrays.stream(predecessors).map(entry -> new Dependency(entry.channel(), entry.sequence(), entry.tag())).toList();
+    lastTag++;
+    return new StreamEntry(channel, 0, author, sequence, lastTag, lastTag, dependencies, 0, 0);
+  }
+
+  /** Returns the tags of the whole device stream. */
+  private List<Integer> mergeAll() {
+    merger.setChannels(channels);
+    StreamMerger.Step step;
+    do {
+      step = merger.mergeMessages(1_000);
+      delivered.addAll(step.entries());
+    } while (!step.isIdle());
+    return delivered.stream().map(StreamEntry::tag).toList();
+  }
+
+  private static final class FakeStreams implements ChannelStreams {
+    private final Map<ChannelId, List<StreamEntry>> logs = new HashMap<>();
+
+    void appendEntries(StreamEntry... entries) {
+      for (StreamEntry entry : entries) {
+        List<StreamEntry> log = getLog(entry.channel());
+        log.add(new StreamEntry(entry.channel(), log.size() + 1L, entry.author(), entry.sequence(), entry.tag(), entry.timestampMillis(), entry.dependencies(), 0, 0));
+      }
+    }
+
+    private List<StreamEntry> getLog(ChannelId channel) {
+      return logs.computeIfAbsent(channel, key -> new ArrayList<>());
+    }
+
+    @Override public long getFloorOffset(ChannelId channel) { return 0; }
+
+    @Override public long getLastOffset(ChannelId channel) { return getLog(channel).size(); }
+
+    @Override public long getVersion(ChannelId channel) { return getLastOffset(channel); }
+
+    @Override
+    public List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount) {
+      return getLog(channel).subList((int) afterOffset, (int) Math.min(getLastOffset(channel), afterOffset + maxCount));
+    }
+
+    @Override
+    public long findNextOffset(ChannelId channel, MemberId author, long afterOffset) {
+      return findOffset(channel, afterOffset, entry -> entry.author().equals(author));
+    }
+
+    @Override
+    public long findDependency(MemberId author, Dependency dependency) {
+      return findOffset(dependency.channel(), 0, entry -> entry.tag() == dependency.tag());
+    }
+
+    private long findOffset(ChannelId channel, long afterOffset, Predicate<StreamEntry> filter) {
+      return readEntries(channel, afterOffset, Integer.MAX_VALUE).stream().filter(filter).mapToLong(StreamEntry::offset).findFirst().orElse(ABSENT);
+    }
+  }
+}
