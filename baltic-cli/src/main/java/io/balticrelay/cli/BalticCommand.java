@@ -4,6 +4,7 @@ import io.balticrelay.cli.device.ControlCommands;
 import io.balticrelay.cli.device.DeploymentCommand;
 import io.balticrelay.cli.device.DeviceCommand;
 import io.balticrelay.cli.device.DoctorCommand;
+import io.balticrelay.cli.device.HistoryCommand;
 import io.balticrelay.cli.device.InviteCommand;
 import io.balticrelay.cli.device.NodeCommand;
 import io.balticrelay.cli.device.PostCommand;
@@ -38,12 +39,16 @@ final class BalticCommand {
         new NodeCommand(),
         new PostCommand(),
         new TailCommand(),
+        new HistoryCommand(),
         new StatusCommand(),
         new DoctorCommand(),
         new ControlCommands.Follow(),
         new ControlCommands.Unfollow(),
         new ControlCommands.Connect(),
         new ControlCommands.Disconnect(),
+        new ControlCommands.Metered(),
+        new ControlCommands.Release(),
+        new ControlCommands.ForgetBacklog(),
         new ControlCommands.Dashboard(),
         new InviteCommand(),
         new WorkloadCommand(),

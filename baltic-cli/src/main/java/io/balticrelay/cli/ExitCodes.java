@@ -46,7 +46,7 @@ public final class ExitCodes {
   }
 
   /** Adds the cause to the file system exceptions whose message is only a path. */
-  private static String describeFailure(Throwable failure) {
+  public static String describeFailure(Throwable failure) {
     if (failure instanceof NoSuchFileException e && e.getReason() == null) {
       return e.getFile() + ": no such file or directory";
     }

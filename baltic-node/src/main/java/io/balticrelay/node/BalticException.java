@@ -36,6 +36,8 @@ public final class BalticException extends RuntimeException {
     /** The node or the subscription is closed. */
     CLOSED,
     /** The channel already has another digest. */
-    DIGEST_ATTACHED
+    DIGEST_ATTACHED,
+    /** Retention has removed the messages after the cursor. */
+    PRUNED
   }
 }

@@ -2,7 +2,6 @@ package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.membership.Membership;
@@ -10,15 +9,16 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.sync.Digest;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One device's member of a deployment: it follows channels, posts to them, and keeps their history
@@ -87,15 +87,18 @@ public final class BalticNode implements AutoCloseable {
    * holds a different payload under the key.
    */
   public PostReceipt postMessage(String channel, byte[] payload, String idempotencyKey) {
-    return postMessage(channel, payload, toPostId(idempotencyKey));
+    return engine
+        .posts
+        .submitPosts(channel, List.of(PostRequest.fromKey(payload, idempotencyKey)))
+        .last();
   }
 
   /**
    * Like {@link #postMessage(String, byte[], String)}, with a number that becomes the message's
-   * post id.
+   * post id. The caller must never use a number for two payloads, even after the loss of the store.
    */
   public PostReceipt postMessage(String channel, byte[] payload, long postId) {
-    return engine.posts.submitPosts(channel, List.of(payload), List.of(postId)).last();
+    return engine.posts.submitPosts(channel, List.of(PostRequest.fromId(payload, postId))).last();
   }
 
   /**
@@ -103,9 +106,10 @@ public final class BalticNode implements AutoCloseable {
    * retry keeps the order; separate calls of {@link #postMessage} fail independently.
    */
   public BatchReceipt postAll(String channel, List<byte[]> payloads) {
-    List<Long> postIds = new ArrayList<>();
-    payloads.forEach(payload -> postIds.add(engine.random.nextLong()));
-    return engine.posts.submitPosts(channel, payloads, postIds);
+    List<PostRequest> requests = new ArrayList<>();
+    payloads.forEach(
+        payload -> requests.add(PostRequest.fromId(payload, engine.random.nextLong())));
+    return engine.posts.submitPosts(channel, requests);
   }
 
   /** Like {@link #postAll(String, List)}, with an idempotency key for each payload. */
@@ -114,20 +118,10 @@ public final class BalticNode implements AutoCloseable {
       throw new IllegalArgumentException(
           "expected " + payloads.size() + " idempotency keys, got " + idempotencyKeys.size());
     }
-    List<Long> postIds = new ArrayList<>();
-    idempotencyKeys.forEach(key -> postIds.add(toPostId(key)));
-    return engine.posts.submitPosts(channel, payloads, postIds);
-  }
-
-  private static long toPostId(String idempotencyKey) {
-    if (idempotencyKey.isEmpty() || idempotencyKey.length() > MAX_KEY_LENGTH) {
-      throw new IllegalArgumentException(
-          "an idempotency key must have 1 to "
-              + MAX_KEY_LENGTH
-              + " characters, got "
-              + idempotencyKey.length());
-    }
-    return Identifiers.hashToLong(idempotencyKey.getBytes(StandardCharsets.UTF_8));
+    List<PostRequest> requests = new ArrayList<>();
+    Iterator<String> keys = idempotencyKeys.iterator();
+    payloads.forEach(payload -> requests.add(PostRequest.fromKey(payload, keys.next())));
+    return engine.posts.submitPosts(channel, requests);
   }
 
   /** Returns the state of an own post, or fails with {@link Reason#UNKNOWN_MESSAGE}. */
@@ -176,6 +170,34 @@ public final class BalticNode implements AutoCloseable {
   }
 
   /**
+   * Reads the device stream after {@code cursor}: all followed channels, with each author's order
+   * kept across them. Its cursors are not those of the channels' streams. A read fails with {@link
+   * Reason#OFFSET_MISMATCH} if the cursor no longer stands for the same messages.
+   */
+  public Subscription subscribeAll(Cursor cursor) {
+    return engine.subscriptions.subscribeAll(cursor);
+  }
+
+  /**
+   * Delivers the messages that the device stream now holds back, without waiting for their authors'
+   * missing messages. If those arrive later, they follow.
+   */
+  public CompletableFuture<Void> releaseHeldMessages() {
+    return engine.subscriptions.releaseHeldMessages(null);
+  }
+
+  /** Like {@link #releaseHeldMessages()}, for the messages of {@code author}. */
+  public CompletableFuture<Void> releaseHeldMessages(MemberId author) {
+    return engine.subscriptions.releaseHeldMessages(Objects.requireNonNull(author, "author"));
+  }
+
+  /** Reads a page of a followed channel in conversation order, which all devices share. */
+  public CompletableFuture<History> readHistory(String channel, HistoryQuery query) {
+    return new HistoryReader(engine)
+        .readHistory(resolveName(channel), Objects.requireNonNull(query, "query"));
+  }
+
+  /**
    * Completes when a followed channel has at least {@code messageCount} durable messages.
    *
    * @throws BalticException if the channel is not followed
@@ -191,12 +213,15 @@ public final class BalticNode implements AutoCloseable {
 
   /** Like {@link #followChannel(String)}. It also changes the options of a followed channel. */
   public CompletableFuture<Void> followChannel(String channel, ChannelOptions options) {
-    String name = options.isExactName ? ChannelNames.checkExactName(channel) : resolveName(channel);
+    String name = engine.followedChannels.resolveName(channel, options);
     ChannelId id = ChannelId.fromName(name);
     return changeChannels(
         () -> checkCapacity(id),
-        () -> engine.followedChannels.addAll(List.of(name)),
-        () -> messaging.followChannel(id));
+        () -> engine.followedChannels.addChannel(name, options),
+        () -> {
+          engine.followedChannels.applyChannel(name, messaging);
+          engine.subscriptions.onChannelChanged(id);
+        });
   }
 
   private String resolveName(String channel) {
@@ -234,6 +259,7 @@ public final class BalticNode implements AutoCloseable {
         () -> {
           attachedDigests.remove(id);
           messaging.unfollowChannel(id);
+          engine.subscriptions.onChannelChanged(id);
         });
   }
 
@@ -247,7 +273,7 @@ public final class BalticNode implements AutoCloseable {
             .thenRunAsync(fileChange, engine.runtime.getDiskExecutor())
             .thenCompose(written -> engine.calls.runCall(protocolChange));
     lastChannelChange = change;
-    return change.copy();
+    return change.thenApply(Function.identity());
   }
 
   /**
@@ -298,9 +324,27 @@ public final class BalticNode implements AutoCloseable {
     return engine.calls.runCall(membership::disconnect);
   }
 
+  /** On a metered network, the node serves only what no other member can. Not persistent. */
+  public CompletableFuture<Void> setMetered(boolean isMetered) {
+    return engine.calls.runCall(() -> engine.setMetered(isMetered));
+  }
+
+  /**
+   * Erases the evidence that a followed channel is behind, for when every holder of the missing
+   * messages is lost. It deletes no message, and the node still fetches those that reappear.
+   */
+  public CompletableFuture<Void> forgetBacklog(String channel) {
+    ChannelId id = resolveId(channel);
+    return runIfFollowed(channel, () -> messaging.forgetBacklog(id));
+  }
+
   /** Returns the node's state, its links, and the progress of each followed channel. */
   public CompletableFuture<NodeStatus> getStatus() {
-    return engine.calls.supplyResult(() -> StatusReader.readStatus(engine));
+    return engine
+        .diskReads
+        .supplyResult(engine.store::getDiskUsage)
+        .thenCompose(
+            usage -> engine.calls.supplyResult(() -> StatusReader.readStatus(engine, usage)));
   }
 
   /** Returns an offer as text, to pass by hand to a member with which no broker is shared. */

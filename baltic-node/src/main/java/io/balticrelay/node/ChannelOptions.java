@@ -1,14 +1,20 @@
 package io.balticrelay.node;
 
+import io.balticrelay.protocol.channel.FetchPriority;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** How a device follows a channel. Immutable. An option that is not set keeps its earlier value. */
 public final class ChannelOptions {
   /** Sets no option. */
-  public static final ChannelOptions DEFAULT = new ChannelOptions(false);
+  public static final ChannelOptions DEFAULT = new ChannelOptions(false, null);
 
   final boolean isExactName;
+  final @Nullable FetchPriority priority;
 
-  private ChannelOptions(boolean isExactName) {
+  private ChannelOptions(boolean isExactName, @Nullable FetchPriority priority) {
     this.isExactName = isExactName;
+    this.priority = priority;
   }
 
   /**
@@ -16,6 +22,13 @@ public final class ChannelOptions {
    * now normalized or refused. While it is followed, every call accepts that name.
    */
   public ChannelOptions withExactName() {
-    return new ChannelOptions(true);
+    return new ChannelOptions(true, priority);
+  }
+
+  /**
+   * Sets the order in which backlogs are fetched, persistently. A paused channel stays readable.
+   */
+  public ChannelOptions withPriority(FetchPriority priority) {
+    return new ChannelOptions(isExactName, Objects.requireNonNull(priority, "priority"));
   }
 }

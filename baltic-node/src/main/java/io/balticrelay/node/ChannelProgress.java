@@ -1,21 +1,60 @@
 package io.balticrelay.node;
 
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.MemberId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A followed channel's catch-up progress and broadcast tree.
  *
  * @param messageCount the durable messages, which is the last offset that a subscription can read
+ * @param floorOffset the last offset that retention has removed, or 0
  * @param missingCount the messages that are known to exist and are not yet durable here
+ * @param heldCount the messages that the device stream holds back for their authors' earlier ones
  * @param unsavedCount the own posts that are not yet saved, and that a loss of this disk may lose
+ * @param savedCount the own posts that were saved since the node started
+ * @param confirmedAgeMillis the age of the last comparison with a peer, or null if there was none
  * @param eagerPeers the neighbors on the broadcast tree
  * @param lazyPeers the neighbors that exchange only announcements
  */
 public record ChannelProgress(
     long messageCount,
+    long floorOffset,
     long missingCount,
+    long heldCount,
     long unsavedCount,
-    boolean isCaughtUp,
+    long savedCount,
+    SyncState syncState,
+    @Nullable Long confirmedAgeMillis,
+    FetchPriority priority,
     List<MemberId> eagerPeers,
-    List<MemberId> lazyPeers) {}
+    List<MemberId> lazyPeers) {
+  /** The constructor of release 0.1.0. */
+  public ChannelProgress(
+      long messageCount,
+      long missingCount,
+      long unsavedCount,
+      boolean isCaughtUp,
+      List<MemberId> eagerPeers,
+      List<MemberId> lazyPeers) {
+    this(
+        messageCount,
+        0,
+        missingCount,
+        0,
+        unsavedCount,
+        0,
+        isCaughtUp ? SyncState.CURRENT : SyncState.UNKNOWN,
+        null,
+        FetchPriority.NORMAL,
+        eagerPeers,
+        lazyPeers);
+  }
+
+  /** Returns whether the state is {@link SyncState#CURRENT}. */
+  public boolean isCaughtUp() {
+    return syncState == SyncState.CURRENT;
+  }
+}

@@ -1,10 +1,11 @@
 package io.balticrelay.node;
 
-import java.util.HexFormat;
+import io.balticrelay.protocol.identity.Identifiers;
 
 /**
- * A reader's position in one device's stream of a channel. Unlike an offset or a message id, it
- * covers every message before it, so a restored store cannot make the reader skip or repeat one.
+ * A reader's position in one device's stream of a channel, or in its device stream. Unlike an
+ * offset or a message id, it covers every message before it, so a restored store cannot make the
+ * reader skip or repeat one.
  *
  * @param offset the offset of the last message that was read
  * @param prefixHash a hash of the set of messages up to {@code offset}
@@ -24,12 +25,12 @@ public record Cursor(long offset, int prefixHash) {
           "a cursor must be an offset, '-' and 8 hexadecimal digits");
     }
     String[] parts = text.split("-", 2);
-    return new Cursor(Long.parseLong(parts[0]), HexFormat.fromHexDigits(parts[1]));
+    return new Cursor(Long.parseLong(parts[0]), Integer.parseUnsignedInt(parts[1], 16));
   }
 
   /** Returns a text of digits, letters and a hyphen, for the application to persist. */
   @Override
   public String toString() {
-    return offset + "-" + HexFormat.of().toHexDigits(prefixHash);
+    return offset + "-" + Identifiers.formatHex(prefixHash).substring(8);
   }
 }

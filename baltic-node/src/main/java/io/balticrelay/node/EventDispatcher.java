@@ -13,14 +13,17 @@ import org.slf4j.LoggerFactory;
  * Passes the protocol's events to the application, whose exceptions must not reach the protocol.
  */
 final class EventDispatcher implements Membership.Listener, Messaging.Listener {
+  private final MemberId self;
   private final List<NodeListener> listeners;
   private final FollowedChannels followedChannels;
   private final Supplier<PostTracker> posts;
 
   EventDispatcher(
+      MemberId self,
       List<NodeListener> listeners,
       FollowedChannels followedChannels,
       Supplier<PostTracker> posts) {
+    this.self = self;
     this.listeners = List.copyOf(listeners);
     this.followedChannels = followedChannels;
     this.posts = posts;
@@ -44,6 +47,33 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
   @Override
   public void onPeerRejected(MemberId peer, String reason) {
     LoggerFactory.getLogger(BalticNode.class).warn("rejected member {}: {}", peer, reason);
+  }
+
+  @Override
+  public void onMemberRevoked(MemberId member) {
+    if (member.equals(self)) {
+      LoggerFactory.getLogger(BalticNode.class).error("this device ({}) is revoked", member);
+    } else {
+      LoggerFactory.getLogger(BalticNode.class).debug("member {} is revoked", member);
+    }
+    dispatchEvent(listener -> listener.onMemberRevoked(member));
+  }
+
+  @Override
+  public void onDuplicateIdentity(MemberId member, MemberId reporter) {
+    LoggerFactory.getLogger(BalticNode.class)
+        .warn(
+            "duplicate identity: member {} has seen two devices with the identity of {}",
+            reporter,
+            member.equals(self) ? "this device" : member);
+  }
+
+  @Override
+  public void onPreviewChanged(ChannelId channel) {
+    String name = followedChannels.findName(channel);
+    if (name != null) {
+      dispatchEvent(listener -> listener.onPreviewChanged(name));
+    }
   }
 
   @Override

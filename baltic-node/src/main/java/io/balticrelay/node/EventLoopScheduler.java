@@ -61,6 +61,10 @@ final class EventLoopScheduler implements Scheduler, Executor {
     }
   }
 
+  boolean isProtocolThread() {
+    return eventLoop.inEventLoop();
+  }
+
   /** Discards all present and future tasks. */
   void discardTasks() {
     isStopped = true;

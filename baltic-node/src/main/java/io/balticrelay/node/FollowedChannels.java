@@ -1,6 +1,8 @@
 package io.balticrelay.node;
 
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.messaging.Messaging;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -16,12 +18,17 @@ import org.jspecify.annotations.Nullable;
 final class FollowedChannels {
   private final NodeConfiguration configuration;
   private final Map<String, ChannelId> idsByName = new ConcurrentHashMap<>();
+  private final Map<ChannelId, String> namesById = new ConcurrentHashMap<>();
+
+  /** The priorities other than NORMAL, by name. Replaced on each change. */
+  private volatile Map<String, FetchPriority> priorities;
 
   FollowedChannels(NodeConfiguration configuration) throws IOException {
     this.configuration = configuration;
     List<String> names = configuration.readChannels();
     checkCount(new HashSet<>(names).size());
-    names.forEach(name -> idsByName.put(name, ChannelId.fromName(name)));
+    names.forEach(this::indexName);
+    priorities = configuration.readPriorities();
   }
 
   /** Returns a snapshot, ordered by name. */
@@ -39,14 +46,52 @@ final class FollowedChannels {
     return idsByName.containsKey(name) ? name : ChannelNames.normalizeName(name);
   }
 
+  String resolveName(String name, ChannelOptions options) {
+    return options.isExactName ? ChannelNames.checkExactName(name) : resolveName(name);
+  }
+
   /** Returns the name of {@code channel}, or null if it is not followed. */
   @Nullable String findName(ChannelId channel) {
-    for (Map.Entry<String, ChannelId> entry : idsByName.entrySet()) {
-      if (entry.getValue().equals(channel)) {
-        return entry.getKey();
-      }
+    return namesById.get(channel);
+  }
+
+  /** Returns a snapshot, ordered by id. */
+  Map<ChannelId, String> getNames() {
+    return new TreeMap<>(namesById);
+  }
+
+  FetchPriority getPriority(String name) {
+    return priorities.getOrDefault(name, FetchPriority.NORMAL);
+  }
+
+  synchronized void addChannel(String name, ChannelOptions options) {
+    addAll(List.of(name));
+    if (options.priority != null) {
+      setPriority(name, options.priority);
     }
-    return null;
+  }
+
+  private void setPriority(String name, FetchPriority priority) {
+    if (priority != getPriority(name)) {
+      Map<String, FetchPriority> newPriorities = new TreeMap<>(priorities);
+      newPriorities.put(name, priority);
+      newPriorities.remove(name, FetchPriority.NORMAL);
+      configuration.writePriorities(newPriorities);
+      priorities = newPriorities;
+    }
+  }
+
+  private void indexName(String name) {
+    ChannelId id = ChannelId.fromName(name);
+    namesById.put(id, name);
+    idsByName.put(name, id);
+  }
+
+  /** Tells the protocol to follow {@code name} with its options. Runs on the protocol thread. */
+  void applyChannel(String name, Messaging messaging) {
+    ChannelId id = ChannelId.fromName(name);
+    messaging.followChannel(id);
+    messaging.setPriority(id, getPriority(name));
   }
 
   synchronized void addAll(Collection<String> names) {
@@ -54,16 +99,25 @@ final class FollowedChannels {
     if (allNames.addAll(names)) {
       checkCount(allNames.size());
       configuration.writeChannels(allNames);
-      names.forEach(name -> idsByName.put(name, ChannelId.fromName(name)));
+      names.forEach(this::indexName);
     }
   }
 
   synchronized void removeChannel(String name) {
     Set<String> allNames = new TreeSet<>(idsByName.keySet());
     if (allNames.remove(name)) {
+      setPriority(name, FetchPriority.NORMAL);
       configuration.writeChannels(allNames);
       idsByName.remove(name);
+      namesById.remove(ChannelId.fromName(name));
     }
+  }
+
+  /** Like {@link #resolveName(String)}, but throws unless the channel is followed. */
+  String resolveFollowedName(String name) {
+    String resolvedName = resolveName(name);
+    checkFollowed(resolvedName);
+    return resolvedName;
   }
 
   /** Throws {@link BalticException} unless {@code name} is followed. */

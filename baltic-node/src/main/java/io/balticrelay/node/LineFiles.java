@@ -1,7 +1,9 @@
 package io.balticrelay.node;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +44,11 @@ public final class LineFiles {
       throw new IllegalArgumentException(file + " exceeds " + MAX_FILE_BYTES + " bytes");
     }
     try {
-      return Files.readString(file).replace("\uFEFF", "");
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(Files.readAllBytes(file)))
+          .toString()
+          .replace("\uFEFF", "");
     } catch (CharacterCodingException e) {
       throw new IllegalArgumentException(file + " is not UTF-8 text", e);
     }

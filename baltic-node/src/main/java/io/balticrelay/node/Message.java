@@ -1,20 +1,37 @@
 package io.balticrelay.node;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A delivered message.
+ * A verified message.
  *
- * @param cursor the position after this message, from which a subscription can resume
+ * @param cursor the position after this message in the stream that delivered it. A history page
+ *     gives the position in the channel's stream, or {@link Cursor#START} for a preview.
  * @param sequence the position in the author's feed, from 1
  * @param payload the bytes between the buffer's position and limit; the reader owns the buffer
+ * @param offset the position in this device's stream of the channel: from 1, and stable across
+ *     restarts; 0 for a preview
+ * @param timestampMillis the author's signed wall clock, or null in a message of release 0.1.0
+ * @param isAuthorRevoked whether the author was known to be revoked when the message was read
  */
-public record Message(Cursor cursor, MessageId id, long sequence, ByteBuffer payload) {
-  /**
-   * Returns the position in this device's stream of the channel: from 1, stable across restarts.
-   */
-  public long offset() {
-    return cursor.offset();
+public record Message(
+    Cursor cursor,
+    MessageId id,
+    long sequence,
+    ByteBuffer payload,
+    String channel,
+    long offset,
+    @Nullable Long timestampMillis,
+    boolean isAuthorRevoked) {
+  /** The constructor of release 0.1.0. The channel name is empty. */
+  public Message(Cursor cursor, MessageId id, long sequence, ByteBuffer payload) {
+    this(cursor, id, sequence, payload, "", cursor.offset(), null, false);
+  }
+
+  /** Returns whether the message is in no stream yet, because its predecessors have not arrived. */
+  public boolean isPreview() {
+    return offset == 0;
   }
 
   /** Returns a copy of the payload. */

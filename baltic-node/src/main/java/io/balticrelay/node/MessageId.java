@@ -2,7 +2,6 @@ package io.balticrelay.node;
 
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
-import java.util.HexFormat;
 
 /**
  * Identifies a message within its channel, on every device.
@@ -18,7 +17,7 @@ public record MessageId(MemberId author, long postId) {
    * @throws IllegalArgumentException unless {@code text} has 32 hexadecimal digits
    */
   public static MessageId parse(String text) {
-    if (text.length() != TEXT_LENGTH || !text.chars().allMatch(HexFormat::isHexDigit)) {
+    if (text.length() != TEXT_LENGTH || !text.matches("\\p{XDigit}*")) {
       throw new IllegalArgumentException("a message id must consist of 32 hexadecimal digits");
     }
     return new MessageId(

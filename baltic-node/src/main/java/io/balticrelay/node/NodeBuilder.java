@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,11 +23,12 @@ public final class NodeBuilder {
   final CompletableFuture<?> preloading = Preloader.startLoading();
   final Path dataDirectory;
   final Set<InetSocketAddress> contacts = new LinkedHashSet<>();
-  final Set<String> channels = new LinkedHashSet<>();
+  final Map<String, ChannelOptions> channels = new LinkedHashMap<>();
   final List<NodeListener> listeners = new ArrayList<>();
   InetSocketAddress listenAddress = new InetSocketAddress(0);
   Reachability reachability = Reachability.UNKNOWN;
   boolean isOffline;
+  boolean isMetered;
   LongSupplier monotonicClock = System::nanoTime;
   @Nullable NodeRuntime runtime;
   @Nullable ChannelHandler packetHandler;
@@ -61,8 +64,13 @@ public final class NodeBuilder {
    * exactly this name, {@link #start} applies {@link ChannelNames#normalizeName}.
    */
   public NodeBuilder addChannel(String name) {
-    ChannelNames.checkExactName(name);
-    channels.add(name);
+    channels.putIfAbsent(ChannelNames.checkExactName(name), ChannelOptions.DEFAULT);
+    return this;
+  }
+
+  /** Like {@link #addChannel(String)}. It also changes the options of a followed channel. */
+  public NodeBuilder addChannel(String name, ChannelOptions options) {
+    channels.put(ChannelNames.checkExactName(name), Objects.requireNonNull(options, "options"));
     return this;
   }
 
@@ -75,6 +83,12 @@ public final class NodeBuilder {
   /** With true, the node starts offline and stays so until {@link BalticNode#connect}. */
   public NodeBuilder setOffline(boolean isOffline) {
     this.isOffline = isOffline;
+    return this;
+  }
+
+  /** Sets the initial value of {@link BalticNode#setMetered}. */
+  public NodeBuilder setMetered(boolean isMetered) {
+    this.isMetered = isMetered;
     return this;
   }
 

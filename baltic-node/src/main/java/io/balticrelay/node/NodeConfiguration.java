@@ -1,27 +1,34 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.store.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * The files {@code channels} and {@code contacts} in {@code identity/}, which survive the loss of
- * the store. Each is UTF-8 text with one entry per line.
+ * The files {@code channels}, {@code priorities} and {@code contacts} in {@code identity/}, which
+ * survive the loss of the store. Each is UTF-8 text with one entry per line.
  */
 public final class NodeConfiguration {
   private final Path channelsFile;
+  private final Path prioritiesFile;
   private final Path contactsFile;
 
   public NodeConfiguration(Path dataDirectory) {
     Path identityDirectory = DeviceIdentity.getDirectory(dataDirectory);
     channelsFile = identityDirectory.resolve("channels");
+    prioritiesFile = identityDirectory.resolve("priorities");
     contactsFile = identityDirectory.resolve("contacts");
   }
 
@@ -33,6 +40,41 @@ public final class NodeConfiguration {
   /** Replaces the followed channels. A running node does not notice. */
   public void writeChannels(Collection<String> names) {
     writeEntries(channelsFile, names);
+  }
+
+  /** Returns the priorities by channel name. Each line is a priority, white space and a name. */
+  public Map<String, FetchPriority> readPriorities() throws IOException {
+    Map<String, FetchPriority> priorities = new TreeMap<>();
+    readEntries(prioritiesFile, NodeConfiguration::parsePriorityLine)
+        .forEach(entry -> priorities.put(entry.getKey(), entry.getValue()));
+    return priorities;
+  }
+
+  private static Map.Entry<String, FetchPriority> parsePriorityLine(String line) {
+    String[] fields = line.split("\\s+", 2);
+    FetchPriority priority = parsePriority(fields[0]);
+    return Map.entry(ChannelNames.checkExactName(fields.length == 2 ? fields[1] : ""), priority);
+  }
+
+  /**
+   * Parses {@code high}, {@code normal} or {@code paused}.
+   *
+   * @throws IllegalArgumentException for any other text
+   */
+  public static FetchPriority parsePriority(String text) {
+    try {
+      return FetchPriority.valueOf(text.toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "priority must be high, normal or paused, got '" + text + "'", e);
+    }
+  }
+
+  void writePriorities(Map<String, FetchPriority> priorities) {
+    List<String> lines = new ArrayList<>();
+    priorities.forEach(
+        (name, priority) -> lines.add(priority.name().toLowerCase(Locale.ROOT) + " " + name));
+    writeEntries(prioritiesFile, lines);
   }
 
   /** Returns the configured contacts. Their hosts are not resolved. */

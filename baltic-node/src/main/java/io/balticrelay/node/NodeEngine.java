@@ -17,6 +17,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +44,10 @@ final class NodeEngine {
   final Subscriptions subscriptions;
   final ProtocolNode protocol;
   final PostTracker posts;
+  final StoreMonitor storeMonitor;
+  final DiskReads diskReads;
+  final MessageFactory messageFactory;
+  final DeviceStream deviceStream;
   final Random random = new SecureRandom();
 
   private final EventLoop eventLoop;
@@ -52,6 +57,9 @@ final class NodeEngine {
   private final Deque<AutoCloseable> resources;
 
   private boolean isStopped;
+
+  /** Confined to the protocol thread. */
+  private boolean isMetered;
 
   static NodeEngine startNode(NodeBuilder settings) throws IOException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -80,22 +88,32 @@ final class NodeEngine {
     scheduler = new EventLoopScheduler(eventLoop, settings.monotonicClock);
     calls = new ProtocolCalls(scheduler, runtime.getCallbackExecutor());
 
+    storeMonitor = new StoreMonitor(scheduler);
+    diskReads = new DiskReads(runtime.getDiskExecutor(), storeMonitor);
+    Path storeDirectory = settings.dataDirectory.resolve("store");
     // The store's lock guards the whole data directory, so nothing is written before it is held.
     store =
         DiskStore.open(
-            settings.dataDirectory.resolve("store"),
+            storeDirectory,
             identity.getMemberId(),
             scheduler,
-            runtime.getDiskExecutor());
+            runtime.getDiskExecutor(),
+            (doneBytes, totalBytes) -> {
+              storeMonitor.recordMigrationProgress(doneBytes, totalBytes);
+              settings.listeners.forEach(
+                  listener -> listener.onMigrationProgress(doneBytes, totalBytes));
+            });
+    store.setFailureListener(storeMonitor::recordFailure);
     resources.push(() -> runOnEventLoop(this::closeStore));
 
     NodeConfiguration configuration = new NodeConfiguration(settings.dataDirectory);
     followedChannels = new FollowedChannels(configuration);
-    subscriptions = new Subscriptions(store, runtime.getDiskExecutor(), followedChannels);
+
     List<InetSocketAddress> configuredContacts = new ArrayList<>(settings.contacts);
     configuredContacts.addAll(configuration.readContacts());
     Set<String> channelNames = new HashSet<>(followedChannels.getAll().keySet());
-    settings.channels.forEach(name -> channelNames.add(followedChannels.resolveName(name)));
+    settings.channels.forEach(
+        (name, options) -> channelNames.add(followedChannels.resolveName(name, options)));
     runtime.getDiskExecutor().execute(() -> preloadLogs(channelNames));
     MembershipConfig membershipConfig =
         new MembershipConfig(
@@ -107,13 +125,17 @@ final class NodeEngine {
     resources.push(() -> socket.close().awaitUninterruptibly());
     transport = settings.transportDecorator.apply(socket);
     followedChannels.addAll(channelNames);
+    settings.channels.forEach(
+        (name, options) ->
+            followedChannels.addChannel(followedChannels.resolveName(name), options));
 
     Authenticator authenticator =
         new DeviceAuthenticator(identity, scheduler, runtime.getCryptoExecutor());
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
     EventDispatcher events =
-        new EventDispatcher(settings.listeners, followedChannels, this::getPosts);
+        new EventDispatcher(
+            identity.getMemberId(), settings.listeners, followedChannels, this::getPosts);
     protocol =
         eventLoop
             .submit(() -> new ProtocolNode(membershipConfig, ports, events, events))
@@ -121,13 +143,42 @@ final class NodeEngine {
             .getNow();
     posts =
         new PostTracker(
-            identity.getMemberId(), protocol.getMessaging(), store, calls, followedChannels);
+            identity.getMemberId(), protocol, scheduler, store, calls, followedChannels);
+    messageFactory = new MessageFactory(protocol.getMembership()::isRevoked);
+    deviceStream =
+        new DeviceStream(
+            storeDirectory.resolve("device-stream"),
+            new StoreStreams(store, followedChannels),
+            followedChannels,
+            messageFactory,
+            random);
+    subscriptions =
+        new Subscriptions(store, diskReads, followedChannels, deviceStream, messageFactory);
     List<InetSocketAddress> namedContacts =
         configuredContacts.stream().filter(InetSocketAddress::isUnresolved).toList();
     new ContactResolver(
             namedContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor())
         .startLookups();
-    runOnEventLoop(() -> startProtocol(settings.isOffline));
+    runOnEventLoop(() -> startProtocol(settings));
+    runtime.getCryptoExecutor().execute(this::checkIdentity);
+  }
+
+  /** Runs in the background, because loading the cryptography provider would delay the start. */
+  private void checkIdentity() {
+    try {
+      identity.checkConsistency();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(BalticNode.class).error("no link can form: {}", e.getMessage());
+    }
+  }
+
+  void setMetered(boolean isMetered) {
+    this.isMetered = isMetered;
+    protocol.getMessaging().setMetered(isMetered);
+  }
+
+  boolean isMetered() {
+    return isMetered;
   }
 
   /** Opens the logs while the socket is bound. The protocol thread waits for any that is late. */
@@ -160,10 +211,14 @@ final class NodeEngine {
     return binding.getNow();
   }
 
-  private void startProtocol(boolean isOffline) {
-    store.setDeliveryListener(subscriptions::onDelivery);
-    followedChannels.getAll().values().forEach(protocol.getMessaging()::followChannel);
-    if (!isOffline) {
+  private void startProtocol(NodeBuilder settings) {
+    store.setDeliveryListener(subscriptions::onChannelChanged);
+    followedChannels
+        .getAll()
+        .keySet()
+        .forEach(name -> followedChannels.applyChannel(name, protocol.getMessaging()));
+    setMetered(settings.isMetered);
+    if (!settings.isOffline) {
       protocol.getMembership().connect();
     }
   }

@@ -16,4 +16,13 @@ public interface NodeListener {
 
   /** Reports that a followed channel has caught up with its neighbors, or has fallen behind. */
   default void onCaughtUpChanged(String channel, boolean isCaughtUp) {}
+
+  /** Reports that {@link BalticNode#readHistory} has new messages to preview. */
+  default void onPreviewChanged(String channel) {}
+
+  /** Reports a new revocation. {@code member} may be this device. */
+  default void onMemberRevoked(MemberId member) {}
+
+  /** Reports the migration of an earlier release's store, during {@link NodeBuilder#start}. */
+  default void onMigrationProgress(long doneBytes, long totalBytes) {}
 }

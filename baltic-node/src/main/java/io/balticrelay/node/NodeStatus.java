@@ -7,6 +7,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot of a node.
@@ -16,6 +17,8 @@ import java.util.Map;
  * @param links the active view
  * @param channels the progress of each followed channel, by name
  * @param counters monotonic since the node started, by snake_case name
+ * @param isRevoked whether the node knows that the authority has revoked this device
+ * @param duplicateIdentityReporter a peer that has recently seen this identity in two processes
  */
 public record NodeStatus(
     MemberId id,
@@ -27,4 +30,37 @@ public record NodeStatus(
     List<Membership.LinkStatus> links,
     int pendingHandshakeCount,
     Map<String, ChannelProgress> channels,
-    Map<String, Long> counters) {}
+    Map<String, Long> counters,
+    StorageStatus storage,
+    boolean isMetered,
+    boolean isRevoked,
+    @Nullable MemberId duplicateIdentityReporter) {
+  /** The constructor of release 0.1.0. */
+  public NodeStatus(
+      MemberId id,
+      DeviceClass deviceClass,
+      Membership.State state,
+      NatType natType,
+      List<InetSocketAddress> addresses,
+      List<InetSocketAddress> contacts,
+      List<Membership.LinkStatus> links,
+      int pendingHandshakeCount,
+      Map<String, ChannelProgress> channels,
+      Map<String, Long> counters) {
+    this(
+        id,
+        deviceClass,
+        state,
+        natType,
+        addresses,
+        contacts,
+        links,
+        pendingHandshakeCount,
+        channels,
+        counters,
+        new StorageStatus(0, 0, 0, 0, null),
+        false,
+        false,
+        null);
+  }
+}

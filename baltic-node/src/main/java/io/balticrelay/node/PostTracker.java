@@ -1,21 +1,25 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.protocol.ProtocolNode;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.DiskStore;
-import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes posts to the protocol, and completes their futures. */
@@ -25,7 +29,12 @@ final class PostTracker {
 
   private static final int POST_OVERHEAD_BYTES = 512;
 
+  /** A full outbox counts as a full disk once no post has been saved for this long. */
+  private static final int SAVE_STALL_MILLIS = 10_000;
+
   private final MemberId self;
+  private final Membership membership;
+  private final EventLoopScheduler scheduler;
   private final Messaging messaging;
   private final DiskStore store;
   private final ProtocolCalls calls;
@@ -36,64 +45,61 @@ final class PostTracker {
   private final Map<ChannelId, Map<Long, List<ProtocolCalls.Promise<List<MemberId>>>>> waiters =
       new HashMap<>();
 
+  // Confined to the protocol thread.
+  private final Map<ChannelId, Long> savedCounts = new HashMap<>();
+  private long lastProgressMillis;
+
   PostTracker(
       MemberId self,
-      Messaging messaging,
+      ProtocolNode protocol,
+      EventLoopScheduler scheduler,
       DiskStore store,
       ProtocolCalls calls,
       FollowedChannels followedChannels) {
     this.self = self;
-    this.messaging = messaging;
+    this.messaging = protocol.getMessaging();
+    this.membership = protocol.getMembership();
+    this.scheduler = scheduler;
     this.store = store;
     this.calls = calls;
     this.followedChannels = followedChannels;
   }
 
-  /** Stores copies of {@code payloads} in order, and stops at the first that is refused. */
-  BatchReceipt submitPosts(String name, List<byte[]> payloads, List<Long> postIds) {
-    String channelName = followedChannels.resolveName(name);
-    ChannelId channel = ChannelId.fromName(channelName);
-    int byteCount = countBatchBytes(payloads);
-    List<MessageId> ids = new ArrayList<>();
-    postIds.forEach(postId -> ids.add(new MessageId(self, postId)));
-    MessageId lastId = ids.get(ids.size() - 1);
-    if (!unstoredBytes.tryAcquire(byteCount)) {
-      BalticException refusal =
-          new BalticException(
-              Reason.OVERLOADED, MAX_UNSTORED_BYTES + " bytes of posts are waiting for the disk");
-      return new BatchReceipt(
-          ids,
-          new PostReceipt(
-              lastId,
-              CompletableFuture.failedFuture(refusal),
-              CompletableFuture.failedFuture(refusal)));
-    }
-    List<Post> posts = new ArrayList<>();
-    for (byte[] payload : payloads) {
-      posts.add(new Post(postIds.get(posts.size()), ByteBuffer.wrap(payload.clone())));
-    }
+  /** Stores {@code requests} in order, and stops at the first that is refused. */
+  BatchReceipt submitPosts(String name, List<PostRequest> requests) {
+    Submission submission = new Submission(followedChannels.resolveName(name), requests);
+    int byteCount = countBatchBytes(requests);
     CompletableFuture<Void> stored =
-        calls
-            .<Void>submitCall(promise -> storePosts(channelName, channel, posts, promise))
-            .whenComplete((result, failure) -> unstoredBytes.release(byteCount));
+        unstoredBytes.tryAcquire(byteCount)
+            ? calls
+                .<Void>submitCall(submission::storePosts)
+                .whenComplete((result, failure) -> unstoredBytes.release(byteCount))
+            : ProtocolCalls.createFailedFuture(
+                new BalticException(
+                    Reason.OVERLOADED,
+                    MAX_UNSTORED_BYTES + " bytes of posts are waiting for the disk"));
+    stored = stored.whenComplete((result, failure) -> submission.lookupEnd.complete(null));
+    Supplier<MessageId> lastId = () -> submission.get(requests.size() - 1);
     // The application gets a copy, so that its timeout or cancellation affects nothing else.
     return new BatchReceipt(
-        ids, new PostReceipt(lastId, stored.copy(), awaitSavedAfter(stored, channel, lastId)));
+        submission,
+        new PostReceipt(
+            stored.thenApply(Function.identity()),
+            awaitSavedAfter(stored, submission.channel, lastId),
+            lastId));
   }
 
-  private static int countBatchBytes(List<byte[]> payloads) {
+  private static int countBatchBytes(List<PostRequest> requests) {
     long byteCount = 0;
-    for (byte[] payload : payloads) {
-      if (payload.length > Post.MAX_PAYLOAD_BYTES) {
+    for (PostRequest request : requests) {
+      int payloadBytes = request.post().payload().remaining();
+      if (payloadBytes > Post.MAX_PAYLOAD_BYTES) {
         throw new IllegalArgumentException(
-            "payload must have at most "
-                + Post.MAX_PAYLOAD_BYTES
-                + " bytes, got "
-                + payload.length);
+            "payload must have at most " + Post.MAX_PAYLOAD_BYTES + " bytes, got " + payloadBytes);
       }
-      byteCount += payload.length + POST_OVERHEAD_BYTES;
+      byteCount += payloadBytes + POST_OVERHEAD_BYTES;
     }
-    if (payloads.isEmpty() || byteCount > MAX_UNSTORED_BYTES) {
+    if (requests.isEmpty() || byteCount > MAX_UNSTORED_BYTES) {
       throw new IllegalArgumentException(
           "a batch must have at least 1 payload and at most "
               + MAX_UNSTORED_BYTES
@@ -108,7 +114,7 @@ final class PostTracker {
   /** Unlike {@code thenCompose}, passes a cancellation on, which releases the waiter. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callbacks complete saved.
   private CompletableFuture<List<MemberId>> awaitSavedAfter(
-      CompletableFuture<Void> stored, ChannelId channel, MessageId id) {
+      CompletableFuture<Void> stored, ChannelId channel, Supplier<MessageId> id) {
     CompletableFuture<List<MemberId>> saved = new CompletableFuture<>();
     stored
         .thenCompose(
@@ -116,7 +122,7 @@ final class PostTracker {
               if (saved.isDone()) {
                 return saved;
               }
-              CompletableFuture<List<MemberId>> waiter = awaitSaved(channel, id);
+              CompletableFuture<List<MemberId>> waiter = awaitSaved(channel, id.get());
               saved.whenComplete((holders, failure) -> waiter.cancel(false));
               return waiter;
             })
@@ -131,44 +137,49 @@ final class PostTracker {
     return saved;
   }
 
-  private void storePosts(
-      String channelName,
-      ChannelId channel,
-      List<Post> posts,
-      ProtocolCalls.Promise<Void> promise) {
-    followedChannels.checkFollowed(channelName);
-    // The followed set changes on another thread, possibly just before the protocol is told.
-    messaging.followChannel(channel);
-    for (int index = 0; index < posts.size(); index++) {
-      Post post = posts.get(index);
-      boolean isLast = index == posts.size() - 1;
-      checkKeyConflict(channel, post);
-      messaging.postMessage(
-          channel,
-          post,
-          failure -> {
-            if (failure != null) {
-              promise.setFailure(failure);
-            } else if (isLast) {
-              promise.setResult(null);
-            }
-          });
-      // The outbox has refused the post, and its callback follows. A later post would overtake it.
-      if (messaging.getHolders(channel, post.id()) == null) {
-        return;
-      }
-    }
+  /** A full outbox is an overload while it drains, and a full disk once saving has stalled. */
+  private RuntimeException classifyFailure(StoreException failure) {
+    boolean isSaving =
+        membership.getState() == Membership.State.CONNECTED
+            && scheduler.getTimeMillis() - lastProgressMillis < SAVE_STALL_MILLIS;
+    return failure.isOutboxFull() && isSaving
+        ? new BalticException(Reason.OVERLOADED, String.valueOf(failure.getMessage()))
+        : failure;
   }
 
-  private void checkKeyConflict(ChannelId channel, Post post) {
-    Post earlier = findPost(channel, post.id());
-    if (earlier != null && !earlier.payload().equals(post.payload())) {
-      throw new BalticException(
-          Reason.KEY_CONFLICT,
-          "message "
-              + new MessageId(self, post.id())
-              + " has the same idempotency key and a different payload");
+  /**
+   * Returns the id under which to post {@code request}: that of an earlier post with its key, if
+   * there is one.
+   *
+   * @throws BalticException if that post has another payload
+   */
+  private long resolvePostId(ChannelId channel, PostRequest request) {
+    long postId = request.post().id();
+    List<Long> candidateIds =
+        request.keyHash() == null
+            ? List.of(postId)
+            : store.findOwnPostIds(
+                channel, postId & ~PostRequest.PAYLOAD_MASK, postId | PostRequest.PAYLOAD_MASK);
+    // After a restore, a key may have two payloads. A retry of either is no conflict.
+    if (request.keyHash() != null && candidateIds.contains(postId)) {
+      return postId;
     }
+    for (Long candidateId : candidateIds) {
+      Post earlier = findPost(channel, candidateId);
+      if (earlier != null
+          && request.hasSameKey(earlier)
+          && !earlier.payload().equals(request.post().payload())) {
+        throw new BalticException(
+            Reason.KEY_CONFLICT,
+            "message "
+                + new MessageId(self, candidateId)
+                + " has the same idempotency key and a different payload");
+      }
+      if (candidateId.equals(request.keyHash())) {
+        return candidateId;
+      }
+    }
+    return postId;
   }
 
   /** Returns an own post, or null if the store does not have it. */
@@ -178,8 +189,7 @@ final class PostTracker {
     if (position == null) {
       return store.findPendingPost(channel, postId);
     }
-    MessageRange range = log.readRange(position, position.sequence(), position.sequence(), 0);
-    return range == null ? null : range.posts().get(0);
+    return log.readPost(position);
   }
 
   /** Syncs first, because the post may be in the outbox and not yet be durable. */
@@ -220,7 +230,14 @@ final class PostTracker {
   }
 
   /** Runs on the protocol thread. */
+  long getSavedCount(ChannelId channel) {
+    return savedCounts.getOrDefault(channel, 0L);
+  }
+
+  /** Runs on the protocol thread. */
   void onSaved(ChannelId channel, long postId, List<MemberId> holders) {
+    savedCounts.merge(channel, 1L, Long::sum);
+    lastProgressMillis = scheduler.getTimeMillis();
     Map<Long, List<ProtocolCalls.Promise<List<MemberId>>>> channelWaiters = waiters.get(channel);
     List<ProtocolCalls.Promise<List<MemberId>>> promises =
         channelWaiters == null ? null : channelWaiters.remove(postId);
@@ -237,5 +254,77 @@ final class PostTracker {
           Reason.UNKNOWN_MESSAGE, "this device has no record of posting message " + id);
     }
     return List.copyOf(holders);
+  }
+
+  /** Posts that were submitted together, as the list of their ids. */
+  private final class Submission extends AbstractList<MessageId> {
+    final String channelName;
+    final ChannelId channel;
+    final List<PostRequest> requests;
+
+    /** Written on the protocol thread, before {@link #lookupEnd} completes. */
+    final long[] postIds;
+
+    final CompletableFuture<Void> lookupEnd = new CompletableFuture<>();
+
+    Submission(String channelName, List<PostRequest> requests) {
+      this.channelName = channelName;
+      this.channel = ChannelId.fromName(channelName);
+      this.requests = requests;
+      this.postIds = requests.stream().mapToLong(request -> request.post().id()).toArray();
+    }
+
+    @Override
+    public int size() {
+      return postIds.length;
+    }
+
+    @Override
+    public MessageId get(int index) {
+      Long keyHash = requests.get(index).keyHash();
+      if (keyHash != null && !lookupEnd.isDone() && scheduler.isProtocolThread()) {
+        // A listener cannot wait for its own thread.
+        boolean hasLegacyId = messaging.getHolders(channel, keyHash) != null;
+        return new MessageId(self, hasLegacyId ? keyHash : postIds[index]);
+      }
+      if (keyHash != null) {
+        lookupEnd.join();
+      }
+      return new MessageId(self, postIds[index]);
+    }
+
+    void storePosts(ProtocolCalls.Promise<Void> promise) {
+      try {
+        followedChannels.checkFollowed(channelName);
+        // The followed set changes on another thread, possibly just before the protocol is told.
+        messaging.followChannel(channel);
+        if (store.getOutbox().getPendingChannels().isEmpty()) {
+          lastProgressMillis = scheduler.getTimeMillis();
+        }
+        boolean isAccepted = true;
+        // After a refusal, a later post would overtake the refused one.
+        for (int index = 0; index < size() && isAccepted; index++) {
+          isAccepted = storePost(index, promise);
+        }
+      } finally {
+        lookupEnd.complete(null);
+      }
+    }
+
+    /** Returns false if the outbox has refused the post. Its callback then follows. */
+    private boolean storePost(int index, ProtocolCalls.Promise<Void> promise) {
+      postIds[index] = resolvePostId(channel, requests.get(index));
+      messaging.postMessage(
+          channel,
+          new Post(postIds[index], requests.get(index).post().payload()),
+          failure -> {
+            if (failure != null) {
+              promise.setFailure(classifyFailure(failure));
+            } else if (index == size() - 1) {
+              promise.setResult(null);
+            }
+          });
+      return messaging.getHolders(channel, postIds[index]) != null;
+    }
   }
 }

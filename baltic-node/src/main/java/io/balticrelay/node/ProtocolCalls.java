@@ -28,6 +28,13 @@ final class ProtocolCalls {
     return new BalticException(BalticException.Reason.CLOSED, "the node is closed");
   }
 
+  /** Android 10 lacks {@code CompletableFuture.failedFuture}. */
+  static <T> CompletableFuture<T> createFailedFuture(Throwable failure) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    future.completeExceptionally(failure);
+    return future;
+  }
+
   /** Returns the result of {@code call}, which runs on the protocol thread. */
   <T> CompletableFuture<T> supplyResult(Supplier<T> call) {
     return submitCall(promise -> promise.setResult(call.get()));
@@ -47,7 +54,7 @@ final class ProtocolCalls {
     pendingPromises.add(promise);
     if (isClosed) {
       pendingPromises.remove(promise);
-      return CompletableFuture.failedFuture(createClosedException());
+      return createFailedFuture(createClosedException());
     }
     protocolExecutor.execute(
         () -> {

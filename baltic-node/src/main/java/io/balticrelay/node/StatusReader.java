@@ -3,6 +3,8 @@ package io.balticrelay.node;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.DiskUsage;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,13 +14,14 @@ import java.util.Map;
 final class StatusReader {
   private StatusReader() {}
 
-  static NodeStatus readStatus(NodeEngine engine) {
+  static NodeStatus readStatus(NodeEngine engine, DiskUsage usage) {
+    engine.subscriptions.refreshHeldCounts();
     Membership membership = engine.protocol.getMembership();
     Map<String, ChannelProgress> channels = new LinkedHashMap<>();
     engine
         .followedChannels
         .getAll()
-        .forEach((name, channel) -> channels.put(name, readProgress(engine, channel)));
+        .forEach((name, channel) -> channels.put(name, readProgress(engine, name, channel)));
     Map<String, Long> counters = new LinkedHashMap<>(membership.getCounters());
     counters.putAll(engine.protocol.getMessaging().getCounters());
     return new NodeStatus(
@@ -31,16 +34,26 @@ final class StatusReader {
         List.copyOf(membership.getLinks()),
         membership.getPendingHandshakeCount(),
         Collections.unmodifiableMap(channels),
-        Collections.unmodifiableMap(counters));
+        Collections.unmodifiableMap(counters),
+        engine.storeMonitor.createStatus(usage),
+        engine.isMetered(),
+        membership.isRevoked(engine.identity.getMemberId()),
+        membership.getDuplicateIdentityReporter());
   }
 
-  private static ChannelProgress readProgress(NodeEngine engine, ChannelId channel) {
+  private static ChannelProgress readProgress(NodeEngine engine, String name, ChannelId channel) {
     Messaging.ChannelStatus status = engine.protocol.getMessaging().getChannelStatus(channel);
+    ChannelReader reader = engine.store.getReader(channel);
     return new ChannelProgress(
-        engine.store.getReader(channel).getMessageCount(),
+        reader.getMessageCount(),
+        reader.getFloorOffset(),
         status.missingCount(),
+        engine.deviceStream.getHeldCount(channel),
         engine.store.countPendingPosts(channel),
-        status.isCaughtUp(),
+        engine.posts.getSavedCount(channel),
+        status.syncState(),
+        status.confirmedAgeMillis() < 0 ? null : status.confirmedAgeMillis(),
+        engine.followedChannels.getPriority(name),
         List.copyOf(status.eagerPeers()),
         List.copyOf(status.lazyPeers()));
   }

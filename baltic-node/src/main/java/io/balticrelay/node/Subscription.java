@@ -1,35 +1,35 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
-import io.balticrelay.store.ChannelReader;
-import io.balticrelay.store.StoredMessage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one channel's messages from the disk, in offset order: first the stored ones, then new ones
- * as they become durable. Nothing is buffered for it, so a slow reader costs the node nothing and
- * misses nothing.
+ * Reads a channel's stream or the device stream from the disk, in order: first the stored ones,
+ * then new ones as they become durable. Nothing is buffered for it, so a slow reader costs the node
+ * nothing and misses nothing.
  *
  * <p>A subscription has one read at a time. A read that is cancelled or times out consumes no
  * message. A callback of a read may block, but must not wait for the same subscription's next read.
  */
 public final class Subscription implements AutoCloseable {
-  private static final int MAX_BATCH_MESSAGE_COUNT = 1024;
-  private static final int MAX_BATCH_PAYLOAD_BYTES = 512 * 1024;
+  /** The default limit on the payload bytes of one batch. */
+  public static final int MAX_BATCH_BYTES = 512 * 1024;
 
-  private final Supplier<ChannelReader> readerSupplier;
+  /** Limits the message count of a batch with small payloads. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
+  private final MessageSource source;
   private final Executor diskExecutor;
   private final Consumer<Subscription> onClosed;
 
   // Confined to the one task that runs serveRequests.
-  private long offset;
-  private Consumer<ChannelReader> startCheck;
+  private Cursor cursor;
+
+  private volatile int maxBatchBytes = MAX_BATCH_BYTES;
 
   // Guarded by this.
   private CompletableFuture<List<Message>> request = CompletableFuture.completedFuture(List.of());
@@ -39,14 +39,9 @@ public final class Subscription implements AutoCloseable {
   private @Nullable BalticException closeReason;
 
   Subscription(
-      Supplier<ChannelReader> readerSupplier,
-      long afterOffset,
-      Consumer<ChannelReader> startCheck,
-      Executor diskExecutor,
-      Consumer<Subscription> onClosed) {
-    this.readerSupplier = readerSupplier;
-    this.offset = afterOffset;
-    this.startCheck = startCheck;
+      MessageSource source, Cursor cursor, Executor diskExecutor, Consumer<Subscription> onClosed) {
+    this.source = source;
+    this.cursor = cursor;
     this.diskExecutor = diskExecutor;
     this.onClosed = onClosed;
   }
@@ -69,6 +64,15 @@ public final class Subscription implements AutoCloseable {
     return requestBatch(true);
   }
 
+  /** Limits the payload bytes of later batches. A batch's first message may exceed the limit. */
+  public void setMaxBatchBytes(int maxBatchBytes) {
+    if (maxBatchBytes < 0 || maxBatchBytes > MAX_BATCH_BYTES) {
+      throw new IllegalArgumentException(
+          "maxBatchBytes must be from 0 to " + MAX_BATCH_BYTES + ", got " + maxBatchBytes);
+    }
+    this.maxBatchBytes = maxBatchBytes;
+  }
+
   /** Ends the subscription, and fails its incomplete read. */
   @Override
   public void close() {
@@ -88,7 +92,7 @@ public final class Subscription implements AutoCloseable {
     lastRequest.completeExceptionally(reason);
   }
 
-  /** Reports that the channel has more durable messages. Never blocks on the reader. */
+  /** Reports that the stream may have more messages. Never blocks on the reader. */
   synchronized void onDelivery() {
     shouldRead = true;
     startTask();
@@ -103,7 +107,7 @@ public final class Subscription implements AutoCloseable {
 
   private synchronized CompletableFuture<List<Message>> requestBatch(boolean acceptsEmptyBatch) {
     if (closeReason != null) {
-      return CompletableFuture.failedFuture(closeReason);
+      return ProtocolCalls.createFailedFuture(closeReason);
     }
     if (request.isDone()) {
       request = new CompletableFuture<>();
@@ -137,43 +141,28 @@ public final class Subscription implements AutoCloseable {
   private boolean serveRequest(
       CompletableFuture<List<Message>> currentRequest, boolean mayBeEmpty) {
     try {
-      ChannelReader reader = readerSupplier.get();
-      boolean hasMore = offset < reader.getMessageCount();
-      List<Message> batch = readBatch(reader);
-      if (batch.isEmpty()) {
-        if (mayBeEmpty && hasMore) {
-          throw new BalticException(
-              Reason.DAMAGED,
-              "the message at offset "
-                  + (offset + 1)
-                  + " is damaged on the disk, and no peer has supplied it again yet");
+      int byteLimit = maxBatchBytes;
+      MessageSource.Batch batch =
+          source.readBatch(cursor, Math.max(1, byteLimit / MESSAGE_OVERHEAD_BYTES), byteLimit);
+      boolean hasMore = batch.remainder() == MessageSource.Remainder.AVAILABLE;
+      if (!batch.messages().isEmpty()) {
+        if (!currentRequest.complete(batch.messages())) {
+          return true;
         }
-        if (mayBeEmpty) {
-          currentRequest.complete(batch);
-        }
-        return false;
+      } else if (mayBeEmpty && batch.remainder() == MessageSource.Remainder.DAMAGED) {
+        throw new BalticException(
+            Reason.DAMAGED,
+            "the message at offset "
+                + (batch.end().offset() + 1)
+                + " is damaged on the disk, and no peer has supplied it again yet");
+      } else if (mayBeEmpty && !hasMore) {
+        currentRequest.complete(batch.messages());
       }
-      long lastOffset = batch.get(batch.size() - 1).offset();
-      if (currentRequest.complete(batch)) {
-        offset = lastOffset;
-      }
-      return offset < reader.getMessageCount();
+      cursor = batch.end();
+      return hasMore;
     } catch (RuntimeException e) {
       currentRequest.completeExceptionally(e);
       return true;
     }
-  }
-
-  private List<Message> readBatch(ChannelReader reader) {
-    startCheck.accept(reader);
-    startCheck = checkedReader -> {};
-    List<Message> batch = new ArrayList<>();
-    for (StoredMessage message :
-        reader.read(offset, MAX_BATCH_MESSAGE_COUNT, MAX_BATCH_PAYLOAD_BYTES)) {
-      MessageId id = new MessageId(message.author(), message.postId());
-      Cursor cursor = new Cursor(message.offset(), reader.getPrefixHash(message.offset()));
-      batch.add(new Message(cursor, id, message.sequence(), message.payload()));
-    }
-    return batch;
   }
 }

@@ -1,28 +1,47 @@
 package io.balticrelay.node;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A node's open subscriptions. Thread-safe. */
 final class Subscriptions {
   private final DiskStore store;
-  private final Executor diskExecutor;
+  private final DiskReads diskReads;
   private final FollowedChannels followedChannels;
+  private final DeviceStream deviceStream;
+  private final MessageFactory messageFactory;
   private final Map<ChannelId, Set<Subscription>> byChannel = new ConcurrentHashMap<>();
+  private final Set<Subscription> deviceSubscriptions = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isMergeScheduled = new AtomicBoolean();
   private volatile boolean isClosed;
 
-  Subscriptions(DiskStore store, Executor diskExecutor, FollowedChannels followedChannels) {
+  Subscriptions(
+      DiskStore store,
+      DiskReads diskReads,
+      FollowedChannels followedChannels,
+      DeviceStream deviceStream,
+      MessageFactory messageFactory) {
     this.store = store;
-    this.diskExecutor = diskExecutor;
+    this.diskReads = diskReads;
     this.followedChannels = followedChannels;
+    this.deviceStream = deviceStream;
+    this.messageFactory = messageFactory;
+  }
+
+  Subscription subscribeAll(Cursor cursor) {
+    checkOffset(cursor.offset());
+    return openSubscription(deviceSubscriptions, deviceStream.createSource(cursor), cursor);
   }
 
   /**
@@ -30,63 +49,66 @@ final class Subscriptions {
    * isExpectedPrefix} accepts it. That test may read the disk, and runs before the first read.
    */
   Subscription resumeSubscription(
-      String name, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
-    ChannelId channel = checkArguments(name, afterOffset);
+      String channelName, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
+    checkOffset(afterOffset);
+    String name = followedChannels.resolveFollowedName(channelName);
+    ChannelId channel = ChannelId.fromName(name);
     // Compared now, because catch-up may pass afterOffset before the first read.
     long lastOffset =
         isClosed || afterOffset == 0 ? afterOffset : store.getReader(channel).getMessageCount();
-    return openSubscription(
-        channel,
-        afterOffset,
+    Consumer<ChannelReader> startCheck =
         reader -> {
           if (afterOffset > lastOffset) {
-            throw createMismatchException(
+            throw MessageSource.createMismatchException(
                 "offset " + afterOffset + " is beyond the last offset " + lastOffset);
           }
           if (!isExpectedPrefix.test(reader)) {
-            throw createMismatchException(
+            throw MessageSource.createMismatchException(
                 "the stream up to offset " + afterOffset + " is not the one that was read");
           }
-        });
-  }
-
-  private static BalticException createMismatchException(String cause) {
-    return new BalticException(
-        BalticException.Reason.OFFSET_MISMATCH,
-        cause + "; read again from offset 0 and skip the ids that you have processed");
+        };
+    return openSubscription(
+        getSubscriptions(channel),
+        new ChannelSource(name, () -> store.getReader(channel), messageFactory, startCheck),
+        new Cursor(afterOffset, 0));
   }
 
   CompletableFuture<Void> awaitMessageCount(String name, long messageCount) {
-    ChannelId channel = checkArguments(name, messageCount);
-    if (messageCount == 0) {
-      return CompletableFuture.completedFuture(null);
-    }
-    Subscription subscription = openSubscription(channel, messageCount - 1, reader -> {});
-    CompletableFuture<Void> result = subscription.readNext().thenAccept(batch -> {});
+    checkOffset(messageCount);
+    ChannelId channel = ChannelId.fromName(followedChannels.resolveFollowedName(name));
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    MessageSource counter =
+        (cursor, maxCount, maxPayloadBytes) -> {
+          if (store.getReader(channel).getMessageCount() >= messageCount) {
+            diskReads.getExecutor().execute(() -> reached.complete(null));
+          }
+          return new MessageSource.Batch(List.of(), cursor, MessageSource.Remainder.NONE);
+        };
+    Subscription subscription = openSubscription(getSubscriptions(channel), counter, Cursor.START);
+    CompletableFuture<Void> result = subscription.readNext().runAfterEither(reached, () -> {});
     // The caller's timeout or cancellation closes the subscription too.
     CompletableFuture<?> unused = result.whenComplete((value, failure) -> subscription.close());
     return result;
   }
 
-  private ChannelId checkArguments(String name, long offset) {
-    String resolvedName = followedChannels.resolveName(name);
+  private static void checkOffset(long offset) {
     if (offset < 0) {
       throw new IllegalArgumentException("an offset must not be negative, got " + offset);
     }
-    followedChannels.checkFollowed(resolvedName);
-    return ChannelId.fromName(resolvedName);
+  }
+
+  private Set<Subscription> getSubscriptions(ChannelId channel) {
+    return byChannel.computeIfAbsent(channel, key -> ConcurrentHashMap.newKeySet());
   }
 
   private Subscription openSubscription(
-      ChannelId channel, long afterOffset, Consumer<ChannelReader> startCheck) {
-    Set<Subscription> subscriptions =
-        byChannel.computeIfAbsent(channel, key -> ConcurrentHashMap.newKeySet());
+      Set<Subscription> subscriptions, MessageSource source, Cursor start) {
     Subscription subscription =
         new Subscription(
-            () -> store.getReader(channel),
-            afterOffset,
-            startCheck,
-            diskExecutor,
+            (cursor, maxCount, maxPayloadBytes) ->
+                diskReads.runRead(() -> source.readBatch(cursor, maxCount, maxPayloadBytes)),
+            start,
+            diskReads.getExecutor(),
             subscriptions::remove);
     subscriptions.add(subscription);
     if (isClosed) {
@@ -95,20 +117,43 @@ final class Subscriptions {
     return subscription;
   }
 
-  void onDelivery(ChannelId channel) {
+  /** Reports a change of the channel's messages, floors, releases or options. Never blocks. */
+  void onChannelChanged(ChannelId channel) {
     byChannel.getOrDefault(channel, Set.of()).forEach(Subscription::onDelivery);
+    deviceStream.invalidateChannel(channel);
+    deviceSubscriptions.forEach(Subscription::onDelivery);
+  }
+
+  CompletableFuture<Void> releaseHeldMessages(@Nullable MemberId author) {
+    return diskReads.submitTask(
+        () -> {
+          deviceStream.releaseMessages(author);
+          deviceSubscriptions.forEach(Subscription::onDelivery);
+        });
+  }
+
+  /** Updates the counts of held messages in the background, if they may be stale. */
+  void refreshHeldCounts() {
+    if (deviceStream.mayHoldMessages() && isMergeScheduled.compareAndSet(false, true)) {
+      CompletableFuture<?> unused =
+          diskReads
+              .submitTask(deviceStream::refreshHeldCounts)
+              .whenComplete((result, failure) -> isMergeScheduled.set(false));
+    }
   }
 
   void terminateChannel(ChannelId channel, BalticException reason) {
-    byChannel
-        .getOrDefault(channel, Set.of())
-        .forEach(subscription -> subscription.closeWithReason(reason));
+    Set<Subscription> subscriptions = byChannel.remove(channel);
+    if (subscriptions != null) {
+      subscriptions.forEach(subscription -> subscription.closeWithReason(reason));
+    }
   }
 
   void close() {
     isClosed = true;
-    for (ChannelId channel : byChannel.keySet()) {
-      terminateChannel(channel, ProtocolCalls.createClosedException());
-    }
+    BalticException reason = ProtocolCalls.createClosedException();
+    byChannel.keySet().forEach(channel -> terminateChannel(channel, reason));
+    deviceSubscriptions.forEach(subscription -> subscription.closeWithReason(reason));
+    deviceStream.close();
   }
 }

@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import static io.balticrelay.node.TestDeployment.CHANNEL;
+import static io.balticrelay.node.TestDeployment.assertRefused;
 import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.encodeText;
 import static io.balticrelay.node.TestDeployment.readMessages;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +66,11 @@ class BalticNodeTest {
                 new Cursor(1, message.cursor().prefixHash()),
                 receipt.id(),
                 1,
-                ByteBuffer.wrap(payload)));
+                ByteBuffer.wrap(payload),
+                CHANNEL,
+                1,
+                message.timestampMillis(),
+                false));
   }
 
   @Test
@@ -325,16 +332,61 @@ class BalticNodeTest {
     awaitResult(node.attachDigest(CHANNEL, new LastWriterWinsMap()));
   }
 
+  @Test
+  void givesTwoPayloadsOfOneKeyDifferentIdsAfterTheLossOfTheStore() throws IOException {
+    InetSocketAddress contact = deployment.startHolders();
+    BalticNode author = deployment.startFollower("device", contact);
+    PostReceipt first = author.postMessage(CHANNEL, encodeText("one"), "key");
+    awaitResult(first.saved());
+    author.close();
+    Path dataDirectory = deployment.getDataDirectory("device");
+    Files.move(dataDirectory.resolve("store"), dataDirectory.resolve("lost-store"));
+
+    BalticNode restored =
+        deployment.startNode(
+            deployment.createBuilder("device").addContact(contact).setOffline(true));
+    PostReceipt second = restored.postMessage(CHANNEL, encodeText("two"), "key");
+    awaitResult(restored.connect());
+
+    assertThat(readMessages(restored.subscribe(CHANNEL, 0), 2))
+        .extracting(Message::id)
+        .doesNotHaveDuplicates()
+        .containsExactlyInAnyOrder(first.id(), second.id());
+    assertThat(restored.postMessage(CHANNEL, encodeText("one"), "key").id()).isEqualTo(first.id());
+    assertRefused(
+        restored.postMessage(CHANNEL, encodeText("three"), "key").stored(), Reason.KEY_CONFLICT);
+  }
+
+  @Test
+  void reportsAFullOutboxAsOverloadWhileSavingAdvances() throws IOException {
+    BalticNode node = deployment.startFollower("device", deployment.startHolders());
+    awaitResult(node.postMessage(CHANNEL, new byte[0]).saved());
+    deployment.stopNode(1);
+    List<byte[]> payloads = Collections.nCopies(128, new byte[BalticNode.MAX_PAYLOAD_BYTES]);
+    for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
+      awaitResult(node.postAll(CHANNEL, payloads).last().stored());
+    }
+
+    assertRefused(node.postAll(CHANNEL, payloads).last().stored(), Reason.OVERLOADED);
+  }
+
+  @Test
+  void keepsChannelsAndPrioritiesWhenTheStateIsDamaged() throws IOException {
+    BalticNode node = startOfflineNode();
+    awaitResult(
+        node.followChannel("archive", ChannelOptions.DEFAULT.withPriority(FetchPriority.PAUSED)));
+    awaitResult(node.followChannel("archive"));
+    node.close();
+    Files.writeString(deployment.getDataDirectory("device").resolve("store/state"), "damaged");
+
+    Map<String, ChannelProgress> channels = awaitResult(startOfflineNode().getStatus()).channels();
+
+    assertThat(channels).containsOnlyKeys(CHANNEL, "archive");
+    assertThat(channels.get("archive").priority()).isEqualTo(FetchPriority.PAUSED);
+  }
+
   private BalticNode startOfflineNode() throws IOException {
     return deployment.startNode(
         deployment.createBuilder("device").addChannel(CHANNEL).setOffline(true));
-  }
-
-  private static void assertRefused(CompletableFuture<?> future, Reason expectedReason) {
-    assertThatThrownBy(() -> awaitResult(future))
-        .cause()
-        .isInstanceOfSatisfying(
-            BalticException.class,
-            refusal -> assertThat(refusal.getReason()).isEqualTo(expectedReason));
   }
 }

@@ -4,6 +4,7 @@ import static io.balticrelay.node.ReleaseFixtureWriter.FORMER_CHANNEL;
 import static io.balticrelay.node.ReleaseFixtureWriter.describeMessages;
 import static io.balticrelay.node.TestDeployment.CHANNEL;
 import static io.balticrelay.node.TestDeployment.awaitResult;
+import static io.balticrelay.node.TestDeployment.decodePayloads;
 import static io.balticrelay.node.TestDeployment.encodeText;
 import static io.balticrelay.node.TestDeployment.readMessages;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +21,6 @@ import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.io.Reader;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,6 +90,8 @@ class ReleasedFormatTest {
 
     assertThat(awaitResult(node.postMessage(CHANNEL, encodeText("saved"), "key-1").saved()))
         .hasToString(expected.getProperty("holders"));
+    assertThat(expected.getProperty("messages"))
+        .contains(node.postMessage(CHANNEL, encodeText("saved"), "key-1").id().toString());
     assertThatThrownBy(() -> awaitResult(node.postMessage(CHANNEL, new byte[0], "key-2").stored()))
         .hasMessageContaining("different payload");
     assertThat(awaitResult(node.getStatus()).channels().get(CHANNEL).unsavedCount()).isEqualTo(1);
@@ -152,12 +154,6 @@ class ReleasedFormatTest {
     Cursor cursor = Cursor.parse(expected.getProperty("secondCursor"));
     assertThat(awaitResult(node.subscribe(CHANNEL, cursor).readAvailable()))
         .isEqualTo(messages.subList(2, messages.size()));
-  }
-
-  private static List<String> decodePayloads(List<Message> messages) {
-    return messages.stream()
-        .map(message -> new String(message.copyPayload(), StandardCharsets.UTF_8))
-        .toList();
   }
 
   private Path getLogFile(String extension) {

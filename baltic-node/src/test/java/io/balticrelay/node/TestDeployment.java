@@ -1,5 +1,9 @@
 package io.balticrelay.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
@@ -80,5 +84,24 @@ final class TestDeployment implements AutoCloseable {
   @Override
   public void close() {
     nodes.forEach(BalticNode::close);
+  }
+
+  static void assertRefused(CompletableFuture<?> future, Reason expectedReason) {
+    assertThatThrownBy(() -> awaitResult(future))
+        .cause()
+        .isInstanceOfSatisfying(
+            BalticException.class,
+            refusal -> assertThat(refusal.getReason()).isEqualTo(expectedReason));
+  }
+
+  static List<String> decodePayloads(List<Message> messages) {
+    return messages.stream()
+        .map(message -> new String(message.copyPayload(), StandardCharsets.UTF_8))
+        .toList();
+  }
+
+  /** Closes a node, by its index in the order of the starts. */
+  void stopNode(int index) {
+    nodes.get(index).close();
   }
 }

@@ -13,6 +13,9 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** A client of the HTTP API of a data directory's running node. */
 final class ApiClient {
@@ -44,6 +47,11 @@ final class ApiClient {
     return "/v1/channels/" + encodeComponent(channel);
   }
 
+  /** Returns {@code &NAME=VALUE}, or nothing if {@code value} is null. */
+  static String formatParameter(String name, @Nullable String value) {
+    return value == null ? "" : "&" + name + "=" + encodeComponent(value);
+  }
+
   static String encodeComponent(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
@@ -62,17 +70,29 @@ final class ApiClient {
   }
 
   JsonNode postText(String target, String text) throws IOException {
-    return sendBody(createRequest("POST", target), text.getBytes(StandardCharsets.UTF_8));
+    HttpURLConnection request = createRequest("POST", target);
+    writeBody(request, text.getBytes(StandardCharsets.UTF_8));
+    return readJson(request);
   }
 
-  /** Posts a message. {@code waitMillis} is the time for which the node may delay its response. */
+  /**
+   * Posts a message, and retries while the node answers 429, which it does only while it makes
+   * progress. {@code waitMillis} is the time for which the node may delay its response.
+   */
   JsonNode postPayload(String target, byte[] payload, String idempotencyKey, int waitMillis)
       throws IOException {
-    HttpURLConnection request = createRequest("POST", target);
-    request.setReadTimeout(
-        (int) Math.min(Integer.MAX_VALUE, (long) RESPONSE_TIMEOUT_MILLIS + waitMillis));
-    request.setRequestProperty("Idempotency-Key", idempotencyKey);
-    return sendBody(request, payload);
+    while (true) {
+      HttpURLConnection request = createRequest("POST", target);
+      request.setReadTimeout(
+          (int) Math.min(Integer.MAX_VALUE, (long) RESPONSE_TIMEOUT_MILLIS + waitMillis));
+      request.setRequestProperty("Idempotency-Key", idempotencyKey);
+      writeBody(request, payload);
+      if (request.getResponseCode() != 429) {
+        return readJson(request);
+      }
+      request.getErrorStream().close();
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(request.getHeaderFieldInt("Retry-After", 1)));
+    }
   }
 
   InputStream openStream(String target) throws IOException {
@@ -89,12 +109,11 @@ final class ApiClient {
     return request;
   }
 
-  private static JsonNode sendBody(HttpURLConnection request, byte[] body) throws IOException {
+  private static void writeBody(HttpURLConnection request, byte[] body) throws IOException {
     request.setDoOutput(true);
     try (OutputStream output = request.getOutputStream()) {
       output.write(body);
     }
-    return readJson(request);
   }
 
   private static JsonNode readJson(HttpURLConnection request) throws IOException {

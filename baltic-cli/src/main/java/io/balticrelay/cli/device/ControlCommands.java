@@ -4,6 +4,7 @@ import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.cli.http.Json;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,9 +49,20 @@ public final class ControlCommands {
         description = "Do not normalize the name: for a channel that release 0.1.0 created.")
     boolean isExactName;
 
+    @Option(
+        names = "--priority",
+        paramLabel = "high|normal|paused",
+        description = "The order in which backlogs are fetched. A paused channel stays readable.")
+    @Nullable String priority;
+
     @Override
     String callNode(ApiClient client) throws IOException {
-      client.sendRequest("PUT", ApiClient.getChannelPath(channel) + "?exact=" + isExactName);
+      client.sendRequest(
+          "PUT",
+          ApiClient.getChannelPath(channel)
+              + "?exact="
+              + isExactName
+              + ApiClient.formatParameter("priority", priority));
       return "following " + channel;
     }
   }
@@ -98,6 +110,61 @@ public final class ControlCommands {
     String callNode(ApiClient client) throws IOException {
       client.sendRequest("POST", "/v1/disconnect");
       return "offline";
+    }
+  }
+
+  /** {@code baltic metered}. */
+  @Command(
+      name = "metered",
+      description =
+          "Set whether the network is metered. If so, the node serves only what no other member can.",
+      footer = {"", "Example:", "  baltic metered --data phone1 true"})
+  public static final class Metered extends ControlCommand {
+    @Parameters(
+        arity = "1",
+        paramLabel = "true|false",
+        description = "The value until the node stops.")
+    boolean isMetered;
+
+    @Override
+    String callNode(ApiClient client) throws IOException {
+      client.sendRequest(isMetered ? "PUT" : "DELETE", "/v1/metered");
+      return isMetered ? "metered" : "not metered";
+    }
+  }
+
+  /** {@code baltic release}. */
+  @Command(
+      name = "release",
+      description =
+          "Deliver the messages that the device stream holds back for missing earlier ones.",
+      footer = {"", "Example:", "  baltic release --data phone1"})
+  public static final class Release extends ControlCommand {
+    @Option(names = "--author", paramLabel = "MEMBER_ID", description = "Default: all authors.")
+    @Nullable String author;
+
+    @Override
+    String callNode(ApiClient client) throws IOException {
+      client.sendRequest(
+          "POST", "/v1/messages/release?" + ApiClient.formatParameter("author", author));
+      return "released";
+    }
+  }
+
+  /** {@code baltic forget-backlog}. */
+  @Command(
+      name = "forget-backlog",
+      description =
+          "Stop reporting a channel as behind when all holders of its missing messages are lost.",
+      footer = {"", "Example:", "  baltic forget-backlog --data phone1 crew"})
+  public static final class ForgetBacklog extends ControlCommand {
+    @Parameters(paramLabel = "CHANNEL", description = "A followed channel.")
+    String channel = "";
+
+    @Override
+    String callNode(ApiClient client) throws IOException {
+      client.sendRequest("POST", ApiClient.getChannelPath(channel) + "/forget-backlog");
+      return "forgot the backlog of " + channel;
     }
   }
 

@@ -1,13 +1,19 @@
 package io.balticrelay.cli.device;
 
+import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.NodeConfiguration;
 import io.balticrelay.node.identity.DeviceIdentity;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 
 /** The checks of {@code baltic doctor} that need no running node. */
 final class DirectoryChecks {
@@ -20,12 +26,56 @@ final class DirectoryChecks {
   private DirectoryChecks() {}
 
   static List<Finding> checkDirectory(Path dataDirectory) throws IOException {
-    DeviceIdentity identity = DeviceIdentity.loadIdentity(dataDirectory);
     return List.of(
-        Finding.createOk("identity", "member " + identity.getMemberId()),
+        checkIdentity(dataDirectory),
         checkPermissions(DeviceIdentity.getDirectory(dataDirectory)),
         checkConfiguration(new NodeConfiguration(dataDirectory)),
-        checkFreeSpace(Files.getFileStore(dataDirectory).getUsableSpace()));
+        checkFreeSpace(Files.getFileStore(dataDirectory).getUsableSpace()),
+        checkStoreAccess(dataDirectory));
+  }
+
+  private static Finding checkIdentity(Path dataDirectory) throws IOException {
+    try {
+      DeviceIdentity identity = DeviceIdentity.loadIdentity(dataDirectory);
+      identity.checkConsistency();
+      DeviceIdentity.readApiToken(dataDirectory);
+      return Finding.createOk("identity", "member " + identity.getMemberId());
+    } catch (IOException e) {
+      if (Files.notExists(DeviceIdentity.getDirectory(dataDirectory))) {
+        throw e;
+      }
+      return Finding.createError(
+          "identity",
+          ExitCodes.describeFailure(e),
+          "Restore the file from a backup; authority.pub is the same on every device. Otherwise,"
+              + " enroll the device again, in a new data directory.");
+    }
+  }
+
+  /** Only a write reveals a read-only mount or a quota. */
+  private static Finding checkStoreAccess(Path dataDirectory) {
+    Path store = dataDirectory.resolve("store");
+    Path directory = Files.exists(store, LinkOption.NOFOLLOW_LINKS) ? store : dataDirectory;
+    try {
+      Files.delete(Files.createTempFile(directory, "doctor-", ".tmp"));
+      checkWritable(store.toFile());
+      return Finding.createOk("store", "writable");
+    } catch (IOException e) {
+      return Finding.createError(
+          "store",
+          "not writable: " + ExitCodes.describeFailure(e),
+          "Let the node's account read and write " + store + ", on a writable mount.");
+    }
+  }
+
+  /** Unlike {@link Files#walk}, tolerates the files that a running node deletes meanwhile. */
+  private static void checkWritable(File file) throws AccessDeniedException {
+    if (!(file.canRead() && file.canWrite()) && file.exists()) {
+      throw new AccessDeniedException(file.toString());
+    }
+    for (File child : Objects.requireNonNullElse(file.listFiles(), new File[0])) {
+      checkWritable(child);
+    }
   }
 
   private static Finding checkPermissions(Path directory) throws IOException {
@@ -48,12 +98,29 @@ final class DirectoryChecks {
 
   private static Finding checkConfiguration(NodeConfiguration configuration) throws IOException {
     try {
+      List<String> channels = configuration.readChannels();
+      int contactCount = configuration.readContacts().size();
+      for (String name : configuration.readPriorities().keySet()) {
+        if (!channels.contains(name)) {
+          return Finding.createWarning(
+              "configuration",
+              "identity/priorities names '" + name + "', which is not followed",
+              "Spell the name as identity/channels does, or remove the line.");
+        }
+      }
+      for (String name : channels) {
+        if (!ChannelNames.isNormalized(name)) {
+          return Finding.createWarning(
+              "configuration",
+              "the channel name "
+                  + ApiClient.encodeComponent(name)
+                  + " is not in NFC, or has an invisible character",
+              "Others reach this channel only with 'baltic follow --exact' and the same bytes.");
+        }
+      }
       return Finding.createOk(
           "configuration",
-          "followed channels: "
-              + configuration.readChannels().size()
-              + ", configured contacts: "
-              + configuration.readContacts().size());
+          "followed channels: " + channels.size() + ", configured contacts: " + contactCount);
     } catch (IllegalArgumentException e) {
       return Finding.createError(
           "configuration",

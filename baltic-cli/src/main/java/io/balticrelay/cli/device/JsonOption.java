@@ -1,6 +1,7 @@
 package io.balticrelay.cli.device;
 
 import io.balticrelay.cli.http.Json;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import picocli.CommandLine.Option;
 
@@ -11,6 +12,11 @@ final class JsonOption {
 
   /** Prints {@code fields} as JSON if the option is set, and otherwise {@code text}. */
   void printResult(String text, Map<String, Object> fields) {
-    System.out.println(isEnabled ? Json.encodeValue(fields) : text);
+    printLine(isEnabled ? Json.encodeValue(fields) : text);
+  }
+
+  /** Prints UTF-8 in every locale, so that no character of a name or payload becomes '?'. */
+  static void printLine(String text) {
+    System.out.writeBytes((text + "\n").getBytes(StandardCharsets.UTF_8));
   }
 }

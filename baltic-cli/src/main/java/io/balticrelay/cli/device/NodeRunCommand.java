@@ -4,8 +4,10 @@ import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.cli.http.ApiServer;
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.ChannelOptions;
 import io.balticrelay.node.NodeBuilder;
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import io.balticrelay.testbed.firewall.Firewall;
 import io.balticrelay.testbed.firewall.NatBehavior;
@@ -65,6 +67,12 @@ public final class NodeRunCommand implements Callable<Integer> {
   List<String> channels = new ArrayList<>();
 
   @Option(
+      names = "--priority",
+      paramLabel = "CHANNEL",
+      description = "A channel to follow and to fetch first, from now on. Repeatable.")
+  List<String> priorityChannels = new ArrayList<>();
+
+  @Option(
       names = "--firewall",
       paramLabel = "public|cone|symmetric",
       description =
@@ -74,6 +82,9 @@ public final class NodeRunCommand implements Callable<Integer> {
 
   @Option(names = "--offline", description = "Stay offline until 'baltic connect'.")
   boolean isOffline;
+
+  @Option(names = "--metered", description = "Serve only what no other member can.")
+  boolean isMetered;
 
   /**
    * Parses a plainly valid {@code node run} without picocli, whose start-up would double the time
@@ -88,11 +99,13 @@ public final class NodeRunCommand implements Callable<Integer> {
     Set<String> seenNames = new HashSet<>();
     for (int index = 2; index < arguments.length; index++) {
       String name = arguments[index];
-      if (!seenNames.add(name) && !name.equals("--contact") && !name.equals("--follow")) {
+      if (!seenNames.add(name) && !List.of("--contact", "--follow", "--priority").contains(name)) {
         return null;
       }
       if (name.equals("--offline")) {
         command.isOffline = true;
+      } else if (name.equals("--metered")) {
+        command.isMetered = true;
       } else if (++index == arguments.length || !command.setOption(name, arguments[index])) {
         return null;
       }
@@ -108,6 +121,7 @@ public final class NodeRunCommand implements Callable<Integer> {
         case "--http" -> httpAddress = value;
         case "--contact" -> contacts.add(value);
         case "--follow" -> channels.add(value);
+        case "--priority" -> priorityChannels.add(value);
         case "--firewall" -> firewall = NatBehavior.valueOf(value.toUpperCase(Locale.ROOT));
         default -> {
           return false;
@@ -155,9 +169,12 @@ public final class NodeRunCommand implements Callable<Integer> {
     NodeBuilder builder =
         BalticNode.builder(data.directory)
             .setListenAddress(Addresses.parse(listenAddress))
-            .setOffline(isOffline);
+            .setOffline(isOffline)
+            .setMetered(isMetered);
     contacts.forEach(contact -> builder.addContact(Addresses.parseContact(contact)));
     channels.forEach(builder::addChannel);
+    priorityChannels.forEach(
+        name -> builder.addChannel(name, ChannelOptions.DEFAULT.withPriority(FetchPriority.HIGH)));
     if (firewall == NatBehavior.PUBLIC) {
       builder.setReachability(Reachability.PUBLIC);
     } else if (firewall != null) {

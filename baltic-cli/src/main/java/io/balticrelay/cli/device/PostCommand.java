@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.ChannelNames;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
@@ -58,7 +59,8 @@ public final class PostCommand implements Callable<Integer> {
   @Option(
       names = "--timeout-ms",
       paramLabel = "N",
-      description = "How long to wait for saved. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to wait while no post of the channel becomes saved. Default: ${DEFAULT-VALUE}.")
   int timeoutMillis = 10_000;
 
   @Option(
@@ -124,6 +126,7 @@ public final class PostCommand implements Callable<Integer> {
             .without("ids"));
   }
 
+  /** Posts are saved in order, so the wait continues while earlier ones become saved. */
   private JsonNode sendPost(
       ApiClient client, String targetPrefix, byte[] body, String postKey, State state)
       throws IOException {
@@ -134,7 +137,24 @@ public final class PostCommand implements Callable<Integer> {
             + state.name().toLowerCase(Locale.ROOT)
             + "&timeout_ms="
             + timeoutMillis;
-    return client.postPayload(target, body, postKey, Math.max(0, timeoutMillis));
+    long savedCount = state == State.SAVED ? getSavedCount(client) : 0;
+    while (true) {
+      JsonNode reply = client.postPayload(target, body, postKey, Math.max(0, timeoutMillis));
+      if (state == State.STORED || reply.path("state").asText().equals("saved")) {
+        return reply;
+      }
+      long previousCount = savedCount;
+      savedCount = getSavedCount(client);
+      if (savedCount == previousCount) {
+        return reply;
+      }
+    }
+  }
+
+  private long getSavedCount(ApiClient client) throws IOException {
+    JsonNode channels = client.getStatus().path("channels");
+    String name = channels.has(channel) ? channel : ChannelNames.normalizeName(channel);
+    return channels.path(name).path("savedCount").asLong();
   }
 
   private int printOutcome(JsonNode reply) {

@@ -13,9 +13,27 @@ final class StatusChecks {
 
   static List<Finding> checkStatus(JsonNode status) {
     List<Finding> findings = new ArrayList<>();
-    findings.add(checkLinks(status));
+    if (status.path("revoked").asBoolean()) {
+      findings.add(
+          Finding.createError(
+              "revocation",
+              "the authority has revoked this device",
+              "No member accepts its links. Enroll it again, in a new data directory."));
+    } else {
+      findings.add(checkLinks(status));
+    }
+    if (status.hasNonNull("duplicateIdentityReporter")) {
+      findings.add(
+          Finding.createError(
+              "duplicate",
+              "member "
+                  + status.path("duplicateIdentityReporter").asText()
+                  + " sees another device with the same identity",
+              "Let the copy save its posts, stop it, and enroll it with an identity of its own."));
+    }
     findings.add(checkContacts(status));
     findings.add(checkNat(status));
+    findings.addAll(StorageChecks.checkStorage(status.path("storage")));
     if (status.path("counters").path("own_feed_losses").asLong() > 0) {
       findings.add(
           Finding.createWarning(
@@ -25,6 +43,14 @@ final class StatusChecks {
     }
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
       findings.add(checkChannel(channel.getKey(), channel.getValue()));
+      long heldCount = channel.getValue().path("heldCount").asLong();
+      if (heldCount > 0) {
+        findings.add(
+            Finding.createWarning(
+                "held",
+                channel.getKey() + ": the device stream holds back " + heldCount + " messages",
+                "They wait for their authors' earlier messages. If those are lost, run 'baltic release'."));
+      }
       long unsavedCount = channel.getValue().path("unsavedCount").asLong();
       if (unsavedCount > 0) {
         findings.add(
@@ -86,11 +112,21 @@ final class StatusChecks {
 
   private static Finding checkChannel(String name, JsonNode progress) {
     String message = name + ": " + progress.path("messageCount") + " messages";
-    return progress.path("caughtUp").asBoolean()
-        ? Finding.createOk("channel", message + ", caught up")
+    if (progress.path("caughtUp").asBoolean()) {
+      return Finding.createOk("channel", message + ", caught up");
+    }
+    if (progress.path("priority").asText().equals("paused")) {
+      return Finding.createOk("channel", message + ", paused");
+    }
+    return progress.path("syncState").asText().equals("behind")
+        ? Finding.createWarning(
+            "channel",
+            message + ", behind by " + progress.path("missingCount"),
+            "Stay online; 'baltic status --wait' shows the progress. If all holders of the missing"
+                + " messages are lost, run 'baltic forget-backlog'.")
         : Finding.createWarning(
             "channel",
-            message + ", not caught up, " + progress.path("missingCount") + " known to be missing",
-            "Stay online. 'baltic status --wait' shows the progress.");
+            message + ", not yet compared with a peer",
+            "Stay online; 'baltic status --wait' shows the progress.");
   }
 }

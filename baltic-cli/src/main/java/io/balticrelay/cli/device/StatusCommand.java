@@ -29,7 +29,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Option(
       names = "--wait",
-      description = "First wait until every channel has caught up, with a progress bar.")
+      description =
+          "First wait until every channel has caught up or is paused, with a progress bar.")
   boolean awaitsCatchUp;
 
   @Option(
@@ -43,7 +44,7 @@ public final class StatusCommand implements Callable<Integer> {
     JsonNode status =
         awaitsCatchUp ? awaitCatchUp() : ApiClient.forDataDirectory(data.directory).getStatus();
     if (json.isEnabled) {
-      System.out.println(status);
+      JsonOption.printLine(status.toString());
     } else {
       printStatus(status);
     }
@@ -91,7 +92,10 @@ public final class StatusCommand implements Callable<Integer> {
     return status
         .path("channels")
         .valueStream()
-        .allMatch(channel -> channel.path("caughtUp").asBoolean());
+        .allMatch(
+            channel ->
+                channel.path("caughtUp").asBoolean()
+                    || channel.path("priority").asText().equals("paused"));
   }
 
   private static void printStatus(JsonNode status) {
@@ -101,16 +105,27 @@ public final class StatusCommand implements Callable<Integer> {
         status.path("deviceClass").asText(),
         status.path("natType").asText().replace("public", "no"),
         status.path("state").asText());
-    String channelFormat = "%10s %10s %10s  %-9s  %s%n";
+    System.out.println(StorageChecks.describeUsage(status.path("storage")));
+    String channelFormat = "%10s %10s %8s %8s  %-7s  %-8s  %s%n";
     System.out.printf(
-        "%n" + channelFormat, "MESSAGES", "MISSING", "UNSAVED", "CAUGHT UP", "CHANNEL");
+        "%n" + channelFormat,
+        "MESSAGES",
+        "MISSING",
+        "HELD",
+        "UNSAVED",
+        "STATE",
+        "PRIORITY",
+        "CHANNEL");
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
+      JsonNode progress = channel.getValue();
       System.out.printf(
           channelFormat,
-          channel.getValue().path("messageCount"),
-          channel.getValue().path("missingCount"),
-          channel.getValue().path("unsavedCount"),
-          channel.getValue().path("caughtUp").asBoolean() ? "yes" : "no",
+          progress.path("messageCount"),
+          progress.path("missingCount"),
+          progress.path("heldCount"),
+          progress.path("unsavedCount"),
+          progress.path("syncState").asText(),
+          progress.path("priority").asText(),
           channel.getKey());
     }
     String linkFormat = "%-16s  %-16s  %-7s  %6s  %s%n";

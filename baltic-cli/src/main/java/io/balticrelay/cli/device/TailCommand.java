@@ -22,13 +22,15 @@ import picocli.CommandLine.Parameters;
     name = "tail",
     description = {
       "Print a channel's messages: offset, author and payload.",
+      "Without CHANNEL, print all followed channels, with each author's order kept across them.",
       "Payloads are shown as UTF-8 with control characters escaped; --json gives the exact bytes in base64."
     },
     footer = {
       "",
       "Examples:",
       "  baltic tail --data phone1 crew --follow",
-      "  baltic tail --data phone1 crew --after 120 --json"
+      "  baltic tail --data phone1 crew --after 120 --json",
+      "  baltic tail --data phone1 --cursor 120-7be0c2d9 --json"
     })
 public final class TailCommand implements Callable<Integer> {
   private static final int BUFFER_BYTES = 64 * 1024;
@@ -36,8 +38,8 @@ public final class TailCommand implements Callable<Integer> {
   @Mixin DataOption data = new DataOption();
   @Mixin JsonOption json = new JsonOption();
 
-  @Parameters(paramLabel = "CHANNEL", description = "A followed channel.")
-  String channel = "";
+  @Parameters(arity = "0..1", paramLabel = "CHANNEL", description = "A followed channel.")
+  @Nullable String channel;
 
   @Option(
       names = "--cursor",
@@ -63,12 +65,12 @@ public final class TailCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     String target =
-        ApiClient.getChannelPath(channel)
+        (channel == null ? "/v1" : ApiClient.getChannelPath(channel))
             + "/messages?follow="
             + follows
-            + formatParameter("cursor", cursor)
-            + formatParameter("after", afterOffset)
-            + formatParameter("after_id", afterId);
+            + ApiClient.formatParameter("cursor", cursor)
+            + ApiClient.formatParameter("after", afterOffset)
+            + ApiClient.formatParameter("after_id", afterId);
     // Unlike System.out, this stream reports a closed pipe.
     try (OutputStream output =
             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
@@ -96,10 +98,6 @@ public final class TailCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private static String formatParameter(String name, @Nullable String value) {
-    return value == null ? "" : "&" + name + "=" + ApiClient.encodeComponent(value);
-  }
-
   private static byte @Nullable [] readLine(LineReader input) throws IOException {
     try {
       return input.readLine();
@@ -112,11 +110,16 @@ public final class TailCommand implements Callable<Integer> {
     }
   }
 
-  private static String formatMessage(JsonNode message) throws IOException {
+  private String formatMessage(JsonNode message) throws IOException {
+    String prefix = channel == null ? "[" + message.path("channel").asText() + "] " : "";
+    return prefix + message.path("offset").asText() + " " + formatAuthorAndPayload(message);
+  }
+
+  static String formatAuthorAndPayload(JsonNode message) throws IOException {
     String payload = new String(message.path("payload").binaryValue(), StandardCharsets.UTF_8);
-    return message.path("offset").asText()
-        + " "
-        + message.path("author").asText()
+    return message.path("author").asText()
+        + (message.path("authorRevoked").asBoolean() ? "(revoked)" : "")
+        + (message.path("preview").asBoolean() ? "(preview)" : "")
         + " "
         + escapeControlCharacters(payload);
   }

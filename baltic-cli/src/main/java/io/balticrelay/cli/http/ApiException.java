@@ -51,7 +51,7 @@ final class ApiException extends RuntimeException {
     return switch (reason) {
       case UNKNOWN_MESSAGE -> 404;
       case NOT_FOLLOWED, TOO_MANY_CHANNELS, OFFLINE, DIGEST_ATTACHED -> 409;
-      case OFFSET_MISMATCH -> 410;
+      case OFFSET_MISMATCH, PRUNED -> 410;
       case KEY_CONFLICT -> 422;
       case OVERLOADED -> 429;
       case DAMAGED, CLOSED -> 503;

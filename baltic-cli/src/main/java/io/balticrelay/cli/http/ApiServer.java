@@ -60,8 +60,10 @@ public final class ApiServer implements AutoCloseable {
 
   static Router createRouter(BalticNode node) {
     Router router = new Router();
-    new MessageRoutes(node).addRoutes(router);
-    new NodeRoutes(node).addRoutes(router);
+    ReadBudget budget = new ReadBudget();
+    new PostRoutes(node).addRoutes(router);
+    new ReadRoutes(node, budget).addRoutes(router);
+    new NodeRoutes(node, budget).addRoutes(router);
     StaticRoutes.addRoutes(router);
     return router;
   }

@@ -2,6 +2,7 @@ package io.balticrelay.cli.http;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -154,6 +156,11 @@ final class Exchange {
         value.thenApply(result -> Responses.createJson(HttpResponseStatus.OK, result)));
   }
 
+  /** Answers 200 with an empty JSON object. */
+  void sendEmptyWhenComplete(CompletableFuture<Void> result) {
+    sendJsonWhenComplete(result.thenApply(ignored -> Map.of()));
+  }
+
   /** Sends the head of a 200 response of unknown length. */
   @SuppressWarnings("FutureReturnValueIgnored") // The write of the body reports a failure.
   void sendStreamHead(String contentType) {
@@ -165,9 +172,14 @@ final class Exchange {
 
   /** Sends a whole response, or the last part of a streamed one. */
   void sendLast(Object message) {
+    ChannelFuture unused = writeLast(message);
+  }
+
+  /** Like {@link #sendLast}, and returns the write. */
+  ChannelFuture writeLast(Object message) {
     if (message instanceof HttpResponse response) {
       HttpUtil.setKeepAlive(response, isKeepAlive);
     }
-    connection.writeAndFlush(message).addListener(written -> onFinished.accept(this));
+    return connection.writeAndFlush(message).addListener(written -> onFinished.accept(this));
   }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes JSON with Jackson's streaming API, which costs a node less memory than data binding. */
 public final class Json {
@@ -18,15 +19,18 @@ public final class Json {
   private Json() {}
 
   /** Returns an object with the given alternating field names and values, in that order. */
-  public static Map<String, Object> createObject(Object... namesAndValues) {
+  public static Map<String, Object> createObject(@Nullable Object... namesAndValues) {
     Map<String, Object> fields = new LinkedHashMap<>();
     for (int index = 0; index < namesAndValues.length; index += 2) {
-      fields.put((String) namesAndValues[index], namesAndValues[index + 1]);
+      fields.put(String.valueOf(namesAndValues[index]), namesAndValues[index + 1]);
     }
     return fields;
   }
 
-  /** Encodes maps, lists, numbers and booleans as such, and any other value as its string. */
+  /**
+   * Encodes maps, lists, numbers, booleans and null as such, bytes in base64, and any other value
+   * as its string.
+   */
   public static String encodeValue(Object value) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = FACTORY.createGenerator(output)) {
@@ -37,8 +41,13 @@ public final class Json {
     return output.toString(StandardCharsets.UTF_8);
   }
 
-  private static void writeValue(JsonGenerator generator, Object value) throws IOException {
-    if (value instanceof Map<?, ?> fields) {
+  private static void writeValue(JsonGenerator generator, @Nullable Object value)
+      throws IOException {
+    if (value == null) {
+      generator.writeNull();
+    } else if (value instanceof byte[] bytes) {
+      generator.writeBinary(bytes);
+    } else if (value instanceof Map<?, ?> fields) {
       generator.writeStartObject();
       for (Map.Entry<?, ?> field : fields.entrySet()) {
         generator.writeFieldName(field.getKey().toString());

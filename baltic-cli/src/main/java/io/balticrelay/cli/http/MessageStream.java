@@ -3,7 +3,9 @@ package io.balticrelay.cli.http;
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a subscription to a chunked response. It reads one batch ahead of the socket, so a stalled
- * client costs two batches of memory and no thread.
+ * client costs two batches of the {@link ReadBudget} and no thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class MessageStream {
@@ -27,23 +29,32 @@ final class MessageStream {
   private final Subscription subscription;
   private final StreamFormat format;
   private final boolean follows;
+  private final ReadBudget budget;
   private final ChannelFutureListener closeListener = closed -> releaseResources();
   private @Nullable Future<?> keepAliveTimer;
   private boolean hasSentHead;
+  private boolean isReleased;
 
   MessageStream(
-      Exchange exchange, Subscription subscription, StreamFormat format, boolean follows) {
+      Exchange exchange,
+      Subscription subscription,
+      StreamFormat format,
+      boolean follows,
+      ReadBudget budget) {
     this.exchange = exchange;
     this.connection = exchange.getConnection();
     this.subscription = subscription;
     this.format = format;
     this.follows = follows;
+    this.budget = budget;
   }
 
   /** The first read never waits: it decides the status, which is sent at once. */
   void startResponse() {
     connection.closeFuture().addListener(closeListener);
     exchange.setInputShutdownListener(this::probeClient);
+    budget.addStream();
+    subscription.setMaxBatchBytes(budget.getBatchBytes());
     awaitBatch(subscription.readAvailable());
   }
 
@@ -75,19 +86,22 @@ final class MessageStream {
       exchange.sendLast(LastHttpContent.EMPTY_LAST_CONTENT);
       return;
     }
+    subscription.setMaxBatchBytes(budget.getBatchBytes());
     // The disk thread reads the next batch while this thread encodes.
     CompletableFuture<List<Message>> nextBatch =
         follows ? subscription.readNext() : subscription.readAvailable();
-    connection
-        .writeAndFlush(new DefaultHttpContent(format.encodeMessages(connection.alloc(), messages)))
-        .addListener(
-            written -> {
-              if (written.isSuccess()) {
-                awaitBatch(nextBatch);
-              } else {
-                connection.close();
-              }
-            });
+    ByteBuf content = format.encodeMessages(connection.alloc(), messages);
+    int byteCount = content.readableBytes();
+    ChannelFuture write = connection.writeAndFlush(new DefaultHttpContent(content));
+    budget.chargeWrite(byteCount, write);
+    write.addListener(
+        written -> {
+          if (written.isSuccess()) {
+            awaitBatch(nextBatch);
+          } else {
+            connection.close();
+          }
+        });
   }
 
   private void sendHead() {
@@ -130,6 +144,11 @@ final class MessageStream {
   }
 
   private void releaseResources() {
+    if (isReleased) {
+      return;
+    }
+    isReleased = true;
+    budget.removeStream();
     connection.closeFuture().removeListener(closeListener);
     subscription.close();
     if (keepAliveTimer != null) {

@@ -2,6 +2,9 @@ package io.balticrelay.cli.http;
 
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.NodeStatus;
+import io.balticrelay.node.StorageStatus;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import java.util.function.ToLongFunction;
@@ -14,42 +17,75 @@ final class Metrics {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private final StringBuilder text = new StringBuilder();
+  private final NodeStatus status;
 
-  private Metrics() {}
+  private Metrics(NodeStatus status) {
+    this.status = status;
+  }
 
-  static String formatStatus(NodeStatus status) {
-    Metrics metrics = new Metrics();
-    Runtime runtime = Runtime.getRuntime();
-    metrics.addMetric("connected", "gauge", status.state() == Membership.State.CONNECTED ? 1 : 0);
-    metrics.addMetric("links", "gauge", status.links().size());
-    metrics.addMetric("pending_handshakes", "gauge", status.pendingHandshakeCount());
-    metrics.addMetric("known_contacts", "gauge", status.contacts().size());
-    metrics.addMetric("heap_used_bytes", "gauge", runtime.totalMemory() - runtime.freeMemory());
-    metrics.addChannelGauge("channel_messages", status, ChannelProgress::messageCount);
-    metrics.addChannelGauge("channel_missing_messages", status, ChannelProgress::missingCount);
-    metrics.addChannelGauge("channel_unsaved_posts", status, ChannelProgress::unsavedCount);
-    metrics.addChannelGauge("channel_caught_up", status, channel -> channel.isCaughtUp() ? 1 : 0);
-    metrics.addChannelGauge("channel_eager_peers", status, channel -> channel.eagerPeers().size());
-    status.counters().forEach(metrics::addCounter);
+  static String formatStatus(NodeStatus status, long unsentResponseBytes) {
+    Metrics metrics = new Metrics(status);
+    metrics.addNodeMetrics();
+    metrics.addStorageMetrics(status.storage());
+    metrics.addChannelMetrics();
+    metrics.addGauge("unsent_response_bytes", unsentResponseBytes);
+    status.counters().forEach(metrics::addProtocolMetric);
     return metrics.text.toString();
   }
 
-  /** The node reports its high-water marks among its counters. */
-  private void addCounter(String name, long value) {
+  private void addNodeMetrics() {
+    Runtime runtime = Runtime.getRuntime();
+    addGauge("connected", status.state() == Membership.State.CONNECTED ? 1 : 0);
+    addGauge("metered", status.isMetered() ? 1 : 0);
+    addGauge("revoked", status.isRevoked() ? 1 : 0);
+    addGauge("links", status.links().size());
+    addGauge("pending_handshakes", status.pendingHandshakeCount());
+    addGauge("known_contacts", status.contacts().size());
+    addGauge("heap_used_bytes", runtime.totalMemory() - runtime.freeMemory());
+  }
+
+  private void addStorageMetrics(StorageStatus storage) {
+    addGauge("store_bytes", storage.storeBytes());
+    addGauge("store_growth_bytes_per_day", storage.growthBytesPerDay());
+    addGauge("disk_usable_bytes", storage.usableBytes());
+    Long daysUntilFull = storage.getDaysUntilFull();
+    if (daysUntilFull != null) {
+      addGauge("disk_days_until_full", daysUntilFull);
+    }
+    addCounter("store_io_failures", storage.failureCount());
+  }
+
+  private void addChannelMetrics() {
+    addChannelGauge("channel_messages", ChannelProgress::messageCount);
+    addChannelGauge("channel_missing_messages", ChannelProgress::missingCount);
+    addChannelGauge("channel_held_messages", ChannelProgress::heldCount);
+    addChannelGauge("channel_unsaved_posts", ChannelProgress::unsavedCount);
+    addChannelGauge("channel_caught_up", channel -> channel.isCaughtUp() ? 1 : 0);
+    addChannelGauge("channel_behind", channel -> channel.syncState() == SyncState.BEHIND ? 1 : 0);
+    addChannelGauge(
+        "channel_paused", channel -> channel.priority() == FetchPriority.PAUSED ? 1 : 0);
+    addChannelGauge("channel_eager_peers", channel -> channel.eagerPeers().size());
+  }
+
+  private void addProtocolMetric(String name, long value) {
     if (name.startsWith("max_")) {
-      addMetric(name, "gauge", value);
+      addGauge(name, value);
     } else {
-      addMetric(name + "_total", "counter", value);
+      addCounter(name, value);
     }
   }
 
-  private void addMetric(String name, String type, long value) {
-    addType(name, type);
+  private void addCounter(String name, long value) {
+    addType(name + "_total", "counter");
+    addSample(name + "_total", value);
+  }
+
+  private void addGauge(String name, long value) {
+    addType(name, "gauge");
     addSample(name, value);
   }
 
-  private void addChannelGauge(
-      String name, NodeStatus status, ToLongFunction<ChannelProgress> gauge) {
+  private void addChannelGauge(String name, ToLongFunction<ChannelProgress> gauge) {
     addType(name, "gauge");
     status
         .channels()

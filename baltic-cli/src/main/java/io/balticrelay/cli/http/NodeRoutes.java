@@ -4,8 +4,10 @@ import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelOptions;
 import io.balticrelay.node.ChannelProgress;
+import io.balticrelay.node.NodeConfiguration;
 import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.Revocations;
+import io.balticrelay.node.StorageStatus;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,9 +20,11 @@ import java.util.concurrent.CompletableFuture;
 /** The routes that control and describe the node. */
 final class NodeRoutes {
   private final BalticNode node;
+  private final ReadBudget budget;
 
-  NodeRoutes(BalticNode node) {
+  NodeRoutes(BalticNode node, ReadBudget budget) {
     this.node = node;
+    this.budget = budget;
   }
 
   void addRoutes(Router router) {
@@ -32,15 +36,29 @@ final class NodeRoutes {
         (exchange, path) ->
             exchange.sendJsonWhenComplete(node.getStatus().thenApply(NodeRoutes::describeStatus)));
     String channelPath = "/v1/channels/{channel}";
-    router.addRoute("PUT", channelPath + "?exact", this::followChannel);
+    router.addRoute("PUT", channelPath + "?exact&priority", this::followChannel);
     router.addRoute(
         "DELETE",
         channelPath,
-        (exchange, path) -> sendResult(exchange, node.unfollowChannel(path.get(0))));
+        (exchange, path) -> exchange.sendEmptyWhenComplete(node.unfollowChannel(path.get(0))));
     router.addRoute(
-        "POST", "/v1/connect", (exchange, path) -> sendResult(exchange, node.connect()));
+        "POST",
+        channelPath + "/forget-backlog",
+        (exchange, path) -> exchange.sendEmptyWhenComplete(node.forgetBacklog(path.get(0))));
     router.addRoute(
-        "POST", "/v1/disconnect", (exchange, path) -> sendResult(exchange, node.disconnect()));
+        "PUT",
+        "/v1/metered",
+        (exchange, path) -> exchange.sendEmptyWhenComplete(node.setMetered(true)));
+    router.addRoute(
+        "DELETE",
+        "/v1/metered",
+        (exchange, path) -> exchange.sendEmptyWhenComplete(node.setMetered(false)));
+    router.addRoute(
+        "POST", "/v1/connect", (exchange, path) -> exchange.sendEmptyWhenComplete(node.connect()));
+    router.addRoute(
+        "POST",
+        "/v1/disconnect",
+        (exchange, path) -> exchange.sendEmptyWhenComplete(node.disconnect()));
     router.addRoute(
         "POST",
         "/v1/invites",
@@ -51,11 +69,13 @@ final class NodeRoutes {
             sendText(exchange, "answer", node.acceptInvite(exchange.getBodyText())));
     router.addBodyRoute(
         "/v1/invites/complete",
-        (exchange, path) -> sendResult(exchange, node.completeInvite(exchange.getBodyText())));
+        (exchange, path) ->
+            exchange.sendEmptyWhenComplete(node.completeInvite(exchange.getBodyText())));
     router.addBodyRoute(
         "/v1/revocations",
         (exchange, path) ->
-            sendResult(exchange, node.applyRevocation(Revocations.parse(exchange.getBodyText()))));
+            exchange.sendEmptyWhenComplete(
+                node.applyRevocation(Revocations.parse(exchange.getBodyText()))));
   }
 
   private void followChannel(Exchange exchange, List<String> pathParameters) {
@@ -63,11 +83,11 @@ final class NodeRoutes {
     if (exchange.getBooleanParameter("exact", false)) {
       options = options.withExactName();
     }
-    sendResult(exchange, node.followChannel(pathParameters.get(0), options));
-  }
-
-  private static void sendResult(Exchange exchange, CompletableFuture<Void> result) {
-    exchange.sendJsonWhenComplete(result.thenApply(ignored -> Map.of()));
+    String priority = exchange.getParameter("priority");
+    if (priority != null) {
+      options = options.withPriority(NodeConfiguration.parsePriority(priority));
+    }
+    exchange.sendEmptyWhenComplete(node.followChannel(pathParameters.get(0), options));
   }
 
   private static void sendText(Exchange exchange, String name, CompletableFuture<String> text) {
@@ -86,7 +106,7 @@ final class NodeRoutes {
                     Responses.createText(
                         HttpResponseStatus.OK,
                         Metrics.CONTENT_TYPE,
-                        Metrics.formatStatus(status))));
+                        Metrics.formatStatus(status, budget.getUnsentBytes()))));
   }
 
   private static Map<String, Object> describeStatus(NodeStatus status) {
@@ -109,8 +129,22 @@ final class NodeRoutes {
         "contacts", status.contacts().stream().map(Addresses::format).toList(),
         "links", status.links().stream().map(link -> describeLink(link, channelNames)).toList(),
         "pendingHandshakeCount", status.pendingHandshakeCount(),
+        "metered", status.isMetered(),
+        "revoked", status.isRevoked(),
+        "duplicateIdentityReporter", status.duplicateIdentityReporter(),
+        "storage", describeStorage(status.storage()),
         "channels", channels,
         "counters", status.counters());
+  }
+
+  private static Map<String, Object> describeStorage(StorageStatus storage) {
+    return Json.createObject(
+        "storeBytes", storage.storeBytes(),
+        "usableBytes", storage.usableBytes(),
+        "growthBytesPerDay", storage.growthBytesPerDay(),
+        "daysUntilFull", storage.getDaysUntilFull(),
+        "failureCount", storage.failureCount(),
+        "recentFailure", storage.recentFailure());
   }
 
   /** A channel that this node only replicates appears by id, because its name is unknown here. */
@@ -132,7 +166,13 @@ final class NodeRoutes {
         "messageCount", progress.messageCount(),
         "missingCount", progress.missingCount(),
         "unsavedCount", progress.unsavedCount(),
+        "savedCount", progress.savedCount(),
+        "heldCount", progress.heldCount(),
+        "floorOffset", progress.floorOffset(),
         "caughtUp", progress.isCaughtUp(),
+        "syncState", progress.syncState(),
+        "confirmedAgeMillis", progress.confirmedAgeMillis(),
+        "priority", progress.priority(),
         "eagerPeers", progress.eagerPeers(),
         "lazyPeers", progress.lazyPeers());
   }

@@ -1,5 +1,6 @@
 package io.balticrelay.cli.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -23,10 +24,13 @@ final class Responses {
   }
 
   static FullHttpResponse createText(HttpResponseStatus status, String contentType, String text) {
-    byte[] body = text.getBytes(StandardCharsets.UTF_8);
-    FullHttpResponse response =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
-    HttpUtil.setContentLength(response, body.length);
+    return createFull(
+        status, contentType, Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  static FullHttpResponse createFull(HttpResponseStatus status, String contentType, ByteBuf body) {
+    FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
+    HttpUtil.setContentLength(response, body.readableBytes());
     addHeaders(response, contentType);
     return response;
   }

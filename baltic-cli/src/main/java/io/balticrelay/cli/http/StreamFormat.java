@@ -1,5 +1,6 @@
 package io.balticrelay.cli.http;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.balticrelay.node.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -9,14 +10,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 
-/** The encodings of a message stream. No field needs escaping: all are numbers, hex or base64. */
+/** The encodings of a message stream. */
 enum StreamFormat {
   JSON_LINES("application/x-ndjson", "\n"),
   EVENTS("text/event-stream", ":\n\n"),
   /** A JSON line with the payload's size, then the payload itself and a line feed. */
   RAW("application/vnd.baltic-relay.raw", "\n");
 
-  private static final int MAX_METADATA_BYTES = 224;
+  private static final int MAX_METADATA_BYTES = 320;
 
   private final String contentType;
   private final String keepAlive;
@@ -52,17 +53,25 @@ enum StreamFormat {
     return buffer;
   }
 
-  private ByteBuffer encodeMessage(Message message) {
+  ByteBuffer encodeMessage(Message message) {
     StringBuilder head = new StringBuilder(MAX_METADATA_BYTES);
     String cursor = message.cursor().toString();
     if (this == EVENTS) {
       head.append("id: ").append(cursor).append("\ndata: ");
     }
-    head.append("{\"offset\":").append(message.offset());
-    head.append(",\"cursor\":\"").append(cursor);
+    if (message.isPreview()) {
+      head.append("{\"preview\":true");
+    } else {
+      head.append("{\"offset\":").append(message.offset());
+      head.append(",\"cursor\":\"").append(cursor).append('"');
+    }
+    head.append(",\"channel\":\"");
+    JsonStringEncoder.getInstance().quoteAsString(message.channel(), head);
     head.append("\",\"id\":\"").append(message.id());
     head.append("\",\"author\":\"").append(message.id().author());
     head.append("\",\"sequence\":").append(message.sequence());
+    head.append(",\"timestamp\":").append(message.timestampMillis());
+    head.append(",\"authorRevoked\":").append(message.isAuthorRevoked());
     if (this == RAW) {
       head.append(",\"size\":").append(message.payload().remaining()).append("}\n");
       return joinParts(head, message.payload(), "\n");
@@ -74,8 +83,9 @@ enum StreamFormat {
   }
 
   private static ByteBuffer joinParts(StringBuilder head, ByteBuffer payload, String tail) {
-    return ByteBuffer.allocate(head.length() + payload.remaining() + tail.length())
-        .put(encodeAscii(head.toString()))
+    byte[] headBytes = head.toString().getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(headBytes.length + payload.remaining() + tail.length())
+        .put(headBytes)
         .put(payload)
         .put(encodeAscii(tail))
         .flip();

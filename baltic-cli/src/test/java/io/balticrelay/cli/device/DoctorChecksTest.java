@@ -66,6 +66,51 @@ class DoctorChecksTest {
         .startsWith("permissions ERROR|configuration ERROR");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "device.key, device.key is not the key",
+    "authority.pub, the key in authority.pub",
+    "credential, credential matches neither"
+  })
+  void namesTheIdentityFileWithAWrongDigit(
+      String fileName, String expectedMessage, @TempDir Path dataDirectory) throws IOException {
+    Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE).saveIdentity(dataDirectory);
+    Path file = dataDirectory.resolve("identity").resolve(fileName);
+    String text = Files.readString(file);
+    Files.writeString(file, (text.startsWith("0") ? "1" : "0") + text.substring(1));
+
+    Finding finding = DirectoryChecks.checkDirectory(dataDirectory).get(0);
+
+    assertThat(finding.level()).isEqualTo(Finding.Level.ERROR);
+    assertThat(finding.message()).startsWith(expectedMessage);
+  }
+
+  @Test
+  void reportsAnUnwritableStoreAndAnUnnormalizedName(@TempDir Path dataDirectory)
+      throws IOException {
+    Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE).saveIdentity(dataDirectory);
+    Files.createFile(dataDirectory.resolve("store"));
+    Files.writeString(dataDirectory.resolve("identity/channels"), "Ri\u0304ga");
+
+    assertThat(describeProblems(DirectoryChecks.checkDirectory(dataDirectory)))
+        .startsWith("configuration WARNING")
+        .endsWith("store ERROR");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "{'revoked':true}, revocation ERROR",
+    "{'duplicateIdentityReporter':'01'}, duplicate ERROR",
+    "{'storage':{'daysUntilFull':3}}, growth WARNING",
+    "{'storage':{'recentFailure':'cannot write'}}, store-io ERROR",
+    "{'storage':{'failureCount':1}}, store-io WARNING",
+    "{'channels':{'crew':{'heldCount':1}}}, held WARNING"
+  })
+  void namesACauseInTheStatus(String status, String expectedProblem) {
+    assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status.replace('\'', '"')))))
+        .contains(expectedProblem);
+  }
+
   private static String describeProblems(List<Finding> findings) {
     return String.join(
         "|",

@@ -23,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -53,7 +54,9 @@ class ApiServerTest {
           "raw",
           "empty",
           "http10",
-          "half-close");
+          "half-close",
+          "history",
+          "budget");
   private static final List<BalticNode> nodes = new ArrayList<>();
   private static ApiServer server;
   private static TestClient client;
@@ -121,6 +124,12 @@ class ApiServerTest {
     "GET, /v1/channels/empty/messages?afer=2, 400, invalid_request",
     "POST, /v1/channels/empty/messages?timeout=1, 400, invalid_request",
     "GET, /v1/status?wait, 400, invalid_request",
+    "GET, /v1/messages?cursor=1-00000000, 410, offset_mismatch",
+    "GET, /v1/messages?after=1, 400, invalid_request",
+    "GET, /v1/channels/other/history, 409, not_followed",
+    "GET, /v1/channels/empty/history?limit=0, 400, invalid_request",
+    "GET, /v1/channels/empty/history?before=1, 400, invalid_request",
+    "PUT, /v1/channels/empty?priority=urgent, 400, invalid_request",
     "PUT, /v1/channels/a%E2%80%8B, 400, invalid_request",
     "GET, /v1/channels/empty/messages?after=1&after=2, 400, invalid_request",
     "GET, /v1/channels/empty/messages/00000000000000000000000000000000, 404, unknown_message",
@@ -292,6 +301,58 @@ class ApiServerTest {
   }
 
   @Test
+  void stalledClientsShareOneMemoryBudget() throws IOException {
+    List<byte[]> payloads = Collections.nCopies(2_000, new byte[4_096]);
+    nodes.get(3).postAll("budget", payloads).last().saved().join();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 100; index++) {
+        sockets.add(sendText("GET /v1/channels/budget/messages HTTP/1.1\r\n" + HEADERS + "\r\n"));
+      }
+      // The stalled streams fill their sockets while this one is served beside them.
+      assertThat(client.awaitMessages("budget", payloads.size())).hasSameSizeAs(payloads);
+
+      assertThat(client.sendRequest("GET", "/metrics").body().lines())
+          .filteredOn(line -> line.startsWith("baltic_unsent_response_bytes "))
+          .singleElement()
+          .satisfies(
+              line ->
+                  assertThat(Integer.parseInt(line.replaceAll("\\D", "")))
+                      .isBetween(1, ReadBudget.MAX_UNSENT_BYTES));
+    } finally {
+      closeSockets(sockets);
+    }
+  }
+
+  @Test
+  void servesTheSameMessagesInHistoryAndInTheDeviceStream() {
+    client.saveMessage("history", new byte[1]);
+    client.saveMessage("history", new byte[2]);
+    List<JsonNode> expectedMessages = client.awaitMessages("history", 2);
+    String target = "/v1/channels/history/history?preview=true&limit=";
+
+    JsonNode firstPage = parseJson(client.sendRequest("GET", target + 1).body());
+    JsonNode secondPage =
+        parseJson(
+            client
+                .sendRequest("GET", target + "9&before=" + firstPage.path("next").asText())
+                .body());
+
+    assertThat(parseJson(client.sendRequest("GET", target + 2).body()).path("messages"))
+        .containsExactly(expectedMessages.get(1), expectedMessages.get(0));
+    assertThat(secondPage.path("messages")).containsExactly(expectedMessages.get(0));
+    assertThat(secondPage.path("next").isNull()).isTrue();
+    assertThat(
+            client
+                .sendRequest("GET", "/v1/messages")
+                .body()
+                .lines()
+                .filter(line -> line.contains("\"channel\":\"history\""))
+                .map(line -> parseJson(line).path("id")))
+        .containsExactly(expectedMessages.get(0).path("id"), expectedMessages.get(1).path("id"));
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws IOException {
     String slowRequest = "GET /v1/channels/empty/messages HTTP/1.1\r\n" + HEADERS + "\r\n";
     String refusedRequest = "GET /v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n";
@@ -443,6 +504,15 @@ class ApiServerTest {
                 .map(Map.Entry::getKey))
         .hasSameElementsAs(
             client.getStatus().properties().stream().map(Map.Entry::getKey).toList());
+    assertThat(document.at("/components/schemas/Channel/properties").fieldNames())
+        .toIterable()
+        .hasSameElementsAs(
+            client
+                .getStatus()
+                .at("/channels/empty")
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .toList());
   }
 
   private static String readStatusLine(String request) throws IOException {

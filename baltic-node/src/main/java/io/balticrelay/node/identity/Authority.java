@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.Map;
 
 /** A deployment's signing key, which enrolls and revokes devices. Thread-safe. */
@@ -36,7 +35,7 @@ public final class Authority {
   public static Authority createKey(Path directory) throws IOException {
     byte[] privateKey = generateSecret();
     new SecretDirectory(directory)
-        .createFiles(Map.of(KEY_FILE, HexFormat.of().formatHex(privateKey)));
+        .createFiles(Map.of(KEY_FILE, SecretDirectory.formatHex(privateKey)));
     return new Authority(privateKey);
   }
 

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -100,15 +99,39 @@ public final class DeviceIdentity {
    * @throws IllegalArgumentException if {@code dataDirectory} has an identity already
    */
   public void saveIdentity(Path dataDirectory) throws IOException {
-    HexFormat hex = HexFormat.of();
+
     new SecretDirectory(getDirectory(dataDirectory))
         .createFiles(
             Map.of(
-                KEY_FILE, hex.formatHex(privateKey),
-                CREDENTIAL_FILE, hex.formatHex(WireWriter.encodeValue(credential::writeTo)),
-                AUTHORITY_FILE, hex.formatHex(authorityPublicKey),
+                KEY_FILE, SecretDirectory.formatHex(privateKey),
+                CREDENTIAL_FILE,
+                    SecretDirectory.formatHex(WireWriter.encodeValue(credential::writeTo)),
+                AUTHORITY_FILE, SecretDirectory.formatHex(authorityPublicKey),
                 CLASS_FILE, deviceClass.name().toLowerCase(Locale.ROOT),
-                TOKEN_FILE, hex.formatHex(Authority.generateSecret())));
+                TOKEN_FILE, SecretDirectory.formatHex(Authority.generateSecret())));
+  }
+
+  /**
+   * Checks that the key, the credential and the authority's key belong together.
+   *
+   * @throws IOException with the names of the files that do not
+   */
+  public void checkConsistency() throws IOException {
+    byte[] statement = Statements.encodeStatement("self-test 1", new byte[0]);
+    boolean hasMatchingKey =
+        Crypto.getProvider()
+            .verifySignature(
+                credential.getPublicKey(), statement, getSigner().signMessage(statement));
+    boolean isTrusted = isTrusted(credential);
+    if (!hasMatchingKey) {
+      throw new IOException(
+          isTrusted
+              ? KEY_FILE + " is not the key of this device's " + CREDENTIAL_FILE
+              : CREDENTIAL_FILE + " matches neither " + KEY_FILE + " nor " + AUTHORITY_FILE);
+    }
+    if (!isTrusted) {
+      throw new IOException("the key in " + AUTHORITY_FILE + " has not signed " + CREDENTIAL_FILE);
+    }
   }
 
   public MemberId getMemberId() {

@@ -1,6 +1,8 @@
 package io.balticrelay.node.identity;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -37,7 +38,10 @@ final class SecretDirectory {
     // On POSIX file systems, a temporary directory has the mode 0700.
     Path staging = Files.createTempDirectory(parent, ".baltic-");
     for (Map.Entry<String, String> entry : linesByFileName.entrySet()) {
-      Path file = Files.writeString(staging.resolve(entry.getKey()), entry.getValue() + "\n");
+      Path file =
+          Files.write(
+              staging.resolve(entry.getKey()),
+              (entry.getValue() + "\n").getBytes(StandardCharsets.UTF_8));
       if (isPosix()) {
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
       }
@@ -64,11 +68,15 @@ final class SecretDirectory {
 
   byte[] readHex(String fileName, int byteCount) throws IOException {
     String text = readLine(fileName);
-    if (text.length() != 2 * byteCount || !isHex(text)) {
+    if (text.length() != 2 * byteCount || !text.matches("\\p{XDigit}*")) {
       throw new IOException(
           directory.resolve(fileName) + " must hold " + 2 * byteCount + " hexadecimal digits");
     }
-    return HexFormat.of().parseHex(text);
+    return ByteString.fromHex(text).toByteArray();
+  }
+
+  static String formatHex(byte[] bytes) {
+    return String.format("%0" + 2 * bytes.length + "x", new BigInteger(1, bytes));
   }
 
   /** Throws {@link NoSuchFileException} with {@code advice} unless the file exists. */
@@ -77,15 +85,6 @@ final class SecretDirectory {
     if (!Files.exists(file)) {
       throw new NoSuchFileException(file.toString(), null, "the file does not exist; " + advice);
     }
-  }
-
-  private static boolean isHex(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (!HexFormat.isHexDigit(text.charAt(index))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private boolean isEmptyDirectory() throws IOException {

@@ -1,9 +1,10 @@
 package io.balticrelay.protocol.delivery;
 
-import java.util.List;
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import java.util.List;
+
 /** The durable channel streams that a {@link StreamMerger} reads. */
 public interface ChannelStreams {
   /** The offset of a message that may still arrive. */
@@ -23,9 +24,13 @@ public interface ChannelStreams {
   /** Returns the offset of the next unpruned message of {@code author}, or {@link #ABSENT}. */
   long findNextOffset(ChannelId channel, MemberId author, long afterOffset);
 
-  /** Returns the offset that satisfies {@code dependency}, {@link #ABSENT} or {@link #NOT_AWAITED}. */
+  /**
+   * Returns the offset that satisfies {@code dependency}, {@link #ABSENT} or {@link #NOT_AWAITED}.
+   */
   long findDependency(MemberId author, Dependency dependency);
 
-  /** Returns a number that changes whenever a result of {@link #findDependency} may have changed. */
+  /**
+   * Returns a number that changes whenever a result of {@link #findDependency} may have changed.
+   */
   long getVersion(ChannelId channel);
 }

@@ -1,11 +1,12 @@
 package io.balticrelay.protocol.delivery;
 
-import io.balticrelay.protocol.wire.WireReader;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
-import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A FIFO queue of held messages: all those of one author within a range of one channel's offsets.
  * Its size is constant, apart from {@link #buffer}, because the messages can be read again.

@@ -1,19 +1,20 @@
 package io.balticrelay.protocol.delivery;
 
-import io.balticrelay.protocol.wire.WireReader;
-import java.util.List;
-import java.util.ArrayList;
-import io.balticrelay.protocol.identity.MemberId;
-import java.util.Map;
 import io.balticrelay.protocol.identity.ChannelId;
-import java.util.TreeMap;
-import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Merges channel streams into the device stream, which keeps each author's order across channels.
  *
@@ -63,10 +64,14 @@ public final class StreamMerger {
   public static StreamMerger readFrom(WireReader reader, ChannelStreams streams) {
     StreamMerger merger = new StreamMerger(streams);
     for (long count = reader.readVarint(); count > 0; count--) {
-      merger.scanPositions.put(ChannelId.readFrom(reader), new ScanPosition(reader.readVarint(), reader.readInt(), reader.readVarint()));
+      merger.scanPositions.put(
+          ChannelId.readFrom(reader),
+          new ScanPosition(reader.readVarint(), reader.readInt(), reader.readVarint()));
     }
     for (long count = reader.readVarint(); count > 0; count--) {
-      merger.runsByAuthor.put(MemberId.readFrom(reader), new ArrayList<>(reader.readList(Integer.MAX_VALUE, HeldRun::readFrom)));
+      merger.runsByAuthor.put(
+          MemberId.readFrom(reader),
+          new ArrayList<>(reader.readList(Integer.MAX_VALUE, HeldRun::readFrom)));
     }
     return merger;
   }
@@ -74,17 +79,19 @@ public final class StreamMerger {
   /** Writes a checkpoint. */
   public void writeTo(WireWriter writer) {
     writer.writeVarint(scanPositions.size());
-    scanPositions.forEach((channel, position) -> {
-      channel.writeTo(writer);
-      writer.writeVarint(position.offset());
-      writer.writeInt(position.prefixHash());
-      writer.writeVarint(position.timestampMillis());
-    });
+    scanPositions.forEach(
+        (channel, position) -> {
+          channel.writeTo(writer);
+          writer.writeVarint(position.offset());
+          writer.writeInt(position.prefixHash());
+          writer.writeVarint(position.timestampMillis());
+        });
     writer.writeVarint(runsByAuthor.size());
-    runsByAuthor.forEach((author, runs) -> {
-      author.writeTo(writer);
-      writer.writeList(runs, HeldRun::writeTo);
-    });
+    runsByAuthor.forEach(
+        (author, runs) -> {
+          author.writeTo(writer);
+          writer.writeList(runs, HeldRun::writeTo);
+        });
   }
 
   /** Sets the followed channels. Held messages of the others stay held, and hold nothing. */
@@ -104,7 +111,10 @@ public final class StreamMerger {
   /** Returns the number of held messages of each channel that has any. */
   public Map<ChannelId, Long> countHeldMessages() {
     Map<ChannelId, Long> counts = new TreeMap<>();
-    runsByAuthor.values().forEach(runs -> runs.forEach(run -> counts.merge(run.channel, run.messageCount, Long::sum)));
+    runsByAuthor
+        .values()
+        .forEach(
+            runs -> runs.forEach(run -> counts.merge(run.channel, run.messageCount, Long::sum)));
     return counts;
   }
 
@@ -114,11 +124,12 @@ public final class StreamMerger {
    * @param author the author whose messages to release, or null for all
    */
   public void releaseMessages(@Nullable MemberId author) {
-    runsByAuthor.forEach((heldAuthor, runs) -> {
-      if (author == null || author.equals(heldAuthor)) {
-        runs.forEach(run -> run.releasedOffset = run.lastOffset);
-      }
-    });
+    runsByAuthor.forEach(
+        (heldAuthor, runs) -> {
+          if (author == null || author.equals(heldAuthor)) {
+            runs.forEach(run -> run.releasedOffset = run.lastOffset);
+          }
+        });
   }
 
   /** Merges until about {@code maxCount} messages are scanned or delivered, or nothing is left. */
@@ -177,7 +188,8 @@ public final class StreamMerger {
   private boolean scanNextBatch(List<StreamEntry> output) {
     List<ChannelId> candidates = new ArrayList<>(channels);
     candidates.removeIf(channel -> getScanOffset(channel) >= streams.getLastOffset(channel));
-    candidates.sort(Comparator.comparingLong(channel -> getScanPosition(channel).timestampMillis()));
+    candidates.sort(
+        Comparator.comparingLong(channel -> getScanPosition(channel).timestampMillis()));
     for (ChannelId channel : candidates) {
       List<StreamEntry> entries = scanChannel(channel);
       for (StreamEntry entry : entries) {
@@ -201,10 +213,12 @@ public final class StreamMerger {
   }
 
   private List<StreamEntry> scanChannel(ChannelId channel) {
-    List<StreamEntry> entries = streams.readEntries(channel, getScanOffset(channel), READ_BATCH_SIZE);
+    List<StreamEntry> entries =
+        streams.readEntries(channel, getScanOffset(channel), READ_BATCH_SIZE);
     if (!entries.isEmpty()) {
       StreamEntry last = entries.get(entries.size() - 1);
-      scanPositions.put(channel, new ScanPosition(last.offset(), last.prefixHash(), last.timestampMillis()));
+      scanPositions.put(
+          channel, new ScanPosition(last.offset(), last.prefixHash(), last.timestampMillis()));
       scannedCount += entries.size();
     }
     return entries;
@@ -212,7 +226,9 @@ public final class StreamMerger {
 
   private void deliverMessage(StreamEntry entry, List<StreamEntry> output) {
     output.add(entry);
-    lastDelivered.put(new Feed(entry.channel(), entry.author()), new Dependency(entry.channel(), entry.sequence(), entry.tag()));
+    lastDelivered.put(
+        new Feed(entry.channel(), entry.author()),
+        new Dependency(entry.channel(), entry.sequence(), entry.tag()));
     if (lastDelivered.size() > MAX_CACHED_FEED_COUNT) {
       lastDelivered.remove(lastDelivered.keySet().iterator().next());
     }
@@ -237,7 +253,8 @@ public final class StreamMerger {
       run = new HeldRun(entry.channel(), entry.offset() - 1);
       runs.add(run);
     }
-    if (run.buffer.size() == run.messageCount && (bufferWeight < MAX_BUFFER_WEIGHT || run.messageCount == 0)) {
+    if (run.buffer.size() == run.messageCount
+        && (bufferWeight < MAX_BUFFER_WEIGHT || run.messageCount == 0)) {
       bufferEntry(run, entry);
     }
     run.lastOffset = entry.offset();
@@ -286,14 +303,20 @@ public final class StreamMerger {
   }
 
   private static HeldRun selectOlder(@Nullable HeldRun first, HeldRun second) {
-    return first != null && first.buffer.getFirst().timestampMillis() <= second.buffer.getFirst().timestampMillis() ? first : second;
+    return first != null
+            && first.buffer.getFirst().timestampMillis()
+                <= second.buffer.getFirst().timestampMillis()
+        ? first
+        : second;
   }
 
   private static boolean hasHeldPredecessor(HeldRun run, List<HeldRun> olderRuns) {
     long sequence = run.buffer.getFirst().sequence();
     for (HeldRun older : olderRuns) {
       if (older.channel.equals(run.channel)
-          && (older.isMixed || older.buffer.isEmpty() || older.buffer.getFirst().sequence() < sequence)) {
+          && (older.isMixed
+              || older.buffer.isEmpty()
+              || older.buffer.getFirst().sequence() < sequence)) {
         return true;
       }
     }
@@ -331,7 +354,9 @@ public final class StreamMerger {
     if ((offset == ChannelStreams.ABSENT && !isReleased) || offset > getScanOffset(channel)) {
       return DependencyState.AWAITED;
     }
-    return findRun(author, channel, offset) == null ? DependencyState.DELIVERED : DependencyState.HELD;
+    return findRun(author, channel, offset) == null
+        ? DependencyState.DELIVERED
+        : DependencyState.HELD;
   }
 
   private boolean followsLastDelivered(StreamEntry entry) {
@@ -346,7 +371,9 @@ public final class StreamMerger {
   /** Returns whether {@code dependency} is known to be satisfied without a lookup. */
   private boolean isTriviallySatisfied(MemberId author, Dependency dependency) {
     Dependency last = lastDelivered.get(new Feed(dependency.channel(), author));
-    return (last != null && last.tag() == dependency.tag() && last.sequence() >= dependency.sequence())
+    return (last != null
+            && last.tag() == dependency.tag()
+            && last.sequence() >= dependency.sequence())
         || !channels.contains(dependency.channel());
   }
 
@@ -423,5 +450,9 @@ public final class StreamMerger {
 
   private record Feed(ChannelId channel, MemberId author) {}
 
-  private enum DependencyState { DELIVERED, HELD, AWAITED }
+  private enum DependencyState {
+    DELIVERED,
+    HELD,
+    AWAITED
+  }
 }

@@ -1,29 +1,31 @@
 package io.balticrelay.protocol.delivery;
 
-import io.balticrelay.protocol.wire.WireReader;
-import java.util.List;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Random;
-import java.util.Collection;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.balticrelay.protocol.identity.MemberId;
-import java.util.Deque;
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.TreeSet;
-import io.balticrelay.protocol.identity.ChannelId;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.Arrays;
-import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.protocol.message.Dependency;
-import java.util.Set;
-import java.util.ArrayDeque;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class StreamMergerTest {
   private static final ChannelId JOBS = new ChannelId(0);
   private static final ChannelId CHAT = new ChannelId(1);
@@ -38,7 +40,10 @@ class StreamMergerTest {
   @Test
   void holdsOnlyTheAuthorThatWaits() {
     StreamEntry first = createEntry(JOBS, AUTHOR, 1);
-    streams.appendEntries(createEntry(CHAT, AUTHOR, 1, first), createEntry(CHAT, AUTHOR, 2), createEntry(CHAT, new MemberId(2), 1));
+    streams.appendEntries(
+        createEntry(CHAT, AUTHOR, 1, first),
+        createEntry(CHAT, AUTHOR, 2),
+        createEntry(CHAT, new MemberId(2), 1));
     assertThat(mergeAll()).containsExactly(4);
     assertThat(merger.countHeldMessages()).isEqualTo(Map.of(CHAT, 2L));
 
@@ -76,7 +81,8 @@ class StreamMergerTest {
     StreamEntry oldJob = createEntry(JOBS, AUTHOR, 1, oldChat);
     StreamEntry newJob = createEntry(JOBS, AUTHOR, 1);
     StreamEntry newChat = createEntry(CHAT, AUTHOR, 1, newJob);
-    streams.appendEntries(oldJob, newJob, newChat, oldChat, createEntry(JOBS, AUTHOR, 2, oldJob, newChat));
+    streams.appendEntries(
+        oldJob, newJob, newChat, oldChat, createEntry(JOBS, AUTHOR, 2, oldJob, newChat));
 
     assertThat(mergeAll()).hasSize(5).containsSubsequence(1, 2, 5).containsSubsequence(3, 4, 5);
   }
@@ -136,15 +142,19 @@ class StreamMergerTest {
         case 1 -> {
           merger = StreamMerger.readFrom(new WireReader(ByteBuffer.wrap(checkpoint)), streams);
           for (StreamEntry entry : delivered.subList(checkpointCount, delivered.size())) {
-            assertThat(merger.replayDelivery(entry.channel(), entry.offset(), entry.author())).isTrue();
+            assertThat(merger.replayDelivery(entry.channel(), entry.offset(), entry.author()))
+                .isTrue();
           }
         }
         default -> delivered.addAll(merger.mergeMessages(1 + random.nextInt(50)).entries());
       }
     }
     assertThat(mergeAll()).as("seed %d", seed).hasSize(lastTag).doesNotHaveDuplicates();
-    delivered.stream().collect(Collectors.groupingBy(StreamEntry::author))
-        .forEach((author, entries) -> assertThat(entries).as("seed %d", seed).extracting(StreamEntry::tag).isSorted());
+    delivered.stream()
+        .collect(Collectors.groupingBy(StreamEntry::author))
+        .forEach(
+            (author, entries) ->
+                assertThat(entries).as("seed %d", seed).extracting(StreamEntry::tag).isSorted());
   }
 
   /** Each message depends on the heads that have advanced since its predecessor in its channel. */
@@ -154,7 +164,11 @@ class StreamMergerTest {
       ChannelId channel = new ChannelId(random.nextInt(channels.size()));
       Deque<StreamEntry> feed = feeds.getOrDefault(channel, new ArrayDeque<>());
       int previousTag = feed.isEmpty() ? 0 : feed.getLast().tag();
-      StreamEntry[] heads = feeds.values().stream().map(Deque::getLast).filter(head -> head.tag() > previousTag).toArray(StreamEntry[]::new);
+      StreamEntry[] heads =
+          feeds.values().stream()
+              .map(Deque::getLast)
+              .filter(head -> head.tag() > previousTag)
+              .toArray(StreamEntry[]::new);
       feed.add(createEntry(channel, author, feed.size() + 1L, heads));
       feeds.put(channel, feed);
     }
@@ -162,8 +176,12 @@ class StreamMergerTest {
   }
 
   /** Tags and timestamps count from 1, in the order of the calls. */
-  private StreamEntry createEntry(ChannelId channel, MemberId author, long sequence, StreamEntry... predecessors) {
-    List<Dependency> dependencies = Arrays.stream(predecessors).map(entry -> new Dependency(entry.channel(), entry.sequence(), entry.tag())).toList();
+  private StreamEntry createEntry(
+      ChannelId channel, MemberId author, long sequence, StreamEntry... predecessors) {
+    List<Dependency> dependencies =
+        Arrays.stream(predecessors)
+            .map(entry -> new Dependency(entry.channel(), entry.sequence(), entry.tag()))
+            .toList();
     lastTag++;
     return new StreamEntry(channel, 0, author, sequence, lastTag, lastTag, dependencies, 0, 0);
   }
@@ -185,7 +203,17 @@ class StreamMergerTest {
     void appendEntries(StreamEntry... entries) {
       for (StreamEntry entry : entries) {
         List<StreamEntry> log = getLog(entry.channel());
-        log.add(new StreamEntry(entry.channel(), log.size() + 1L, entry.author(), entry.sequence(), entry.tag(), entry.timestampMillis(), entry.dependencies(), 0, 0));
+        log.add(
+            new StreamEntry(
+                entry.channel(),
+                log.size() + 1L,
+                entry.author(),
+                entry.sequence(),
+                entry.tag(),
+                entry.timestampMillis(),
+                entry.dependencies(),
+                0,
+                0));
       }
     }
 
@@ -193,15 +221,26 @@ class StreamMergerTest {
       return logs.computeIfAbsent(channel, key -> new ArrayList<>());
     }
 
-    @Override public long getFloorOffset(ChannelId channel) { return 0; }
+    @Override
+    public long getFloorOffset(ChannelId channel) {
+      return 0;
+    }
 
-    @Override public long getLastOffset(ChannelId channel) { return getLog(channel).size(); }
+    @Override
+    public long getLastOffset(ChannelId channel) {
+      return getLog(channel).size();
+    }
 
-    @Override public long getVersion(ChannelId channel) { return getLastOffset(channel); }
+    @Override
+    public long getVersion(ChannelId channel) {
+      return getLastOffset(channel);
+    }
 
     @Override
     public List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount) {
-      return getLog(channel).subList((int) afterOffset, (int) Math.min(getLastOffset(channel), afterOffset + maxCount));
+      return getLog(channel)
+          .subList(
+              (int) afterOffset, (int) Math.min(getLastOffset(channel), afterOffset + maxCount));
     }
 
     @Override
@@ -215,7 +254,11 @@ class StreamMergerTest {
     }
 
     private long findOffset(ChannelId channel, long afterOffset, Predicate<StreamEntry> filter) {
-      return readEntries(channel, afterOffset, Integer.MAX_VALUE).stream().filter(filter).mapToLong(StreamEntry::offset).findFirst().orElse(ABSENT);
+      return readEntries(channel, afterOffset, Integer.MAX_VALUE).stream()
+          .filter(filter)
+          .mapToLong(StreamEntry::offset)
+          .findFirst()
+          .orElse(ABSENT);
     }
   }
 }

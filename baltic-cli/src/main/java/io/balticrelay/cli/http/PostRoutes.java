@@ -2,11 +2,9 @@ package io.balticrelay.cli.http;
 
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.BatchReceipt;
-import io.balticrelay.node.Cursor;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.PostStatus;
-import io.balticrelay.node.Subscription;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
@@ -18,8 +16,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
-/** The routes that post and read messages. */
-final class MessageRoutes {
+/** The routes that post messages and report their states. */
+final class PostRoutes {
   private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
   private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
 
@@ -30,7 +28,7 @@ final class MessageRoutes {
 
   private final BalticNode node;
 
-  MessageRoutes(BalticNode node) {
+  PostRoutes(BalticNode node) {
     this.node = node;
   }
 
@@ -39,7 +37,7 @@ final class MessageRoutes {
     router.addBodyRoute(path + "?wait&timeout_ms", this::postMessage);
     router.addBodyRoute(
         "/v1/channels/{channel}/lines?wait&timeout_ms&first_index", this::postLines);
-    router.addRoute("GET", path + "?cursor&after&after_id&follow", this::streamMessages);
+
     router.addRoute("GET", path + "/{id}", this::getPostStatus);
   }
 
@@ -148,32 +146,5 @@ final class MessageRoutes {
         "id", status.id(),
         "state", status.isSaved() ? "saved" : "stored",
         "holders", status.holders());
-  }
-
-  private void streamMessages(Exchange exchange, List<String> pathParameters) {
-    StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getAcceptedTypes());
-    boolean follows = exchange.getBooleanParameter("follow", format == StreamFormat.EVENTS);
-    new MessageStream(exchange, openSubscription(exchange, pathParameters.get(0)), format, follows)
-        .startResponse();
-  }
-
-  private Subscription openSubscription(Exchange exchange, String channel) {
-    // A client of server-sent events repeats its first URL when it reconnects.
-    String lastEventId = exchange.getHeader("last-event-id");
-    if (lastEventId != null) {
-      return node.subscribe(channel, Cursor.parse(lastEventId));
-    }
-    String cursor = exchange.getParameter("cursor");
-    String afterId = exchange.getParameter("after_id");
-    if (cursor != null) {
-      if (afterId != null || exchange.getParameter("after") != null) {
-        throw new IllegalArgumentException("cursor excludes after and after_id");
-      }
-      return node.subscribe(channel, Cursor.parse(cursor));
-    }
-    long afterOffset = exchange.getLongParameter("after", 0, Long.MAX_VALUE);
-    return afterId == null
-        ? node.subscribe(channel, afterOffset)
-        : node.subscribe(channel, afterOffset, MessageId.parse(afterId));
   }
 }

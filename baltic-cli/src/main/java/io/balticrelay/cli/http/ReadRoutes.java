@@ -1,0 +1,131 @@
+package io.balticrelay.cli.http;
+
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.History;
+import io.balticrelay.node.HistoryQuery;
+import io.balticrelay.node.Message;
+import io.balticrelay.node.MessageId;
+import io.balticrelay.node.Subscription;
+import io.balticrelay.protocol.identity.MemberId;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that read messages. */
+final class ReadRoutes {
+  private final BalticNode node;
+  private final ReadBudget budget;
+
+  ReadRoutes(BalticNode node, ReadBudget budget) {
+    this.node = node;
+    this.budget = budget;
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute(
+        "GET",
+        "/v1/channels/{channel}/messages?cursor&after&after_id&follow",
+        (exchange, path) ->
+            streamMessages(exchange, () -> subscribeChannel(exchange, path.get(0))));
+    router.addRoute(
+        "GET",
+        "/v1/messages?cursor&follow",
+        (exchange, path) ->
+            streamMessages(
+                exchange,
+                () ->
+                    node.subscribeAll(
+                        Objects.requireNonNullElse(getCursor(exchange), Cursor.START))));
+    router.addRoute(
+        "POST", "/v1/messages/release?author", (exchange, path) -> releaseMessages(exchange));
+    router.addRoute(
+        "GET",
+        "/v1/channels/{channel}/history?before&limit&preview",
+        (exchange, path) -> sendHistory(exchange, path.get(0)));
+  }
+
+  private void streamMessages(Exchange exchange, Supplier<Subscription> subscriptionFactory) {
+    StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getAcceptedTypes());
+    boolean follows = exchange.getBooleanParameter("follow", format == StreamFormat.EVENTS);
+    new MessageStream(exchange, subscriptionFactory.get(), format, follows, budget).startResponse();
+  }
+
+  /**
+   * A client of server-sent events repeats its first URL when it reconnects, so its header wins.
+   */
+  private static @Nullable Cursor getCursor(Exchange exchange) {
+    String lastEventId = exchange.getHeader("last-event-id");
+    String text = lastEventId == null ? exchange.getParameter("cursor") : lastEventId;
+    return text == null ? null : Cursor.parse(text);
+  }
+
+  private Subscription subscribeChannel(Exchange exchange, String channel) {
+    String afterId = exchange.getParameter("after_id");
+    if (exchange.getParameter("cursor") != null
+        && (afterId != null || exchange.getParameter("after") != null)) {
+      throw new IllegalArgumentException("cursor excludes after and after_id");
+    }
+    Cursor cursor = getCursor(exchange);
+    if (cursor != null) {
+      return node.subscribe(channel, cursor);
+    }
+    long afterOffset = exchange.getLongParameter("after", 0, Long.MAX_VALUE);
+    return afterId == null
+        ? node.subscribe(channel, afterOffset)
+        : node.subscribe(channel, afterOffset, MessageId.parse(afterId));
+  }
+
+  private void releaseMessages(Exchange exchange) {
+    String author = exchange.getParameter("author");
+    exchange.sendEmptyWhenComplete(
+        author == null
+            ? node.releaseHeldMessages()
+            : node.releaseHeldMessages(MemberId.parse(author)));
+  }
+
+  private void sendHistory(Exchange exchange, String channel) {
+    HistoryQuery query = parseHistoryQuery(exchange);
+    budget.sendPage(
+        exchange,
+        maxBytes ->
+            node.readHistory(channel, query.withMaxPayloadBytes(maxBytes))
+                .thenApply(ReadRoutes::encodeHistory));
+  }
+
+  private static HistoryQuery parseHistoryQuery(Exchange exchange) {
+    HistoryQuery query =
+        HistoryQuery.NEWEST.withLimit(
+            (int)
+                exchange.getLongParameter("limit", HistoryQuery.DEFAULT_LIMIT, Integer.MAX_VALUE));
+    String before = exchange.getParameter("before");
+    if (before != null) {
+      query = query.withBefore(before);
+    }
+    return exchange.getBooleanParameter("preview", false) ? query.withPreview() : query;
+  }
+
+  /** The messages are the lines of a stream, without their line feeds. */
+  private static FullHttpResponse encodeHistory(History history) {
+    ByteBuf body = Unpooled.buffer();
+    body.writeCharSequence("{\"messages\":[", StandardCharsets.UTF_8);
+    String separator = "";
+    for (Message message : history.messages()) {
+      body.writeCharSequence(separator, StandardCharsets.UTF_8);
+      ByteBuffer line = StreamFormat.JSON_LINES.encodeMessage(message);
+      body.writeBytes(line.limit(line.limit() - 1));
+      separator = ",";
+    }
+    String fields =
+        Json.encodeValue(
+            Json.createObject("next", history.next(), "complete", history.isComplete()));
+    body.writeCharSequence("]," + fields.substring(1) + "\n", StandardCharsets.UTF_8);
+    return Responses.createFull(HttpResponseStatus.OK, "application/json", body);
+  }
+}

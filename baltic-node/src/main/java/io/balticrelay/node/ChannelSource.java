@@ -1,0 +1,58 @@
+package io.balticrelay.node;
+
+import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.PrunedOffsetException;
+import io.balticrelay.store.StoredMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One subscription's view of a channel's stream. */
+final class ChannelSource implements MessageSource {
+  private final String name;
+  private final Supplier<ChannelReader> readerSupplier;
+  private final MessageFactory messageFactory;
+  private Consumer<ChannelReader> startCheck;
+
+  /** {@code startCheck} runs before each read, until it has passed once. */
+  ChannelSource(
+      String name,
+      Supplier<ChannelReader> readerSupplier,
+      MessageFactory messageFactory,
+      Consumer<ChannelReader> startCheck) {
+    this.name = name;
+    this.readerSupplier = readerSupplier;
+    this.messageFactory = messageFactory;
+    this.startCheck = startCheck;
+  }
+
+  /** Offset 0 stands for the oldest message that retention has kept. */
+  @Override
+  public Batch readBatch(Cursor cursor, int maxCount, int maxPayloadBytes) {
+    ChannelReader reader = readerSupplier.get();
+    long afterOffset = cursor.offset() == 0 ? reader.getFloorOffset() : cursor.offset();
+    if (cursor.offset() > 0 && afterOffset < reader.getFloorOffset()) {
+      throw MessageSource.createPrunedException(cursor);
+    }
+    boolean hadMore = afterOffset < reader.getMessageCount();
+    List<Message> messages = new ArrayList<>();
+    try {
+      startCheck.accept(reader);
+      startCheck = checkedReader -> {};
+      for (StoredMessage message : reader.read(afterOffset, maxCount, maxPayloadBytes)) {
+        messages.add(messageFactory.createMessage(name, message));
+      }
+    } catch (PrunedOffsetException e) {
+      return new Batch(List.of(), cursor, Remainder.AVAILABLE); // The floor has just moved.
+    }
+    if (messages.isEmpty()) {
+      return new Batch(messages, cursor, hadMore ? Remainder.DAMAGED : Remainder.NONE);
+    }
+    Cursor end = messages.get(messages.size() - 1).cursor();
+    return new Batch(
+        messages,
+        end,
+        end.offset() < reader.getMessageCount() ? Remainder.AVAILABLE : Remainder.NONE);
+  }
+}

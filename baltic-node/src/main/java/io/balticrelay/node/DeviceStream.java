@@ -1,0 +1,309 @@
+package io.balticrelay.node;
+
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.DeviceStreamIndex.IndexRecord;
+import io.balticrelay.node.MessageSource.Batch;
+import io.balticrelay.node.MessageSource.Remainder;
+import io.balticrelay.protocol.delivery.StreamMerger;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.PrunedOffsetException;
+import io.balticrelay.store.StoredMessage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves all followed channels as one stream that keeps each author's order. Its order is extended
+ * only when a reader reaches the end, so it costs nothing while nobody reads. Thread-safe.
+ */
+final class DeviceStream {
+  private final Path directory;
+  private final StoreStreams streams;
+  private final FollowedChannels followedChannels;
+  private final MessageFactory messageFactory;
+  private final Random random;
+
+  /** Null until the log is opened, or is known not to exist. */
+  private volatile @Nullable Map<ChannelId, Long> heldCounts;
+
+  // Guarded by this.
+  private @Nullable DeviceStreamLog openLog;
+  private boolean isClosed;
+
+  DeviceStream(
+      Path directory,
+      StoreStreams streams,
+      FollowedChannels followedChannels,
+      MessageFactory messageFactory,
+      Random random) {
+    this.directory = directory;
+    this.streams = streams;
+    this.followedChannels = followedChannels;
+    this.messageFactory = messageFactory;
+    this.random = random;
+    heldCounts = Files.exists(directory) ? null : Map.of();
+  }
+
+  /** Returns the source of a subscription that starts after {@code start}. */
+  MessageSource createSource(Cursor start) {
+    return (cursor, maxCount, maxPayloadBytes) -> {
+      try {
+        return readMessages(
+            cursor,
+            useLog(
+                (log, names) -> selectRecords(log, names, cursor, cursor.equals(start), maxCount)),
+            maxPayloadBytes);
+      } catch (PrunedOffsetException e) {
+        return new Batch(List.of(), cursor, Remainder.AVAILABLE); // A floor has just moved.
+      } catch (BalticException e) {
+        if (e.getReason() != Reason.DAMAGED) {
+          throw e;
+        }
+        return new Batch(List.of(), cursor, Remainder.DAMAGED);
+      }
+    };
+  }
+
+  void invalidateChannel(ChannelId channel) {
+    streams.invalidateChannel(channel);
+  }
+
+  /** Returns the count after the last step of the merge. Never blocks. */
+  long getHeldCount(ChannelId channel) {
+    Map<ChannelId, Long> counts = heldCounts;
+    return counts == null ? 0 : counts.getOrDefault(channel, 0L);
+  }
+
+  boolean mayHoldMessages() {
+    Map<ChannelId, Long> counts = heldCounts;
+    return counts == null || !counts.isEmpty();
+  }
+
+  /** Merges until no message is held, or until the channels have no more. */
+  void refreshHeldCounts() {
+    boolean isIdle = useLog((log, names) -> false);
+    while (!isIdle && mayHoldMessages()) {
+      isIdle = useLog((log, names) -> log.extendOrder().isIdle());
+    }
+  }
+
+  /** Delivers the held messages of {@code author}, or of all authors if it is null. */
+  void releaseMessages(@Nullable MemberId author) {
+    mergeUntilIdle(merger -> merger.releaseMessages(author));
+    mergeUntilIdle(merger -> {});
+  }
+
+  private void mergeUntilIdle(Consumer<StreamMerger> idleAction) {
+    boolean isDone = false;
+    while (!isDone) {
+      isDone =
+          useLog(
+              (log, names) -> {
+                boolean isIdle = log.extendOrder().isIdle();
+                if (isIdle) {
+                  idleAction.accept(log.getMerger());
+                }
+                return isIdle;
+              });
+    }
+  }
+
+  synchronized void close() {
+    try {
+      if (openLog != null) {
+        openLog.writeCheckpointIfBehind(1);
+      }
+    } catch (IOException e) {
+      throw createFailure(e);
+    } finally {
+      isClosed = true;
+    }
+  }
+
+  private Selection selectRecords(
+      DeviceStreamLog log,
+      Map<ChannelId, String> names,
+      Cursor cursor,
+      boolean isFirstRead,
+      int maxCount)
+      throws IOException {
+    DeviceStreamIndex index = log.getIndex();
+    boolean hasSkipped = !cursor.equals(Cursor.START) && checkCursor(log, cursor, isFirstRead);
+    Remainder remainder = Remainder.AVAILABLE;
+    if (cursor.offset() == index.getRecordCount()) {
+      StreamMerger.Step step = log.extendOrder();
+      if (step.isIdle()) {
+        remainder = step.hasDamage() ? Remainder.DAMAGED : Remainder.NONE;
+      }
+    }
+    List<IndexRecord> records = index.readRecords(cursor.offset(), maxCount);
+    if (cursor.offset() + records.size() < index.getRecordCount()) {
+      remainder = Remainder.AVAILABLE;
+      if (records.isEmpty()) {
+        log.resetOrder("record " + (cursor.offset() + 1) + " is damaged");
+      }
+    }
+    for (IndexRecord record : records) {
+      if (!names.containsKey(record.channel())) {
+        log.markSkipped(record.channel());
+      }
+    }
+    return new Selection(records, names, hasSkipped, log.getSkipSalt(), remainder);
+  }
+
+  /** Throws unless {@code cursor} is valid. Returns whether its reader has skipped a record. */
+  private boolean checkCursor(DeviceStreamLog log, Cursor cursor, boolean isFirstRead)
+      throws IOException {
+    if (cursor.offset() > 0 && cursor.offset() <= log.getIndex().getFloor()) {
+      throw MessageSource.createPrunedException(cursor);
+    }
+    List<IndexRecord> records =
+        cursor.offset() == 0 ? List.of() : log.getIndex().readRecords(cursor.offset() - 1, 1);
+    int salt = records.isEmpty() ? 0 : records.get(0).streamHash() ^ cursor.prefixHash();
+    if (records.isEmpty() || (salt != 0 && salt != log.getSkipSalt())) {
+      throw MessageSource.createMismatchException(
+          "the device stream up to cursor " + cursor + " is not the one that was read");
+    }
+    IndexRecord record = records.get(0);
+    if (isFirstRead
+        && followedChannels.findName(record.channel()) != null
+        && record.offset() < streams.getFloorOffset(record.channel())) {
+      throw MessageSource.createPrunedException(cursor);
+    }
+    return salt != 0;
+  }
+
+  /** Reads the payloads without the lock, and skips unfollowed and pruned messages. */
+  private Batch readMessages(Cursor cursor, Selection selection, int maxPayloadBytes) {
+    List<IndexRecord> records = limitPayloadBytes(selection.records(), maxPayloadBytes);
+    StoredMessage[] storedMessages = readStoredMessages(records, selection.names().keySet());
+    List<Message> messages = new ArrayList<>();
+    boolean hasSkipped = selection.hasSkipped();
+    Cursor end = cursor;
+    for (int index = 0; index < records.size(); index++) {
+      IndexRecord record = records.get(index);
+      StoredMessage stored = storedMessages[index];
+      String name = selection.names().get(record.channel());
+      if (stored == null
+          && name != null
+          && record.offset() > streams.getFloorOffset(record.channel())) {
+        return new Batch(messages, end, Remainder.DAMAGED);
+      }
+      if (stored != null && stored.prefixHash() != record.channelHash()) {
+        return useLog(
+            (log, names) -> {
+              log.onChannelReplaced(record.channel());
+              return new Batch(List.of(), cursor, Remainder.AVAILABLE);
+            });
+      }
+      hasSkipped |= name == null;
+      end =
+          new Cursor(
+              end.offset() + 1, record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0));
+      if (stored != null && name != null) {
+        messages.add(messageFactory.createMessage(name, stored, end));
+      }
+    }
+    return new Batch(
+        messages,
+        end,
+        records.size() < selection.records().size() ? Remainder.AVAILABLE : selection.remainder());
+  }
+
+  private static List<IndexRecord> limitPayloadBytes(
+      List<IndexRecord> records, int maxPayloadBytes) {
+    long payloadBytes = 0;
+    for (int index = 0; index < records.size(); index++) {
+      payloadBytes += records.get(index).payloadBytes();
+      if (payloadBytes > maxPayloadBytes) {
+        return records.subList(0, Math.max(1, index));
+      }
+    }
+    return records;
+  }
+
+  /** Makes one read for each range of consecutive offsets. An unreadable message is null. */
+  private StoredMessage[] readStoredMessages(List<IndexRecord> records, Set<ChannelId> channels) {
+    Integer[] indexes = new Integer[records.size()];
+    Arrays.setAll(indexes, index -> index);
+    Arrays.sort(
+        indexes,
+        Comparator.comparing(
+            records::get,
+            Comparator.comparing(IndexRecord::channel).thenComparingLong(IndexRecord::offset)));
+    StoredMessage[] messages = new StoredMessage[records.size()];
+    for (int start = 0, end = 0; start < indexes.length; start = end) {
+      IndexRecord first = records.get(indexes[start]);
+      while (end < indexes.length
+          && records.get(indexes[end]).channel().equals(first.channel())
+          && records.get(indexes[end]).offset() == first.offset() + end - start) {
+        end++;
+      }
+      if (channels.contains(first.channel())) {
+        ChannelReader reader = streams.getReader(first.channel());
+        long afterOffset = Math.max(first.offset() - 1, reader.getFloorOffset());
+        int count = (int) Math.max(0, first.offset() - 1 + end - start - afterOffset);
+        for (StoredMessage message : reader.read(afterOffset, count, Integer.MAX_VALUE)) {
+          messages[indexes[start + (int) (message.offset() - first.offset())]] = message;
+        }
+      }
+    }
+    return messages;
+  }
+
+  private synchronized <T> T useLog(LogAction<T> action) {
+    if (isClosed) {
+      throw ProtocolCalls.createClosedException();
+    }
+    DeviceStreamLog log = openLog;
+    openLog = null;
+    try {
+      log = log == null ? new DeviceStreamLog(directory, streams, random) : log;
+      Map<ChannelId, String> names = followedChannels.getNames();
+      log.setChannels(names.keySet());
+      T result = action.runAction(log, names);
+      heldCounts = log.getMerger().countHeldMessages();
+      openLog = log;
+      return result;
+    } catch (BalticException e) {
+      if (e.getReason() == Reason.OFFSET_MISMATCH || e.getReason() == Reason.PRUNED) {
+        openLog = log; // A refused cursor has changed nothing.
+      }
+      throw e;
+    } catch (IOException e) {
+      throw createFailure(e);
+    }
+  }
+
+  private StoreException createFailure(IOException cause) {
+    return new StoreException(
+        "cannot update the device stream in " + directory + ": " + cause,
+        directory.toFile().exists() && directory.toFile().getUsableSpace() == 0,
+        cause);
+  }
+
+  private interface LogAction<T> {
+    /** {@code names} is the snapshot of the followed channels that {@code log} uses. */
+    T runAction(DeviceStreamLog log, Map<ChannelId, String> names) throws IOException;
+  }
+
+  /** The records after a cursor, with the state that was valid for them. */
+  private record Selection(
+      List<IndexRecord> records,
+      Map<ChannelId, String> names,
+      boolean hasSkipped,
+      int skipSalt,
+      Remainder remainder) {}
+}

@@ -1,0 +1,229 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.delivery.StreamEntry;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.store.DurableFiles;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of the device stream: its order, as fixed-size records in segments, and a checkpoint of
+ * the merge. Records are numbered from 1. Not thread-safe.
+ */
+final class DeviceStreamIndex {
+  static final int SEGMENT_RECORD_COUNT = 65_536;
+  private static final int RECORD_BYTES = 40;
+  private static final String SEGMENT_SUFFIX = ".order";
+
+  private final Path directory;
+  private long firstSegmentIndex;
+  private long recordCount;
+
+  /** Opens or creates {@code directory}. The last records may be torn. */
+  DeviceStreamIndex(Path directory) throws IOException {
+    this.directory = directory;
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectory(directory);
+    }
+    TreeSet<Long> indexes = new TreeSet<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        if (name.matches("[0-9a-f]{16}" + Pattern.quote(SEGMENT_SUFFIX))) {
+          indexes.add(Identifiers.parseHex(name.replace(SEGMENT_SUFFIX, "")));
+        }
+      }
+    }
+    if (!indexes.isEmpty()) {
+      firstSegmentIndex = indexes.first();
+      recordCount =
+          indexes.last() * SEGMENT_RECORD_COUNT
+              + Files.size(getSegmentPath(indexes.last())) / RECORD_BYTES;
+    }
+  }
+
+  /** Returns the number of the last deleted record, or 0. */
+  long getFloor() {
+    return firstSegmentIndex * SEGMENT_RECORD_COUNT;
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  /** Reads records after number {@code after}, up to a segment's end or a damaged record. */
+  List<IndexRecord> readRecords(long after, int maxCount) throws IOException {
+    int start = (int) (after % SEGMENT_RECORD_COUNT);
+    Path path = getSegmentPath(after / SEGMENT_RECORD_COUNT);
+    int count = (int) Math.min(maxCount, path.toFile().length() / RECORD_BYTES - start);
+    List<IndexRecord> records = new ArrayList<>();
+    if (count > 0) {
+      byte[] bytes = new byte[count * RECORD_BYTES];
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+        file.seek((long) start * RECORD_BYTES);
+        file.readFully(bytes);
+      }
+      for (int offset = 0;
+          offset < bytes.length && hasValidChecksum(bytes, offset, RECORD_BYTES);
+          offset += RECORD_BYTES) {
+        records.add(IndexRecord.readFrom(ByteBuffer.wrap(bytes, offset, RECORD_BYTES)));
+      }
+    }
+    return records;
+  }
+
+  /** Appends {@code records} durably. */
+  void appendRecords(List<IndexRecord> records) throws IOException {
+    for (int doneCount = 0; doneCount < records.size(); ) {
+      int start = (int) (recordCount % SEGMENT_RECORD_COUNT);
+      int count = Math.min(records.size() - doneCount, SEGMENT_RECORD_COUNT - start);
+      byte[] bytes = new byte[count * RECORD_BYTES];
+      for (int offset = 0; offset < bytes.length; offset += RECORD_BYTES) {
+        records.get(doneCount++).writeTo(ByteBuffer.wrap(bytes, offset, RECORD_BYTES));
+        writeChecksum(bytes, offset, RECORD_BYTES);
+      }
+      Path path = getSegmentPath(recordCount / SEGMENT_RECORD_COUNT);
+      if (start == 0) {
+        DurableFiles.replaceFile(path, bytes);
+      } else {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rwd")) {
+          file.seek((long) start * RECORD_BYTES);
+          file.write(bytes);
+        }
+      }
+      recordCount += count;
+    }
+  }
+
+  /** Deletes the records after number {@code count}, the last ones first. */
+  void truncateRecords(long count) throws IOException {
+    for (long index = recordCount / SEGMENT_RECORD_COUNT;
+        index * SEGMENT_RECORD_COUNT >= count;
+        index--) {
+      Files.deleteIfExists(getSegmentPath(index));
+      firstSegmentIndex = Math.min(firstSegmentIndex, index);
+    }
+    if (count % SEGMENT_RECORD_COUNT != 0) {
+      try (RandomAccessFile file =
+          new RandomAccessFile(getSegmentPath(count / SEGMENT_RECORD_COUNT).toFile(), "rwd")) {
+        file.setLength(count % SEGMENT_RECORD_COUNT * RECORD_BYTES);
+      }
+    }
+    recordCount = count;
+  }
+
+  /** Returns the end of the leading sealed segments whose records are all pruned. */
+  long findPrunedFloor(Predicate<IndexRecord> isPruned) throws IOException {
+    long floor = getFloor();
+    while (floor + SEGMENT_RECORD_COUNT < recordCount
+        && readRecords(floor, 1).stream().anyMatch(isPruned)
+        && readRecords(floor, SEGMENT_RECORD_COUNT).stream().filter(isPruned).count()
+            == SEGMENT_RECORD_COUNT) {
+      floor += SEGMENT_RECORD_COUNT;
+    }
+    return floor;
+  }
+
+  void deleteSegmentsBefore(long floor) throws IOException {
+    for (; getFloor() < floor; firstSegmentIndex++) {
+      Files.deleteIfExists(getSegmentPath(firstSegmentIndex));
+    }
+  }
+
+  /** Returns the checkpoint, or null if it is missing or damaged. */
+  @Nullable WireReader readCheckpoint() throws IOException {
+    byte[] bytes =
+        Files.exists(getCheckpointPath()) ? Files.readAllBytes(getCheckpointPath()) : new byte[0];
+    return bytes.length > Integer.BYTES && hasValidChecksum(bytes, 0, bytes.length)
+        ? new WireReader(ByteBuffer.wrap(bytes))
+        : null;
+  }
+
+  void writeCheckpoint(Consumer<WireWriter> encoder) {
+    byte[] bytes = WireWriter.encodeValue(encoder.andThen(writer -> writer.writeInt(0)));
+    writeChecksum(bytes, 0, bytes.length);
+    DurableFiles.replaceFile(getCheckpointPath(), bytes);
+  }
+
+  private Path getCheckpointPath() {
+    return directory.resolve("checkpoint");
+  }
+
+  private Path getSegmentPath(long index) {
+    return directory.resolve(Identifiers.formatHex(index) + SEGMENT_SUFFIX);
+  }
+
+  private static void writeChecksum(byte[] bytes, int offset, int length) {
+    ByteBuffer.wrap(bytes)
+        .putInt(offset + length - Integer.BYTES, computeChecksum(bytes, offset, length));
+  }
+
+  private static boolean hasValidChecksum(byte[] bytes, int offset, int length) {
+    return ByteBuffer.wrap(bytes).getInt(offset + length - Integer.BYTES)
+        == computeChecksum(bytes, offset, length);
+  }
+
+  /** {@code length} includes the trailing checksum. */
+  private static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes, offset, length - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+
+  /**
+   * One message of the device stream.
+   *
+   * @param channelHash the prefix hash of the channel's stream at {@code offset}
+   * @param streamHash the prefix hash of the device stream at this record
+   */
+  record IndexRecord(
+      ChannelId channel,
+      long offset,
+      MemberId author,
+      int payloadBytes,
+      int channelHash,
+      int streamHash) {
+    static IndexRecord fromEntry(StreamEntry entry, int previousStreamHash) {
+      long hash = Identifiers.mixBits(entry.channel().value() + entry.offset());
+      hash = Identifiers.mixBits(hash + ((long) entry.tag() << Integer.SIZE) + entry.prefixHash());
+      return new IndexRecord(
+          entry.channel(),
+          entry.offset(),
+          entry.author(),
+          entry.payloadBytes(),
+          entry.prefixHash(),
+          previousStreamHash + (int) hash);
+    }
+
+    static IndexRecord readFrom(ByteBuffer source) {
+      return new IndexRecord(
+          new ChannelId(source.getLong()),
+          source.getLong(),
+          new MemberId(source.getLong()),
+          source.getInt(),
+          source.getInt(),
+          source.getInt());
+    }
+
+    void writeTo(ByteBuffer target) {
+      target.putLong(channel.value()).putLong(offset).putLong(author.value());
+      target.putInt(payloadBytes).putInt(channelHash).putInt(streamHash);
+    }
+  }
+}

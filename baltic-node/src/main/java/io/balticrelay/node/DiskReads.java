@@ -1,0 +1,59 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.port.StoreException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Runs the application's reads: a few at a time, which bounds their buffers. Thread-safe. */
+final class DiskReads {
+  private static final int MAX_CONCURRENT_READ_COUNT = 4;
+
+  private final Executor executor;
+  private final StoreMonitor monitor;
+  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_READ_COUNT, true);
+
+  DiskReads(Executor executor, StoreMonitor monitor) {
+    this.executor = executor;
+    this.monitor = monitor;
+  }
+
+  Executor getExecutor() {
+    return executor;
+  }
+
+  CompletableFuture<Void> submitTask(Runnable task) {
+    return supplyResult(
+            () ->
+                runRead(
+                    () -> {
+                      task.run();
+                      return true;
+                    }))
+        .thenAccept(done -> {});
+  }
+
+  /** Runs {@code task} on a thread that may block. */
+  <T> CompletableFuture<T> supplyResult(Supplier<T> task) {
+    try {
+      return CompletableFuture.supplyAsync(task, executor);
+    } catch (RejectedExecutionException e) {
+      return ProtocolCalls.createFailedFuture(ProtocolCalls.createClosedException());
+    }
+  }
+
+  /** Runs {@code read} on the calling thread, and records its failure. */
+  <T> T runRead(Supplier<T> read) {
+    permits.acquireUninterruptibly();
+    try {
+      return read.get();
+    } catch (StoreException e) {
+      monitor.recordFailure(e);
+      throw e;
+    } finally {
+      permits.release();
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.store.HistoryPage;
+import io.balticrelay.store.StoredMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Merges a page of the store's history with the protocol's preview. */
+final class HistoryReader {
+  private final NodeEngine engine;
+
+  HistoryReader(NodeEngine engine) {
+    this.engine = engine;
+  }
+
+  /** Reads the protocol before the disk, so that a page has all that its state claims. */
+  CompletableFuture<History> readHistory(String name, HistoryQuery query) {
+    ChannelId channel = ChannelId.fromName(name);
+    Messaging messaging = engine.protocol.getMessaging();
+    return engine
+        .calls
+        .supplyResult(
+            () -> {
+              engine.followedChannels.checkFollowed(name);
+              boolean isCaughtUp = messaging.getChannelStatus(channel).isCaughtUp();
+              List<VerifiedRange> preview =
+                  query.includesPreview ? List.copyOf(messaging.getPreview(channel)) : List.of();
+              return new ProtocolSnapshot(preview, isCaughtUp);
+            })
+        .thenCompose(
+            snapshot ->
+                engine.diskReads.supplyResult(
+                    () ->
+                        engine.diskReads.runRead(
+                            () ->
+                                readPage(name, query, snapshot.preview(), snapshot.isCaughtUp()))));
+  }
+
+  private History readPage(
+      String name, HistoryQuery query, List<VerifiedRange> preview, boolean isCaughtUp) {
+    HistoryPage page =
+        engine
+            .store
+            .getReader(ChannelId.fromName(name))
+            .readHistory(query.before, query.limit, query.maxPayloadBytes);
+    if (!preview.isEmpty()) {
+      page = mergePreview(page, preview, query);
+    }
+    List<Message> messages = new ArrayList<>();
+    page.messages()
+        .forEach(message -> messages.add(engine.messageFactory.createMessage(name, message)));
+    ConversationPosition next = getNextPosition(page);
+    return new History(
+        messages, next == null ? null : next.toString(), isCaughtUp && !page.hasDamage());
+  }
+
+  /** Returns the page with the previewed messages that belong to it, which have offset 0. */
+  static HistoryPage mergePreview(
+      HistoryPage page, List<VerifiedRange> preview, HistoryQuery query) {
+    NavigableMap<ConversationPosition, StoredMessage> candidates = new TreeMap<>();
+    for (VerifiedRange verified : preview) {
+      MessageRange range = verified.range();
+      for (int index = 0; index < range.posts().size(); index++) {
+        Post post = range.posts().get(index);
+        StoredMessage message =
+            new StoredMessage(
+                0,
+                range.author(),
+                range.firstSequence() + index,
+                post.id(),
+                post.header(),
+                post.payload(),
+                verified.hashes().get(index).getShortHash(),
+                0);
+        candidates.put(message.getConversationPosition(), message);
+      }
+    }
+    if (query.before != null) {
+      candidates.tailMap(query.before, true).clear();
+    }
+    ConversationPosition next = getNextPosition(page);
+    if (next != null) {
+      candidates.headMap(next, false).clear();
+    }
+    page.messages().forEach(message -> candidates.put(message.getConversationPosition(), message));
+    List<StoredMessage> messages = new ArrayList<>();
+    long payloadBytes = 0;
+    for (StoredMessage message : candidates.descendingMap().values()) {
+      payloadBytes += message.payload().remaining();
+      if (messages.size() == query.limit
+          || (payloadBytes > query.maxPayloadBytes && !messages.isEmpty())) {
+        return new HistoryPage(messages, true, page.hasDamage());
+      }
+      messages.add(message);
+    }
+    return new HistoryPage(messages, page.hasMore(), page.hasDamage());
+  }
+
+  private static @Nullable ConversationPosition getNextPosition(HistoryPage page) {
+    List<StoredMessage> messages = page.messages();
+    return page.hasMore() && !messages.isEmpty()
+        ? messages.get(messages.size() - 1).getConversationPosition()
+        : null;
+  }
+
+  private record ProtocolSnapshot(List<VerifiedRange> preview, boolean isCaughtUp) {}
+}

@@ -1,0 +1,44 @@
+package io.balticrelay.node;
+
+import io.balticrelay.node.BalticException.Reason;
+import java.util.List;
+
+/** The stream behind a {@link Subscription}. Reads block on the disk. */
+interface MessageSource {
+  /**
+   * Reads after {@code cursor}. The first message may exceed {@code maxPayloadBytes}.
+   *
+   * @throws BalticException if {@code cursor} is no position in the stream
+   */
+  Batch readBatch(Cursor cursor, int maxCount, int maxPayloadBytes);
+
+  static BalticException createMismatchException(String cause) {
+    return new BalticException(
+        Reason.OFFSET_MISMATCH,
+        cause + "; read again from offset 0 and skip the ids that you have processed");
+  }
+
+  static BalticException createPrunedException(Cursor cursor) {
+    return new BalticException(
+        Reason.PRUNED,
+        "retention has removed messages after offset "
+            + cursor.offset()
+            + "; read again from offset 0");
+  }
+
+  /**
+   * The result of a read.
+   *
+   * @param end the cursor of the next read
+   */
+  record Batch(List<Message> messages, Cursor end, Remainder remainder) {}
+
+  /** What follows a batch. */
+  enum Remainder {
+    /** Another read makes progress. */
+    AVAILABLE,
+    NONE,
+    /** A damaged message, which a peer must supply again. */
+    DAMAGED
+  }
+}

@@ -1,0 +1,52 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.message.Post;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A post that the application has submitted.
+ *
+ * <p>The id of a post with an idempotency key covers the payload too, so that a device that has
+ * lost its store cannot give two payloads one id. Its high bits depend only on the key, so that the
+ * store can find an earlier post with the same key. Release 0.1.0 used the key's hash as the id.
+ *
+ * @param keyHash null without an idempotency key
+ */
+record PostRequest(Post post, @Nullable Long keyHash) {
+  /** The bits of an id that depend on the payload. */
+  static final long PAYLOAD_MASK = (1L << 40) - 1;
+
+  static PostRequest fromId(byte[] payload, long postId) {
+    return new PostRequest(new Post(postId, ByteBuffer.wrap(payload.clone())), null);
+  }
+
+  static PostRequest fromKey(byte[] payload, String idempotencyKey) {
+    if (idempotencyKey.isEmpty() || idempotencyKey.length() > BalticNode.MAX_KEY_LENGTH) {
+      throw new IllegalArgumentException(
+          "an idempotency key must have 1 to "
+              + BalticNode.MAX_KEY_LENGTH
+              + " characters, got "
+              + idempotencyKey.length());
+    }
+    long keyHash = Identifiers.hashToLong(idempotencyKey.getBytes(StandardCharsets.UTF_8));
+    ByteBuffer copy = ByteBuffer.wrap(payload.clone());
+    return new PostRequest(new Post(derivePostId(keyHash, copy), copy), keyHash);
+  }
+
+  /** Returns whether {@code earlier} was posted with this request's id or idempotency key. */
+  boolean hasSameKey(Post earlier) {
+    return earlier.id() == post.id()
+        || (keyHash != null
+            && (earlier.id() == keyHash
+                || earlier.id() == derivePostId(keyHash, earlier.payload())));
+  }
+
+  private static long derivePostId(long keyHash, ByteBuffer payload) {
+    byte[] input = new byte[Long.BYTES + payload.remaining()];
+    ByteBuffer.wrap(input).putLong(keyHash).put(payload.duplicate());
+    return (keyHash & ~PAYLOAD_MASK) | (Identifiers.hashToLong(input) & PAYLOAD_MASK);
+  }
+}

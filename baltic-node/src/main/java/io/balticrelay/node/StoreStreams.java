@@ -1,0 +1,90 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.delivery.ChannelStreams;
+import io.balticrelay.protocol.delivery.StreamEntry;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.DiskStore;
+import io.balticrelay.store.StoredMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The store's channel streams, as the input of the device stream. Thread-safe. */
+final class StoreStreams implements ChannelStreams {
+  private final DiskStore store;
+  private final FollowedChannels followedChannels;
+  private final Map<ChannelId, Long> versions = new ConcurrentHashMap<>();
+
+  StoreStreams(DiskStore store, FollowedChannels followedChannels) {
+    this.store = store;
+    this.followedChannels = followedChannels;
+  }
+
+  void invalidateChannel(ChannelId channel) {
+    if (followedChannels.findName(channel) != null) {
+      versions.merge(channel, 1L, Long::sum);
+    }
+  }
+
+  ChannelReader getReader(ChannelId channel) {
+    return store.getReader(channel);
+  }
+
+  /** Returns false if the log was replaced since it had {@code prefixHash} at {@code offset}. */
+  boolean hasPrefix(ChannelId channel, long offset, int prefixHash) {
+    ChannelReader reader = getReader(channel);
+    return offset <= reader.getMessageCount()
+        && (offset < reader.getFloorOffset() || reader.getPrefixHash(offset) == prefixHash);
+  }
+
+  @Override
+  public long getVersion(ChannelId channel) {
+    return versions.getOrDefault(channel, 0L);
+  }
+
+  @Override
+  public long getFloorOffset(ChannelId channel) {
+    return getReader(channel).getFloorOffset();
+  }
+
+  @Override
+  public long getLastOffset(ChannelId channel) {
+    return getReader(channel).getMessageCount();
+  }
+
+  @Override
+  public List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount) {
+    List<StreamEntry> entries = new ArrayList<>();
+    for (StoredMessage message :
+        getReader(channel).read(afterOffset, maxCount, Subscription.MAX_BATCH_BYTES)) {
+      entries.add(
+          StreamEntry.fromPost(
+              channel,
+              message.offset(),
+              message.author(),
+              message.sequence(),
+              message.toPost(),
+              message.prefixHash()));
+    }
+    return entries;
+  }
+
+  @Override
+  public long findNextOffset(ChannelId channel, MemberId author, long afterOffset) {
+    return getReader(channel).findNextOffset(author, afterOffset);
+  }
+
+  @Override
+  public long findDependency(MemberId author, Dependency dependency) {
+    long offset =
+        getReader(dependency.channel()).findOffset(author, dependency.sequence(), dependency.tag());
+    String name = followedChannels.findName(dependency.channel());
+    boolean isFetched = name != null && followedChannels.getPriority(name) != FetchPriority.PAUSED;
+    return offset == ABSENT && !isFetched ? NOT_AWAITED : offset;
+  }
+}

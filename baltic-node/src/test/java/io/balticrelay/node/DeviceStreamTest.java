@@ -1,0 +1,191 @@
+package io.balticrelay.node;
+
+import static io.balticrelay.node.TestDeployment.assertRefused;
+import static io.balticrelay.node.TestDeployment.awaitResult;
+import static io.balticrelay.node.TestDeployment.decodePayloads;
+import static io.balticrelay.node.TestDeployment.readMessages;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.channel.FetchPriority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeviceStreamTest {
+  private TestDeployment deployment;
+  private Path dataDirectory;
+  private LogFixture author;
+
+  @BeforeEach
+  void enrollDevice(@TempDir Path directory) throws IOException {
+    deployment = new TestDeployment(directory);
+    deployment.createBuilder("device");
+    dataDirectory = deployment.getDataDirectory("device");
+    author = new LogFixture(dataDirectory);
+    for (int timestamp = 1; timestamp <= 4; timestamp++) {
+      author.signMessages(timestamp % 2 == 1 ? "jobs" : "chat", timestamp);
+    }
+  }
+
+  @AfterEach
+  void closeDeployment() {
+    deployment.close();
+  }
+
+  @Test
+  void holdsAnAuthorAcrossACrashUntilItsEarlierMessagesArrive() throws Exception {
+    LogFixture otherAuthor = new LogFixture(dataDirectory);
+    otherAuthor.signMessages("chat", 9);
+    author.storeMessages("chat");
+    otherAuthor.storeMessages("chat");
+    BalticNode node = startNode();
+    List<Message> messages = readAll(node, Cursor.START);
+    assertThat(decodePayloads(messages)).containsExactly("9");
+    assertThat(awaitResult(node.getStatus()).channels().get("chat").heldCount()).isEqualTo(2);
+    node.abort();
+
+    author.storeMessages("jobs");
+
+    assertThat(decodePayloads(readAll(startNode(), messages.get(0).cursor())))
+        .containsExactly("1", "2", "3", "4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unfollow", "pause", "release"})
+  void deliversHeldMessagesToAWaitingReader(String action) throws Exception {
+    author.storeMessages("chat");
+    BalticNode node = startNode();
+    Subscription subscription = node.subscribeAll(Cursor.START);
+    assertThat(awaitResult(subscription.readAvailable())).isEmpty();
+    CompletableFuture<List<Message>> batch = subscription.readNext();
+
+    awaitResult(
+        switch (action) {
+          case "unfollow" -> node.unfollowChannel("jobs");
+          case "pause" ->
+              node.followChannel("jobs", ChannelOptions.DEFAULT.withPriority(FetchPriority.PAUSED));
+          default -> node.releaseHeldMessages(author.getAuthor());
+        });
+
+    assertThat(decodePayloads(awaitResult(batch))).containsExactly("2", "4");
+  }
+
+  @Test
+  void resumesFromAnyCursorAcrossSegmentsAndCrashes() throws Exception {
+    int messageCount = DeviceStreamIndex.SEGMENT_RECORD_COUNT + 132;
+    for (int first = 5; first < messageCount; first += 64) {
+      author.signMessages(
+          first % 128 == 5 ? "jobs" : "chat", LongStream.range(first, first + 64L).toArray());
+    }
+    author.storeMessages("chat", "jobs");
+    List<Message> messages = new ArrayList<>();
+    while (messages.size() < messageCount) {
+      BalticNode node = startNode();
+      Cursor cursor =
+          messages.isEmpty() ? Cursor.START : messages.get(messages.size() - 1).cursor();
+      int count = Math.min(9_999, messageCount - messages.size());
+      messages.addAll(readMessages(node.subscribeAll(cursor), count).subList(0, count));
+      node.abort();
+    }
+
+    assertThat(messages.stream().mapToLong(Message::timestampMillis).toArray())
+        .isEqualTo(LongStream.rangeClosed(1, messageCount).toArray());
+    assertThat(readAll(startNode(), messages.get(6).cursor()))
+        .isEqualTo(messages.subList(7, messageCount));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "0000000000000000.order"})
+  void recoversFromADamagedFile(String fileName) throws Exception {
+    author.storeMessages("chat", "jobs");
+    List<Message> messages = readAndClose();
+    Path file = dataDirectory.resolve("store/device-stream").resolve(fileName);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[3] ^= 1;
+    Files.write(file, bytes);
+
+    assertThat(readAll(startNode(), Cursor.START)).isEqualTo(messages);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesACursorAfterTheLogsWereReplaced(boolean keepsOrder) throws Exception {
+    author.storeMessages("chat", "jobs");
+    Cursor cursor = readAndClose().get(1).cursor();
+    Path oldStore = Files.move(dataDirectory.resolve("store"), dataDirectory.resolve("old-store"));
+    LogFixture otherAuthor = new LogFixture(dataDirectory);
+    otherAuthor.signMessages("chat", 7, 8, 9);
+    otherAuthor.storeMessages("chat");
+    if (keepsOrder) {
+      Files.move(oldStore.resolve("device-stream"), dataDirectory.resolve("store/device-stream"));
+    }
+    BalticNode node = startNode();
+
+    assertRefused(node.subscribeAll(cursor).readNext(), Reason.OFFSET_MISMATCH);
+    assertThat(decodePayloads(readAll(node, Cursor.START))).containsExactly("7", "8", "9");
+    assertRefused(node.subscribeAll(cursor).readNext(), Reason.OFFSET_MISMATCH);
+  }
+
+  @Test
+  void refusesOnlyTheCursorsThatSkippedAChannelWhenItIsFollowedAgain() throws Exception {
+    author.storeMessages("chat", "jobs");
+    Cursor completeCursor = readAndClose().get(2).cursor();
+    BalticNode node = startNode();
+    awaitResult(node.unfollowChannel("jobs"));
+    List<Message> filtered = readAll(node, Cursor.START);
+    assertThat(decodePayloads(filtered)).containsExactly("2", "4");
+    assertThat(readAll(node, filtered.get(0).cursor())).containsExactly(filtered.get(1));
+    node.abort();
+
+    BalticNode following = startNode();
+
+    assertRefused(
+        following.subscribeAll(filtered.get(0).cursor()).readNext(), Reason.OFFSET_MISMATCH);
+    assertThat(decodePayloads(readAll(following, completeCursor))).containsExactly("4");
+  }
+
+  @Test
+  void marksTheMessagesOfARevokedAuthor() throws Exception {
+    author.storeMessages("chat", "jobs");
+    BalticNode node = startNode();
+    assertThat(readAll(node, Cursor.START)).noneMatch(Message::isAuthorRevoked);
+
+    awaitResult(node.applyRevocation(Authority.fromSeed(1).revokeDevice(author.getAuthor())));
+
+    assertThat(readAll(node, Cursor.START)).hasSize(4).allMatch(Message::isAuthorRevoked);
+  }
+
+  private BalticNode startNode() throws IOException {
+    return deployment.startNode(
+        deployment.createBuilder("device").addChannel("jobs").addChannel("chat").setOffline(true));
+  }
+
+  private List<Message> readAndClose() throws IOException {
+    try (BalticNode node = startNode()) {
+      return readAll(node, Cursor.START);
+    }
+  }
+
+  private static List<Message> readAll(BalticNode node, Cursor cursor) {
+    List<Message> messages = new ArrayList<>();
+    try (Subscription subscription = node.subscribeAll(cursor)) {
+      boolean hasMore = true;
+      while (hasMore) {
+        hasMore = messages.addAll(awaitResult(subscription.readAvailable()));
+      }
+    }
+    return messages;
+  }
+}

@@ -1,0 +1,97 @@
+package io.balticrelay.node;
+
+import static io.balticrelay.node.TestDeployment.encodeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.DiskStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** Writes an author's messages into the store of a stopped device, in any order of channels. */
+final class LogFixture {
+  private final DeviceIdentity author = Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE);
+  private final Map<String, List<VerifiedRange>> feeds = new TreeMap<>();
+  private final Path dataDirectory;
+
+  LogFixture(Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
+  }
+
+  MemberId getAuthor() {
+    return author.getMemberId();
+  }
+
+  /**
+   * Signs one range. Each payload is its timestamp, and the first depends on all other channels.
+   */
+  void signMessages(String channel, long... timestamps) {
+    List<Dependency> dependencies = new ArrayList<>();
+    feeds.forEach(
+        (name, feed) -> {
+          MessageRange head = feed.get(feed.size() - 1).range();
+          if (!name.equals(channel)) {
+            dependencies.add(
+                new Dependency(
+                    ChannelId.fromName(name),
+                    head.getLastSequence(),
+                    head.posts().get(head.posts().size() - 1).getTag()));
+          }
+        });
+    List<Post> posts = new ArrayList<>();
+    for (long timestamp : timestamps) {
+      MessageHeader header =
+          new MessageHeader(timestamp, timestamp, posts.isEmpty() ? dependencies : List.of());
+      posts.add(
+          new Post(timestamp, header, ByteBuffer.wrap(encodeText(String.valueOf(timestamp)))));
+    }
+    List<VerifiedRange> feed = feeds.computeIfAbsent(channel, name -> new ArrayList<>());
+    VerifiedRange last = feed.isEmpty() ? null : feed.get(feed.size() - 1);
+    feed.add(
+        author.signRange(
+            ChannelId.fromName(channel),
+            last == null ? 1 : last.range().getLastSequence() + 1,
+            last == null ? Hash.ZERO : last.getLastHash(),
+            posts));
+  }
+
+  List<VerifiedRange> getRanges(String channel) {
+    return feeds.get(channel);
+  }
+
+  void storeMessages(String... channels) throws IOException, InterruptedException {
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    MemberId self = DeviceIdentity.loadIdentity(dataDirectory).getMemberId();
+    try (DiskStore store =
+        DiskStore.open(dataDirectory.resolve("store"), self, tasks::add, tasks::add)) {
+      for (String channel : channels) {
+        getRanges(channel).forEach(store.openLog(ChannelId.fromName(channel))::appendRange);
+      }
+      CompletableFuture<StoreException> sync = new CompletableFuture<>();
+      store.syncWrites(sync::complete);
+      while (!sync.isDone() || !tasks.isEmpty()) {
+        tasks.take().run();
+      }
+      assertThat(sync).isCompletedWithValue(null);
+    }
+  }
+}
