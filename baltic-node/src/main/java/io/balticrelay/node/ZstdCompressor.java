@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * whose payloads are incompressible never loads it.
  */
 final class ZstdCompressor implements RangeCompressor {
-  private static final int LEVEL = 3;
+  /**
+   * Level 6 sends 7% fewer bytes than level 3, at 70 to 90 MB/s (journal/response-compression.md).
+   */
+  private static final int LEVEL = 6;
+
   private static final int SAMPLE_RUN_COUNT = 16;
   private static final int SAMPLE_BYTES = 512;
 

@@ -128,7 +128,7 @@ final class Announcer {
 
   /** Feeds outside the backlog are ordered by age, so that none starves under overload. */
   private static long getEpoch(MissingFeed.Offer offer, MissingFeed feed) {
-    if (offer.isExpired) {
+    if (offer.isExpired || offer.isBlocked) {
       return Long.MAX_VALUE / 2 + offer.refusedSinceMillis;
     }
     if (feed.isUrgent) {

@@ -31,7 +31,8 @@ final class BacklogEvidence {
     this.channel = channel;
     this.missingFeeds = missingFeeds;
     writeAlarm = channel.getContext().createAlarm(this::writeState);
-    byte[] value = channel.getContext().getStore().readState(STATE_KEY + channel.getId());
+    byte[] value =
+        channel.getContext().getStore().getChannelState(channel.getId()).readValue(STATE_KEY);
     try {
       if (value != null) {
         positions.addAll(
@@ -86,8 +87,9 @@ final class BacklogEvidence {
     try {
       context
           .getStore()
-          .writeState(
-              STATE_KEY + channel.getId(),
+          .getChannelState(channel.getId())
+          .writeValue(
+              STATE_KEY,
               WireWriter.encodeValue(writer -> writer.writeList(positions, FeedPosition::writeTo)));
       context.requestSync();
       isDirty = false;

@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 
 /** Brings one channel's log up to date with the heads that its peers announce. */
 public final class ChannelCatchUp {
-  /** A backlog that outlasts this many ticks gets a preview and persistent evidence. */
-  private static final int EVIDENCE_TICK_COUNT = 1;
+  /** Without priority, a shorter backlog is not worth the duplicates of a preview. */
+  private static final int MIN_PREVIEWED_BACKLOG_COUNT = 10 * PreviewRequestFrame.MESSAGE_COUNT;
 
   private final Channel channel;
   private final NodeContext context;
@@ -30,7 +30,7 @@ public final class ChannelCatchUp {
   private final BacklogEvidence evidence;
   private final PreviewFetcher preview;
   private final CatchUpState state;
-  private int backlogTickCount;
+  private boolean hadBacklog;
 
   /** The other parts of the channel. */
   public interface Listener {
@@ -255,10 +255,11 @@ public final class ChannelCatchUp {
     evidence.writeState();
     updateState();
     boolean hasBacklog = download.getDueBytes() > 0 && getSyncState() != SyncState.CURRENT;
-    backlogTickCount = hasBacklog ? backlogTickCount + 1 : 0;
-    if (backlogTickCount > EVIDENCE_TICK_COUNT
-        || (hasBacklog && download.getDueBytes() > Download.SMALL_BACKLOG_BYTES)) {
-      if (channel.getRole() == Channel.Role.FOLLOWER) {
+    boolean isLasting = hadBacklog || download.getDueBytes() > Download.SMALL_BACKLOG_BYTES;
+    hadBacklog = hasBacklog;
+    if (hasBacklog && isLasting) {
+      if (channel.getRole() == Channel.Role.FOLLOWER
+          && missingFeeds.getDueCount() > MIN_PREVIEWED_BACKLOG_COUNT) {
         preview.requestPreview();
       }
       if (!evidence.hasMissingPosition()) {
@@ -285,7 +286,7 @@ public final class ChannelCatchUp {
       preview.resetPreview();
       preview.recordCompleteLog();
     }
-    scheduler.requestSources(download);
+
     listener.onSyncStateChanged(previous);
   }
 

@@ -59,6 +59,7 @@ final class Download {
         || !offer.getFeed().offers.contains(offer)) {
       return;
     }
+    offer.isBlocked = claim.blockedSequence > 0;
     if (status == ResponseFrame.Status.PRUNED) {
       missingFeeds.dropOffer(offer);
       onPruned.accept(offer.peer, offer.head);

@@ -40,8 +40,13 @@ public final class FetchScheduler {
   private static final int BACKLOG_BYTES_PER_SOURCE = 1024 * 1024;
   private static final int BACKLOG_BYTES_PER_HEAD = 2_700;
 
-  /** A backlog that takes longer gets one more source each second, whatever that costs. */
-  private static final int SLOW_BACKLOG_MILLIS = 15_000;
+  /** More sources than one for each 2 Mbit/s overflow the queue of a slow downlink. */
+  private static final int MIN_SOURCE_BYTES_PER_MILLI = 250;
+
+  /** A backlog that has taken this long, and needs as long again, gets one source after another. */
+  private static final int SLOW_BACKLOG_MILLIS = 3_000;
+
+  private static final int SOURCE_CHECK_INTERVAL_MILLIS = 200;
 
   private final NodeContext context;
   private final Set<Download> downloads = new LinkedHashSet<>();
@@ -50,6 +55,7 @@ public final class FetchScheduler {
   private final RequestTracker tracker;
   private final Alarm alarm;
   private long lastRequestId;
+  private long nextSourceCheckMillis;
 
   /** A channel's part in one round of requests. */
   private record Turn(
@@ -89,7 +95,6 @@ public final class FetchScheduler {
     for (Download download : downloads) {
       if (!download.missingFeeds.isEmpty()) {
         download.missingFeeds.requeueOffers();
-        requestSources(download);
         scheduleRequests(0);
       }
     }
@@ -119,14 +124,10 @@ public final class FetchScheduler {
     alarm.scheduleWithin(delayMillis);
   }
 
-  /**
-   * Asks the membership for as many sources as the backlog justifies, unless the downlink is full.
-   */
-  void requestSources(Download download) {
+  /** Asks the membership for as many sources as the backlog and the delivery rate justify. */
+  private void requestSources(Download download) {
     long dueBytes = download.getDueBytes();
-    if (window.isDownlinkFull()
-        || download.channel.getSyncState() != SyncState.BEHIND
-        || context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL) {
+    if (download.channel.getSyncState() != SyncState.BEHIND || hasLanSource(download)) {
       return;
     }
     if (context.getOverlay().getDescriptor().isSymmetric()
@@ -134,15 +135,19 @@ public final class FetchScheduler {
       context.getOverlay().requestPublicSources(download.channel.getId());
     }
     int peerCount = download.channel.countPeers();
+    long sourceBytes =
+        BACKLOG_BYTES_PER_SOURCE
+            + (long) BACKLOG_BYTES_PER_HEAD * download.missingFeeds.getFeeds().size();
     long sourceCount =
-        dueBytes
-            / (BACKLOG_BYTES_PER_SOURCE
-                + (long) BACKLOG_BYTES_PER_HEAD * download.missingFeeds.getFeeds().size());
-    if (window.estimateMillis(dueBytes) > SLOW_BACKLOG_MILLIS) {
-      sourceCount = Math.max(sourceCount, Math.min(peerCount + 1, 4 * sourceCount));
+        Math.min(
+            dueBytes / sourceBytes,
+            (long) (window.getBytesPerMilli() / MIN_SOURCE_BYTES_PER_MILLI));
+    if (window.getBusyMillis(context.getTimeMillis()) > SLOW_BACKLOG_MILLIS
+        && window.estimateMillis(dueBytes) > SLOW_BACKLOG_MILLIS) {
+      sourceCount = Math.max(sourceCount, Math.min(peerCount + 1, 4 * dueBytes / sourceBytes));
     }
     sourceCount = Math.min(sourceCount, MAX_SOURCE_COUNT);
-    if (sourceCount > peerCount && !hasLanSource(download)) {
+    if (sourceCount > peerCount) {
       context.getOverlay().requestSources(download.channel.getId(), (int) sourceCount);
     }
   }
@@ -163,6 +168,12 @@ public final class FetchScheduler {
       }
     }
     window.updateSlack(totalDueBytes, tracker.getQueueingDelayMillis(), nowMillis);
+    if (nowMillis >= nextSourceCheckMillis
+        && window.isLimitedBySources(nowMillis)
+        && context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL) {
+      nextSourceCheckMillis = nowMillis + SOURCE_CHECK_INTERVAL_MILLIS;
+      turns.forEach(turn -> requestSources(turn.download()));
+    }
     boolean isPriorityBusy = false;
     while (!turns.isEmpty()) {
       Turn turn = Collections.min(turns, Turn::compareTurns);
@@ -334,15 +345,8 @@ public final class FetchScheduler {
   private int getBulkRequestBytes(Source source) {
     int sourceLimit = source.getWindowBytes(window.getSlackMillis());
     int deviceLimit = window.getLimitBytes(source);
-    // Slow sources must not fill the device's window and keep a fast one from showing its rate.
-    boolean isProbe =
-        source.requests.isEmpty()
-            && !window.isDownlinkFull()
-            && window.getRequestedBytes() < 2 * deviceLimit;
-    boolean hasCapacity =
-        source.requestedBytes < sourceLimit
-            && (isProbe || window.getRequestedBytes() < deviceLimit);
-
-    return hasCapacity ? Source.getRequestBytes(Math.min(sourceLimit, deviceLimit)) : 0;
+    return source.requestedBytes < sourceLimit && window.getRequestedBytes() < deviceLimit
+        ? source.getRequestBytes(sourceLimit, deviceLimit, window.getDueBytes())
+        : 0;
   }
 }

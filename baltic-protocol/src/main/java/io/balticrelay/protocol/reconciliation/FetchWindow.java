@@ -10,11 +10,11 @@ package io.balticrelay.protocol.reconciliation;
  */
 final class FetchWindow {
   private static final int MIN_BYTES = 32 * 1024;
-  private static final int INITIAL_BYTES = 1024 * 1024;
+  private static final int INITIAL_BYTES = 512 * 1024;
   private static final int MAX_BYTES = 8 * 1024 * 1024;
 
-  /** The factor by which the window exceeds the measured rate, so that the rate can grow. */
-  private static final int PROBE_GAIN = 2;
+  /** The window exceeds the measured rate while the downlink has no queue, so the rate can grow. */
+  private static final int PROBE_GAIN_PERCENT = 150;
 
   private static final int RATE_PERIOD_MILLIS = 2_000;
   private static final int QUEUEING_DELAY_MILLIS = 30;
@@ -30,6 +30,8 @@ final class FetchWindow {
   private long deliveredBytes;
   private double slackMillis = INITIAL_SLACK_MILLIS;
   private boolean isDownlinkFull;
+  private long lastFullMillis = Long.MIN_VALUE / 2;
+  private long busySinceMillis;
   private long lastUpdateMillis;
   private long lastSampleMillis;
 
@@ -70,8 +72,10 @@ final class FetchWindow {
   void updateSlack(long newDueBytes, int queueingDelayMillis, long nowMillis) {
     long elapsedMillis = nowMillis - lastUpdateMillis;
     isDownlinkFull = queueingDelayMillis >= QUEUEING_DELAY_MILLIS;
+    lastFullMillis = isDownlinkFull ? nowMillis : lastFullMillis;
     if (dueBytes == 0) {
       slackMillis = INITIAL_SLACK_MILLIS;
+      busySinceMillis = nowMillis;
     } else if (isDownlinkFull) {
       slackMillis *= StrictMath.pow(0.5, (double) elapsedMillis / SLACK_HALF_LIFE_MILLIS);
     } else {
@@ -83,6 +87,23 @@ final class FetchWindow {
 
   boolean isDownlinkFull() {
     return isDownlinkFull;
+  }
+
+  /** Returns whether the downlink has had no queue of late, so that the sources limit the rate. */
+  boolean isLimitedBySources(long nowMillis) {
+    return nowMillis - lastFullMillis > RATE_PERIOD_MILLIS;
+  }
+
+  double getBytesPerMilli() {
+    return bytesPerMilli;
+  }
+
+  long getBusyMillis(long nowMillis) {
+    return nowMillis - busySinceMillis;
+  }
+
+  long getDueBytes() {
+    return dueBytes;
   }
 
   int getRequestedBytes() {
@@ -108,7 +129,7 @@ final class FetchWindow {
       return INITIAL_BYTES;
     }
     double limit =
-        (isDownlinkFull ? 1 : PROBE_GAIN)
+        (isDownlinkFull ? 1 : PROBE_GAIN_PERCENT / 100.0)
             * bytesPerMilli
             * (source.getBaseLatencyMillis() + getSlackMillis());
     return (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, limit));

@@ -42,9 +42,6 @@ final class MissingFeed {
   /** Whether a range has failed to attach to the longest branch. */
   boolean isForked;
 
-  /** Whether a verified range has shown that the feed did lack messages. */
-  boolean isVerified;
-
   /** The most messages by which a response has exceeded its span, to reach a stored signature. */
   long maxOverrunCount;
 
@@ -63,6 +60,9 @@ final class MissingFeed {
 
     /** The time of the first refusal since the last verified progress, or -1. */
     long refusedSinceMillis = -1;
+
+    /** Whether the next message depends on one of another branch that the log lacks. */
+    boolean isBlocked;
 
     @Nullable ForkResolver forkResolver;
 

@@ -121,7 +121,10 @@ final class MissingFeeds {
   /** Returns whether the log lacks {@code position} and would accept it. */
   boolean isMissing(FeedPosition position) {
     ChannelLog log = channel.getLog();
-    return !log.contains(position);
+    return !log.contains(position)
+        && !log.isBelowFloor(position)
+        && (log.canAddBranch(position.author())
+            || position.sequence() > channel.getFeedLength(position.author()));
   }
 
   /**
@@ -220,7 +223,8 @@ final class MissingFeeds {
       return latest;
     }
     Announcer announcer = getAnnouncer(peer);
-    if (branchCount >= 256 || !memory.tryReserveOffer(peer.getLink(), announcer.offerCount)) {
+    if (branchCount >= ChannelLog.MAX_BRANCH_COUNT
+        || !memory.tryReserveOffer(peer.getLink(), announcer.offerCount)) {
       return null;
     }
     announcer.offerCount++;
@@ -239,6 +243,7 @@ final class MissingFeeds {
     removeOffers(
         feed, offer -> offer.head.sequence() <= feed.storedSequence && !isMissing(offer.head));
     for (MissingFeed.Offer offer : feed.offers) {
+      offer.isBlocked = false;
       if (offer.forkResolver != null && !isMissing(offer.forkResolver.head)) {
         offer.forkResolver = null;
       }

@@ -55,7 +55,7 @@ final class PreviewFetcher {
 
   /** Records that the log has no gap before its newest message. */
   void recordCompleteLog() {
-    completeClock = 0;
+    completeClock = getClock(download.channel.getLog().getNewestHeader());
   }
 
   List<VerifiedRange> getRanges() {

@@ -24,9 +24,6 @@ public final class RangeServer {
   private static final int MAX_QUEUED_BYTES = 512 * 1024;
   private static final int READ_BYTES = 256 * 1024;
 
-  /** The limit on a frame with several ranges, which is also the block size of the compression. */
-  private static final int FRAME_BYTES = 192 * 1024;
-
   private static final int MAX_CLIENT_COUNT = 32;
 
   /**
@@ -171,7 +168,7 @@ public final class RangeServer {
     for (int index = 0; index < ranges.size(); index++) {
       int rangeBytes = WireWriter.countBytes(ranges.get(index)::writeTo);
       if (index > startIndex
-          && (frameBytes + rangeBytes > FRAME_BYTES
+          && (frameBytes + rangeBytes > ResponseFrame.MAX_BLOCK_BYTES
               || index - startIndex == ResponseFrame.MAX_RANGE_COUNT)) {
         sendFrame(job, ranges.subList(startIndex, index), frameBytes, false);
         startIndex = index;

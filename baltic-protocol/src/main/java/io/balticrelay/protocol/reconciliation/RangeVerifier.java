@@ -159,7 +159,10 @@ final class RangeVerifier {
     }
     if (claim != null) {
       claim.attachedSequence = incoming.getRange().firstSequence();
-      claim.offer.getFeed().isVerified = true;
+
+      if (result == ChannelLog.AppendResult.TOO_MANY_BRANCHES) {
+        missingFeeds.dropOffer(claim.offer);
+      }
     }
     if (result == ChannelLog.AppendResult.APPENDED) {
       onAppended.accept(incoming);
@@ -190,7 +193,7 @@ final class RangeVerifier {
       claim.detachedSequence = firstSequence;
     }
     if (feed != null && !isBlocked) {
-      feed.isVerified = true;
+
       feed.isForked |= firstSequence <= feed.storedSequence + 1;
       if (!feed.isForked
           && (claim == null

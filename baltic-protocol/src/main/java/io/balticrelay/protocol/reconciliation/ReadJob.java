@@ -8,6 +8,9 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.RangeQuery;
+import io.balticrelay.protocol.port.RangeResult;
+import io.balticrelay.protocol.port.ReadStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,10 +26,6 @@ final class ReadJob {
   final long requestId;
   final boolean isBulk;
   final boolean acceptsCompression;
-
-  private record RangeQuery(FeedPosition head, long firstSequence, long lastSequence) {}
-
-  private record RangeResult(ResponseFrame.Status status, List<MessageRange> ranges) {}
 
   private final List<ResponseFrame.Status> statuses = new ArrayList<>();
 
@@ -67,7 +66,7 @@ final class ReadJob {
     if (head != null) {
       queries.add(new RangeQuery(head, head.sequence(), head.sequence()));
     } else {
-      needsNewestMessages = false;
+      needsNewestMessages = isAfter(channel.getLog().getNewestHeader(), request.afterClock());
     }
   }
 
@@ -84,33 +83,23 @@ final class ReadJob {
   void readRanges(int maxBytes, Consumer<List<MessageRange>> callback) {
     if (needsNewestMessages) {
       needsNewestMessages = false;
-      addQueries(List.of());
+      channel
+          .getLog()
+          .findNewestMessages(
+              PreviewRequestFrame.MESSAGE_COUNT,
+              positions -> {
+                addQueries(positions);
+                readRanges(maxBytes, callback);
+              });
     } else if (queries.isEmpty() || !peer.isOpen()) {
       callback.accept(List.of());
     } else {
-      List<RangeResult> results = new ArrayList<>();
-      long byteCount = 0;
-      for (RangeQuery query : queries) {
-        if (byteCount < Math.min(maxBytes, remainingBytes)) {
-          MessageRange range =
-              channel
-                  .getLog()
-                  .readRange(
-                      query.head(),
-                      query.firstSequence(),
-                      query.lastSequence(),
-                      MessageRange.MAX_PAYLOAD_BYTES);
-          byteCount += range == null ? 0 : range.getPayloadBytes();
-          results.add(
-              range == null
-                  ? new RangeResult(ResponseFrame.Status.NOT_FOUND, List.of())
-                  : new RangeResult(ResponseFrame.Status.OK, List.of(range)));
-          if (range != null && range.getLastSequence() < query.lastSequence()) {
-            break;
-          }
-        }
-      }
-      callback.accept(collectRanges(results));
+      channel
+          .getLog()
+          .readRanges(
+              new ArrayList<>(queries),
+              (int) Math.min(maxBytes, remainingBytes),
+              results -> callback.accept(collectRanges(results)));
     }
   }
 
@@ -148,14 +137,20 @@ final class ReadJob {
           ranges.add(addCredential(range));
         }
       }
-      if (result.status() == ResponseFrame.Status.OK
+      if (result.status() == ReadStatus.OK
           && !result.ranges().isEmpty()
           && nextSequence <= query.lastSequence()
           && remainingBytes > 0) {
         queries.addFirst(new RangeQuery(query.head(), nextSequence, query.lastSequence()));
         break;
       }
-      statuses.add(result.status());
+      statuses.add(
+          switch (result.status()) {
+            case OK -> ResponseFrame.Status.OK;
+            case RETRY -> ResponseFrame.Status.RETRY;
+            case NOT_FOUND -> ResponseFrame.Status.NOT_FOUND;
+            case PRUNED -> ResponseFrame.Status.PRUNED;
+          });
     }
     return ranges;
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Follows each open request until its response is processed, or until it times out. */
 final class RequestTracker {
   private static final int ABANDON_TIMEOUT_MILLIS = 30_000;
+  private static final int SAMPLED_LINK_COUNT = 3;
   private static final int METERED_MEMORY_MILLIS = 60_000;
 
   /** The rate to expect of a link that has been idle: 1 Mbit/s. */
@@ -41,15 +42,24 @@ final class RequestTracker {
     return !openRequests.isEmpty();
   }
 
-  /** A full downlink delays every link, so its queue is the least delay among the busy sources. */
+  /**
+   * Returns the least queueing delay among the oldest busy links. A full downlink delays every
+   * link, but one that opened behind its queue has never measured the delay without it.
+   */
   int getQueueingDelayMillis() {
     int delayMillis = Integer.MAX_VALUE;
-    for (RangeRequest request : openRequests) {
-      if (!request.isOverdue) {
-        delayMillis = Math.min(delayMillis, request.peer.getLink().getQueueingDelayMillis());
+    int linkCount = 0;
+    for (Source source : sources.values()) {
+      if (!source.requests.isEmpty()
+          && source.isAvailable(true)
+          && linkCount++ < SAMPLED_LINK_COUNT) {
+        Link link = source.link;
+        delayMillis =
+            Math.min(
+                delayMillis, link.getQueueingDelayMillis() - link.getBaseRoundTripMillis() / 8);
       }
     }
-    return delayMillis == Integer.MAX_VALUE ? 0 : delayMillis;
+    return linkCount == 0 ? 0 : delayMillis;
   }
 
   void addRequest(RangeRequest request) {
@@ -106,7 +116,7 @@ final class RequestTracker {
                           ? 0
                           : request.peer.getLink().getNeighbor().getRoundTripMillis())
               + (request.frame.isBulk()
-                  ? window.estimateMillis(window.getRequestedBytes())
+                  ? 2 * window.estimateMillis(window.getRequestedBytes())
                   : request.estimatedBytes / REPAIR_BYTES_PER_MILLI);
       if (context.getTimeMillis() - request.sentMillis > timeoutMillis
           && request.canBeServedBy(peer)) {

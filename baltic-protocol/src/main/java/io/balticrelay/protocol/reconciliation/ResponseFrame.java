@@ -33,6 +33,9 @@ public record ResponseFrame(
     implements ChannelFrame {
   public static final int MAX_RANGE_COUNT = 256;
 
+  /** The limit on the ranges of a frame that has several, and so on a compressed block. */
+  static final int MAX_BLOCK_BYTES = 240 * 1024;
+
   /** The outcome of one span. The ordinals are the numbers in the schema. */
   public enum Status {
     OK,

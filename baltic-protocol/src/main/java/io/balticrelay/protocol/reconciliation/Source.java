@@ -13,6 +13,7 @@ final class Source {
   private static final int INITIAL_WINDOW_BYTES = 128 * 1024;
   private static final int MAX_WINDOW_BYTES = 4 * 1024 * 1024;
   private static final int REQUESTS_PER_WINDOW = 3;
+  private static final int MIN_REMAINING_REQUEST_COUNT = 64;
   private static final int QUEUE_ALLOWANCE_MILLIS = 40;
 
   final Link link;
@@ -52,11 +53,21 @@ final class Source {
                 Math.min(MAX_WINDOW_BYTES, bytesPerMilli * (getBaseLatencyMillis() + slackMillis)));
   }
 
-  /** Returns the size of the next request within a window of {@code windowBytes}. */
-  static int getRequestBytes(int windowBytes) {
-    return Math.max(
-        MIN_REQUEST_BYTES,
-        Math.min(windowBytes / REQUESTS_PER_WINDOW, RequestFrame.MAX_RESPONSE_BYTES / 2));
+  /**
+   * Returns the size of the next request. Far from the end it is large, to save signatures and to
+   * compress well.
+   */
+  int getRequestBytes(int windowBytes, int deviceLimitBytes, long dueBytes) {
+    long efficientBytes =
+        Math.min(
+            Math.min(deviceLimitBytes / 2, ResponseFrame.MAX_BLOCK_BYTES * 7 / 8),
+            dueBytes / MIN_REMAINING_REQUEST_COUNT);
+    long requestBytes =
+        Math.max(
+            Math.min(efficientBytes, Math.min(windowBytes, deliveredBytes)),
+            Math.min(windowBytes, deviceLimitBytes) / REQUESTS_PER_WINDOW);
+    return (int)
+        Math.max(MIN_REQUEST_BYTES, Math.min(requestBytes, RequestFrame.MAX_RESPONSE_BYTES / 2));
   }
 
   /** Returns whether a further request may be sent. The two lanes do not block each other. */

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -73,6 +77,68 @@ class FetchSchedulingTest {
 
     assertThat(phone.getLog().getMessageCount()).isEqualTo(30);
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  private VerifiedRange signPost(
+      FakeAuthenticator author, VerifiedRange previous, long clock, List<Dependency> dependencies) {
+    Post post = fleet.createPost(1024).withHeader(new MessageHeader(clock, clock, dependencies));
+    VerifiedRange range =
+        previous == null
+            ? author.signPosts(1, Hash.ZERO, List.of(post))
+            : author.signPosts(
+                previous.getEnd().sequence() + 1, previous.getLastHash(), List.of(post));
+    FakeFleet.storeRanges(laptops, List.of(range));
+    return range;
+  }
+
+  @Test
+  void previewsNewestMessagesBeforeTheirPredecessors() {
+    VerifiedRange[] heads = new VerifiedRange[7];
+    for (int clock = 1; clock <= 3_000; clock++) {
+      int index = clock % heads.length;
+      heads[index] =
+          signPost(
+              FakeAuthenticator.createForIndex(100 + index, fleet.scheduler),
+              heads[index],
+              clock,
+              List.of());
+    }
+    phone.service.setPriority(CHANNEL, FetchPriority.HIGH);
+    linkSlowly(phone);
+
+    fleet.advanceTime(350);
+
+    assertThat(phone.service.getPreview(CHANNEL))
+        .flatExtracting(range -> range.range().posts())
+        .hasSize(50)
+        .allMatch(post -> post.header().clock() > 2_950);
+    fleet.advanceTime(8_000);
+    assertThat(phone.service.getPreview(CHANNEL)).isEmpty();
+    assertThat(phone.getCounter("fetched_messages")).isEqualTo(3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 400})
+  void fetchesMergedBranchBeforeTheMessageThatDependsOnIt(int lostCount) {
+    FakeAuthenticator author = FakeAuthenticator.createForIndex(100, fleet.scheduler);
+    VerifiedRange lost = null;
+    VerifiedRange restored = null;
+    for (int index = 0; index < lostCount; index++) {
+      lost = signPost(author, lost, 1, List.of());
+    }
+    Post lastLost = lost.range().posts().get(0);
+    List<Dependency> dependencies = List.of(new Dependency(CHANNEL, lostCount, lastLost.getTag()));
+    for (int index = 0; index < 30; index++) {
+      restored = signPost(author, restored, 2, index == 3 ? dependencies : List.of());
+    }
+    fleet.linkDevices(phone, laptops.get(0));
+
+    fleet.advanceTime(2_000);
+
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+    assertThat(phone.getLog().getPostIds())
+        .hasSize(lostCount + 30)
+        .containsSubsequence(lastLost.id(), lastLost.id() + 4);
   }
 
   @Test
