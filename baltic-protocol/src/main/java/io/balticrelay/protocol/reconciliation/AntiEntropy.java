@@ -1,0 +1,297 @@
+package io.balticrelay.protocol.reconciliation;
+
+/**
+ * Compares a channel's version vector and statements with each peer's.
+ *
+ * <p>A new link starts with a comparison. From then on each end reports the hashes of its two sets
+ * whenever they have changed. A reported hash that the own set neither has had lately nor reaches
+ * soon starts another comparison.
+ */
+public final class AntiEntropy {
+  private static final int STATUS_INTERVAL_MILLIS = 5_000;
+
+  /** Long enough for announced messages to arrive, and for a usual catch-up to end. */
+  private static final Backoff COMPARISON_BACKOFF = new Backoff(8_000, 300_000);
+
+  /** Covers the messages that can overtake a status. */
+  private static final int RECENT_HASH_COUNT = 16;
+
+  /** Live messages wait behind at most this many bytes of a comparison. */
+  private static final int MAX_QUEUED_BYTES = 32 * 1024;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final Listener listener;
+  private final VersionVector vector;
+  private final StatementSet statements;
+  private final Map<ChannelPeer, PeerState> peers = new LinkedHashMap<>();
+  private final Alarm sendTimer;
+  private final Alarm statementTimer;
+  private final long[] recentVectorHashes = new long[RECENT_HASH_COUNT];
+  private int nextHashIndex;
+
+  /** The other parts of the channel. */
+  public interface Listener {
+    /** Delivers heads of {@code peer} from a comparison. */
+    void onHeads(ChannelPeer peer, List<FeedPosition> heads);
+
+    /** Reports that {@link ChannelPeer#isCompared} has become true. */
+    void onCompared(ChannelPeer peer);
+
+    /** Sends the pending announcements, or returns false if the link has no capacity. */
+    boolean flushAnnouncements(ChannelPeer peer);
+  }
+
+  public AntiEntropy(Channel channel, StatementSet statements, Listener listener) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.listener = listener;
+    this.statements = statements;
+    vector = new VersionVector(channel.getLog());
+    sendTimer = context.createAlarm(() -> peers.values().forEach(PeerState::sendSteps));
+    statementTimer = context.createAlarm(this::publishStatements);
+    statements.addListener(statement -> statementTimer.scheduleWithin(0));
+    Arrays.fill(recentVectorHashes, channel.getLog().getVectorHash());
+  }
+
+  public void addPeer(ChannelPeer peer) {
+    PeerState state = new PeerState(peer);
+    peers.put(peer, state);
+    state.heads.startComparison();
+    state.sendStatus();
+  }
+
+  public void removePeer(ChannelPeer peer) {
+    peers.remove(peer);
+  }
+
+  /** Begins a new comparison of the vectors, in place of one that is running. */
+  public void startComparison(ChannelPeer peer) {
+    Arrays.fill(recentVectorHashes, channel.getLog().getVectorHash());
+    PeerState state = getState(peer);
+    state.heads.isCompared = false;
+    state.heads.comparisonCount = 0;
+    state.heads.startComparison();
+  }
+
+  public void onHeads(ChannelPeer peer, SetStepFrame.Heads frame) {
+    getState(peer).heads.onStep(frame.step());
+  }
+
+  public void onStatements(ChannelPeer peer, SetStepFrame.Statements frame) {
+    getState(peer).statementExchange.onStep(frame.step());
+  }
+
+  public void onStatus(ChannelPeer peer, StatusFrame status) {
+    PeerState state = getState(peer);
+    StatusFrame previous = peer.getStatus();
+    peer.setStatus(status);
+    boolean isRecent = false;
+    for (long hash : recentVectorHashes) {
+      isRecent |= hash == status.vectorHash();
+    }
+    state.heads.setMatched(isRecent);
+    // Statements are not announced, so their difference will not end by itself.
+    if (previous == null || previous.statementHash() != status.statementHash()) {
+      boolean isEqual = status.statementHash() == getStatementHash();
+      state.statementExchange.setMatched(isEqual);
+      if (isEqual) {
+        state.statementExchange.onCompared();
+      } else {
+        state.statementExchange.startComparison();
+      }
+    }
+  }
+
+  /** Reports that the log has grown. */
+  public void onAppended() {
+    long hash = channel.getLog().getVectorHash();
+    recentVectorHashes[nextHashIndex] = hash;
+    nextHashIndex = (nextHashIndex + 1) % RECENT_HASH_COUNT;
+    peers.values().forEach(PeerState::checkHashes);
+  }
+
+  /** Repeats the comparisons that are due. Called once a second. */
+  public void runMaintenance() {
+    for (PeerState state : peers.values()) {
+      state.checkHashes();
+      state.heads.startComparisonIfDue();
+      state.statementExchange.startComparisonIfDue();
+    }
+  }
+
+  /** Sends the statuses that have changed, in the heartbeats' packets. */
+  public void onHeartbeat() {
+    for (PeerState state : peers.values()) {
+      if (context.getTimeMillis() - state.statusSentMillis >= STATUS_INTERVAL_MILLIS) {
+        state.sendStatus();
+      }
+    }
+  }
+
+  /** Sends the statuses that have changed, at once. */
+  public void sendStatuses() {
+    peers.values().forEach(PeerState::sendStatus);
+  }
+
+  private void publishStatements() {
+    context.requestSync();
+    sendStatuses();
+  }
+
+  private long getStatementHash() {
+    return statements.summarizeItems(0, -1).hash();
+  }
+
+  private PeerState getState(ChannelPeer peer) {
+    return Objects.requireNonNull(peers.get(peer));
+  }
+
+  private final class PeerState {
+    final ChannelPeer peer;
+    final Exchange<FeedPosition> heads;
+    final Exchange<Statement> statementExchange;
+    @Nullable StatusFrame sentStatus;
+    long statusSentMillis;
+
+    PeerState(ChannelPeer peer) {
+      this.peer = peer;
+      heads = new Exchange<>(peer, vector, SetStepFrame.Heads::new, items -> listener.onHeads(peer, items));
+      statementExchange = new Exchange<>(peer, statements, SetStepFrame.Statements::new, this::addStatements);
+    }
+
+    void sendSteps() {
+      heads.reconciler.sendSteps();
+      statementExchange.reconciler.sendSteps();
+    }
+
+    void sendStatus() {
+      StatusFrame status = StatusFrame.describeChannel(channel, getStatementHash());
+      if (!status.equals(sentStatus) && listener.flushAnnouncements(peer)) {
+        sentStatus = status;
+        statusSentMillis = context.getTimeMillis();
+        peer.sendFrame(status);
+      }
+    }
+
+    void checkHashes() {
+      StatusFrame status = peer.getStatus();
+      if (status != null && !heads.isMatched) {
+        heads.setMatched(status.vectorHash() == channel.getLog().getVectorHash());
+      }
+      if (status != null && !statementExchange.isMatched) {
+        statementExchange.setMatched(status.statementHash() == getStatementHash());
+      }
+    }
+
+    private void addStatements(List<Statement> received) {
+      try {
+        for (Statement statement : received) {
+          if (statements.addStatement(statement) == StatementSet.AddResult.FORGED) {
+            context.rejectPeer(peer.getLink(), "forged statement");
+            return;
+          }
+        }
+      } catch (StoreException e) {
+        context.incrementCounter(Counter.STORE_FAILURES);
+      }
+    }
+  }
+
+  /** The comparisons of one set with one peer. */
+  private final class Exchange<T> implements SetReconciler.Peer<T> {
+    final SetReconciler<T> reconciler;
+    boolean isCompared;
+
+    /** Whether the own set has had the hash that the peer last reported. */
+    boolean isMatched;
+
+    /** The repetitions since the sets last matched. */
+    int comparisonCount;
+
+    private final ChannelPeer peer;
+    private final BiFunction<ChannelId, SetStep<T>, SetStepFrame> frameFactory;
+    private final Consumer<List<T>> itemReceiver;
+    private Lane lane = Lane.LIVE;
+    private long dueMillis;
+
+    Exchange(ChannelPeer peer, ReconciledSet<T> set, BiFunction<ChannelId, SetStep<T>, SetStepFrame> frameFactory, Consumer<List<T>> itemReceiver) {
+      this.peer = peer;
+      this.frameFactory = frameFactory;
+      this.itemReceiver = itemReceiver;
+      this.reconciler = new SetReconciler<>(set, this, context.getRandom());
+      postponeComparison();
+    }
+
+    void startComparison() {
+      postponeComparison();
+      reconciler.startComparison();
+    }
+
+    void startComparisonIfDue() {
+      if (!(isMatched && isCompared) && context.getTimeMillis() >= dueMillis && !peer.getLink().isLiveLaneFull()) {
+        context.incrementCounter(Counter.DIGEST_MISMATCHES);
+        comparisonCount++;
+        startComparison();
+      }
+    }
+
+    void onStep(SetStep<T> step) {
+      // A peer's own comparisons, which omit presumed heads, must not postpone this end's for ever.
+      if (!isCompared || reconciler.isRequesting()) {
+        postponeComparison();
+      }
+      reconciler.onStep(step);
+    }
+
+    void setMatched(boolean isMatchedNow) {
+      if (isMatched && !isMatchedNow) {
+        comparisonCount = 0;
+        postponeComparison();
+      }
+      isMatched = isMatchedNow;
+    }
+
+    private void postponeComparison() {
+      dueMillis = context.getTimeMillis() + COMPARISON_BACKOFF.getDelayMillis(comparisonCount + 1, context.getRandom());
+    }
+
+    @Override
+    public void sendStep(SetStep<T> step) {
+      SetStepFrame frame = frameFactory.apply(channel.getId(), step);
+      lane = frame.getLane();
+      context.addToCounter(Counter.DIGEST_HEADS_SENT, step.items().size());
+      peer.sendFrame(frame);
+    }
+
+    @Override
+    public boolean isWritable() {
+      Neighbor neighbor = peer.getLink().getNeighbor();
+      boolean isWritable = neighbor.getQueuedBytes(lane) < MAX_QUEUED_BYTES;
+      if (!isWritable) {
+        sendTimer.scheduleWithin(1 + neighbor.getRoundTripMillis() / 8);
+      }
+      return isWritable;
+    }
+
+    @Override
+    public void onItems(List<T> items) {
+      itemReceiver.accept(items);
+    }
+
+    @Override
+    public void onCompared() {
+      isCompared = true;
+      PeerState state = peers.get(peer);
+      if (state != null && state.heads.isCompared && state.statementExchange.isCompared && !peer.isCompared()) {
+        peer.setCompared(true);
+        listener.onCompared(peer);
+      }
+    }
+
+    @Override
+    public void onOverflow(String reason) {
+      context.rejectPeer(peer.getLink(), reason);
+    }
+  }
+}

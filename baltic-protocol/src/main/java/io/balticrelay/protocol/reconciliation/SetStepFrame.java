@@ -1,0 +1,46 @@
+package io.balticrelay.protocol.reconciliation;
+
+/** A step of the comparison of a channel's version vectors, or of its statements. */
+public sealed interface SetStepFrame extends ChannelFrame {
+  SetStep<?> step();
+
+  /** A repeated comparison is rarely urgent, and must not delay requests or live messages. */
+  @Override
+  default Lane getLane() {
+    return step().isRepeat() && !step().isOpening() ? Lane.BULK : Lane.LIVE;
+  }
+
+  /** Compares version vectors. An opening step also opens the channel on its link. */
+  record Heads(ChannelId channel, SetStep<FeedPosition> step) implements SetStepFrame {
+    public static Heads readFrom(ChannelId channel, WireReader reader) {
+      return new Heads(channel, SetStep.readFrom(reader, FeedPosition::readFrom));
+    }
+
+    @Override
+    public int getType() {
+      return FrameTypes.HEADS;
+    }
+
+    @Override
+    public void writeFields(WireWriter writer) {
+      step.writeTo(writer, FeedPosition::writeTo);
+    }
+  }
+
+  /** Compares statement sets. */
+  record Statements(ChannelId channel, SetStep<Statement> step) implements SetStepFrame {
+    public static Statements readFrom(ChannelId channel, WireReader reader) {
+      return new Statements(channel, SetStep.readFrom(reader, Statement::readFrom));
+    }
+
+    @Override
+    public int getType() {
+      return FrameTypes.STATEMENTS;
+    }
+
+    @Override
+    public void writeFields(WireWriter writer) {
+      step.writeTo(writer, Statement::writeTo);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.balticrelay.protocol.reconciliation;
+
+/** A channel's log, as the set of its heads. */
+final class VersionVector implements ReconciledSet<FeedPosition> {
+  private static final int POSITION_BYTES = 26;
+
+  private final ChannelLog log;
+
+  VersionVector(ChannelLog log) {
+    this.log = log;
+  }
+
+  @Override
+  public SetSummary summarizeItems(long fromKey, long toKey) {
+    return log.summarizeHeads(fromKey, toKey);
+  }
+
+  @Override
+  public List<FeedPosition> getItems(long fromKey, long toKey) {
+    return log.getHeads(fromKey, toKey);
+  }
+
+  @Override
+  public int getItemBytes(FeedPosition head) {
+    return POSITION_BYTES;
+  }
+
+  @Override
+  public long getWeight() {
+    return log.getMessageCount();
+  }
+
+  /**
+   * Presumes that a single head below the peer's lies on the peer's branch. If it does not, the
+   * vectors keep differing, and the peer gets it from a comparison of its own.
+   */
+  @Override
+  public Predicate<FeedPosition> selectCoveredItems(List<FeedPosition> peerHeads) {
+    Map<MemberId, FeedPosition> headsByAuthor = new HashMap<>();
+    peerHeads.forEach(head -> headsByAuthor.put(head.author(), head));
+    return head -> {
+      FeedPosition peerHead = headsByAuthor.get(head.author());
+      return peerHead != null && (peerHead.equals(head) || (peerHead.sequence() > head.sequence() && log.getHeads(head.author()).size() == 1));
+    };
+  }
+}
