@@ -1,52 +1,131 @@
 package io.balticrelay.protocol.broadcast;
 
+import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 
 /**
- * Limits a device's eager children across all channels. The limit grows while it is in use, and
- * halves each second in which the access link is overloaded.
+ * Keeps the pushes of all channels within the device's uplink.
+ *
+ * <p>A message leaves on every eager link but the one that brought it, so a channel's load is its
+ * rate times one less than its eager links, plus the device's own posts. A channel's first link is
+ * therefore free. While the transport has measured no limit, there is none.
  */
 public final class ChildBudget {
-  private static final int INITIAL_LAPTOP_LIMIT = 48;
-  private static final int INITIAL_PHONE_LIMIT = 12;
-  private static final int MAX_GROWTH_FACTOR = 5;
+  /** The rest of the uplink is for announcements, retransmissions and the variance of the rate. */
+  private static final double MAX_UPLINK_SHARE = 0.8;
+
+  /** Lower, so that the variance of the rate does not shed a child that was just accepted. */
+  private static final double ADMISSION_UPLINK_SHARE = 0.65;
+
+  private static final int CHECK_INTERVAL_MILLIS = 100;
 
   private final NodeContext context;
-  private final int initialLimit;
-  private int limit;
-  private int childCount;
+  private final List<Account> accounts = new ArrayList<>();
+  private long nextCheckMillis;
+
+  /** One channel's use of the budget. */
+  final class Account {
+    private final EagerPeers eagerPeers;
+    private final RateMeter messageRate = new RateMeter();
+    private final RateMeter ownRate = new RateMeter();
+
+    private Account(EagerPeers eagerPeers) {
+      this.eagerPeers = eagerPeers;
+    }
+
+    /** Counts a live message, and sheds children if the uplink cannot carry the present rates. */
+    void recordMessage(int wireBytes, boolean isOwn) {
+      long nowMillis = context.getTimeMillis();
+      messageRate.addBytes(wireBytes, nowMillis);
+      if (isOwn) {
+        ownRate.addBytes(wireBytes, nowMillis);
+      }
+      if (nowMillis >= nextCheckMillis) {
+        nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+        shedChildren();
+      }
+    }
+
+    boolean hasCapacityForChild() {
+      return eagerPeers.getLinkCount() == 0 || getSpareRate(ADMISSION_UPLINK_SHARE) >= getRate();
+    }
+
+    /** Returns whether the uplink can carry {@code copyCount} more copies of the own posts. */
+    boolean hasCapacityForOwnCopies(int copyCount) {
+      return getSpareRate(ADMISSION_UPLINK_SHARE)
+          >= copyCount * ownRate.getBytesPerSecond(context.getTimeMillis());
+    }
+
+    void close() {
+      accounts.remove(this);
+    }
+
+    private double getRate() {
+      return messageRate.getBytesPerSecond(context.getTimeMillis());
+    }
+
+    private double getLoad() {
+      return getRate() * Math.max(0, eagerPeers.getLinkCount() - 1)
+          + ownRate.getBytesPerSecond(context.getTimeMillis());
+    }
+
+    private boolean canShedChild() {
+      return eagerPeers.getLinkCount() > 1 && !eagerPeers.getChildren().isEmpty();
+    }
+  }
 
   public ChildBudget(NodeContext context) {
     this.context = context;
-    this.initialLimit = context.isLaptop() ? INITIAL_LAPTOP_LIMIT : INITIAL_PHONE_LIMIT;
-    this.limit = initialLimit;
   }
 
-  /** Adjusts the limit. Called once a second. */
-  public void updateLimit() {
-    context.raiseCounter(Counter.MAX_EAGER_CHILDREN, childCount);
-    context.raiseCounter(Counter.MAX_CHILDREN_OVER_BUDGET, childCount - limit);
-    if (context.getAccessLink().isOverloaded()) {
-      limit = Math.max(1, Math.min(limit, childCount) / 2);
-    } else if (limit < initialLimit || childCount >= limit) {
-      limit = Math.min(initialLimit * MAX_GROWTH_FACTOR, limit + 1 + limit / 8);
+  Account openAccount(EagerPeers eagerPeers) {
+    Account account = new Account(eagerPeers);
+    accounts.add(account);
+    return account;
+  }
+
+  private double getSpareRate(double uplinkShare) {
+    long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
+    if (capacity == 0) {
+      return Double.MAX_VALUE;
+    }
+    double spareRate = capacity * uplinkShare;
+    for (Account account : accounts) {
+      spareRate -= account.getLoad();
+    }
+    return spareRate;
+  }
+
+  private void shedChildren() {
+    while (getSpareRate(MAX_UPLINK_SHARE) < 0) {
+      Account busiest =
+          accounts.stream()
+              .filter(Account::canShedChild)
+              .max(Comparator.comparingDouble(Account::getLoad))
+              .orElse(null);
+      if (busiest == null) {
+        return;
+      }
+      context.incrementCounter(Counter.CHILDREN_SHED);
+      busiest.eagerPeers.refuseChild(
+          Collections.min(
+              busiest.eagerPeers.getChildren(),
+              Comparator.comparingInt(ChildBudget::getRetentionPriority)));
     }
   }
 
-  boolean isExceeded() {
-    return childCount > limit;
-  }
-
-  boolean tryAcquireSlot() {
-    if (childCount >= limit) {
-      return false;
-    }
-    childCount++;
-    return true;
-  }
-
-  void releaseSlot() {
-    childCount--;
+  /**
+   * A child that can forward supplies those that are shed, and one without other parents stays too.
+   */
+  private static int getRetentionPriority(ChannelPeer child) {
+    Link link = child.getLink();
+    return (link.isScarce() ? 0 : 2)
+        + (link.isLaptop() && !link.getNeighbor().isCongested() ? 1 : 0);
   }
 }

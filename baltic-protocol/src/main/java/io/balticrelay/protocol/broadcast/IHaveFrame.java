@@ -7,6 +7,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.BroadcastSchema;
 import java.util.List;
 
 /**
@@ -17,7 +18,11 @@ import java.util.List;
 public record IHaveFrame(ChannelId channel, List<FeedPosition> heads, int hopCount)
     implements ChannelFrame {
   public static IHaveFrame readFrom(ChannelId channel, WireReader reader) {
-    return new IHaveFrame(channel, Positions.readList(reader), reader.readByte());
+    BroadcastSchema.IHave fields = reader.readProto(BroadcastSchema.IHave.parser());
+    return new IHaveFrame(
+        channel,
+        FeedPosition.decodeList(fields.getHeads(), Positions.MAX_COUNT),
+        WireReader.requireCount("hop_count", fields.getHopCount(), GossipFrame.MAX_HOP_COUNT));
   }
 
   @Override
@@ -27,7 +32,10 @@ public record IHaveFrame(ChannelId channel, List<FeedPosition> heads, int hopCou
 
   @Override
   public void writeFields(WireWriter writer) {
-    writer.writeList(heads, FeedPosition::writeTo);
-    writer.writeByte(hopCount);
+    writer.writeProto(
+        BroadcastSchema.IHave.newBuilder()
+            .setHeads(FeedPosition.encodeList(heads))
+            .setHopCount(hopCount)
+            .build());
   }
 }

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.BroadcastSchema;
 
 /**
  * Ends a graft.
@@ -14,7 +15,9 @@ import io.balticrelay.protocol.wire.WireWriter;
  */
 public record PruneFrame(ChannelId channel, int retryMillis) implements ChannelFrame {
   public static PruneFrame readFrom(ChannelId channel, WireReader reader) {
-    return new PruneFrame(channel, reader.readCount(MAX_RETRY_MILLIS));
+    int retryMillis = reader.readProto(BroadcastSchema.Prune.parser()).getRetryMillis();
+    return new PruneFrame(
+        channel, WireReader.requireCount("retry_millis", retryMillis, MAX_RETRY_MILLIS));
   }
 
   @Override
@@ -24,6 +27,6 @@ public record PruneFrame(ChannelId channel, int retryMillis) implements ChannelF
 
   @Override
   public void writeFields(WireWriter writer) {
-    writer.writeVarint(retryMillis);
+    writer.writeProto(BroadcastSchema.Prune.newBuilder().setRetryMillis(retryMillis).build());
   }
 }

@@ -3,28 +3,35 @@ package io.balticrelay.protocol.broadcast;
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.BroadcastSchema;
 import java.util.List;
 
 /**
  * The sender's route to the root of its tree.
  *
- * @param rootRank identifies the root; the lowest rank wins
  * @param cost the delay to the root in milliseconds, plus penalties for poor forwarders
- * @param path the short ids of the members from the root to the sender
+ * @param path the hash codes of the members from the root to the sender; empty if it has no route.
+ *     They only prevent loops, so a collision excludes one route.
+ * @param isFull whether the sender would refuse another child
  */
-public record RouteFrame(ChannelId channel, long rootRank, int cost, List<Integer> path)
+public record RouteFrame(
+    ChannelId channel, MemberId root, int cost, List<Integer> path, boolean isFull)
     implements ChannelFrame {
   static final int MAX_PATH_LENGTH = 24;
   static final int MAX_COST = 1_000_000;
 
   public static RouteFrame readFrom(ChannelId channel, WireReader reader) {
+    BroadcastSchema.Route fields = reader.readProto(BroadcastSchema.Route.parser());
+    WireReader.requireCount("the length of path", fields.getPathCount(), MAX_PATH_LENGTH);
     return new RouteFrame(
         channel,
-        reader.readLong(),
-        reader.readCount(MAX_COST),
-        reader.readList(MAX_PATH_LENGTH, WireReader::readInt));
+        new MemberId(fields.getRoot()),
+        WireReader.requireCount("cost", fields.getCost(), MAX_COST),
+        List.copyOf(fields.getPathList()),
+        fields.getIsFull());
   }
 
   @Override
@@ -34,8 +41,12 @@ public record RouteFrame(ChannelId channel, long rootRank, int cost, List<Intege
 
   @Override
   public void writeFields(WireWriter writer) {
-    writer.writeLong(rootRank);
-    writer.writeVarint(cost);
-    writer.writeList(path, (shortId, target) -> target.writeInt(shortId));
+    writer.writeProto(
+        BroadcastSchema.Route.newBuilder()
+            .setRoot(root.value())
+            .setCost(cost)
+            .addAllPath(path)
+            .setIsFull(isFull)
+            .build());
   }
 }

@@ -16,9 +16,9 @@ public enum TreeMode {
   /** Also swaps an eager link for a lazy one that has announced a message from fewer hops. */
   PAPER_WITH_HOP_OPTIMIZATION;
 
-  public TreePolicy createPolicy(Channel channel, ChildBudget budget) {
+  EagerPeerPolicy createPolicy(Channel channel, EagerPeers eagerPeers, ChildBudget.Account budget) {
     return this == ROOTED
-        ? new RootedTree(channel, budget)
-        : new PaperTree(channel, this == PAPER_WITH_HOP_OPTIMIZATION);
+        ? new SpanningTree(channel, eagerPeers, budget)
+        : new PaperPolicy(channel, eagerPeers, this == PAPER_WITH_HOP_OPTIMIZATION);
   }
 }

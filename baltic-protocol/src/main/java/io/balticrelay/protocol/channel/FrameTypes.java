@@ -4,7 +4,7 @@ package io.balticrelay.protocol.channel;
 public final class FrameTypes {
   public static final int STATUS = 64;
   public static final int LEAVE = 65;
-  public static final int SUMMARY = 66;
+  public static final int STATEMENTS = 66;
   public static final int HEADS = 67;
   public static final int REQUEST = 68;
   public static final int RESPONSE = 69;

@@ -15,9 +15,16 @@ public final class Link {
   /** The number of samples over which the base round trip follows a lasting increase. */
   private static final int BASE_DRIFT_SAMPLE_COUNT = 32;
 
+  private static final int MAX_PUSH_DELAY_MILLIS = 500;
+
   private final Neighbor neighbor;
   private final Overlay overlay;
   private final MemberId id;
+
+  /** When a push was queued that has not yet left, and the bytes pushed after it. */
+  private long markMillis;
+
+  private long bytesAfterMark;
   private int baseRoundTripMillis;
 
   Link(Neighbor neighbor, Overlay overlay) {
@@ -56,9 +63,21 @@ public final class Link {
     return supplier.isPublic() && !client.isSymmetric();
   }
 
-  /** Returns whether the neighbor is a hub that is congested or unresponsive. */
-  public boolean isCongestedHub() {
-    return neighbor.getDescriptor().isHub() && neighbor.isCongested();
+  /**
+   * Returns whether {@code byteCount} more bytes would leave soon, and counts them if so. A
+   * receiver that cannot keep up gets announcements instead, and requests at its own pace.
+   */
+  public boolean tryReservePush(int byteCount, long nowMillis) {
+    if (neighbor.getQueuedBytes(Lane.LIVE) <= bytesAfterMark) {
+      markMillis = nowMillis;
+      bytesAfterMark = -byteCount;
+    }
+    boolean hasCapacity =
+        nowMillis - markMillis <= MAX_PUSH_DELAY_MILLIS
+            && !isLiveLaneFull()
+            && !neighbor.isSuspected();
+    bytesAfterMark = Math.max(0, bytesAfterMark + (hasCapacity ? byteCount : 0));
+    return hasCapacity;
   }
 
   public void sendFrame(Frame frame) {

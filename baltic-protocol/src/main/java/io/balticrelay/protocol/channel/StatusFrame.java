@@ -1,15 +1,20 @@
 package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.AntiEntropySchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The sender's state in a channel. Every message that the counts include has been pushed or
- * announced earlier on the same lane, so the receiver can check that it has missed nothing.
+ * The sender's state in a channel. Every message that the vector includes has been pushed or
+ * announced earlier on the same lane. The counts serve only to estimate sizes.
  *
  * @param laptopPeerCount the laptops among the sender's neighbors in the channel
+ * @param newest the timestamp and the clock of the sender's last message in conversation order
  */
 public record StatusFrame(
     ChannelId channel,
@@ -18,9 +23,11 @@ public record StatusFrame(
     int laptopPeerCount,
     long messageCount,
     long payloadBytes,
-    long vectorHash)
+    long vectorHash,
+    long statementHash,
+    @Nullable MessageHeader newest)
     implements ChannelFrame {
-  public static StatusFrame describeChannel(Channel channel) {
+  public static StatusFrame describeChannel(Channel channel, long statementHash) {
     ChannelLog log = channel.getLog();
     return new StatusFrame(
         channel.getId(),
@@ -29,18 +36,32 @@ public record StatusFrame(
         channel.countLaptopPeers(),
         log.getMessageCount(),
         log.getPayloadBytes(),
-        log.getVectorHash());
+        log.getVectorHash(),
+        statementHash,
+        log.getNewestHeader());
   }
 
   public static StatusFrame readFrom(ChannelId channel, WireReader reader) {
+    AntiEntropySchema.Status fields = reader.readProto(AntiEntropySchema.Status.parser());
+    long timestampMillis =
+        requireBounded("newest_timestamp_millis", fields.getNewestTimestampMillis());
+    long clock =
+        requireBounded("the newest clock", timestampMillis + fields.getNewestClockOffset());
     return new StatusFrame(
         channel,
-        reader.readEnum(SyncState.values()),
-        reader.readBoolean(),
-        reader.readCount(Integer.MAX_VALUE),
-        reader.readVarint(),
-        reader.readVarint(),
-        reader.readLong());
+        WireReader.decodeEnum(fields.getState(), SyncState.values(), SyncState.UNKNOWN),
+        fields.getIsFollower(),
+        WireReader.requireCount(
+            "laptop_peer_count", fields.getLaptopPeerCount(), Integer.MAX_VALUE),
+        requireBounded("message_count", fields.getMessageCount()),
+        requireBounded("payload_bytes", fields.getPayloadBytes()),
+        fields.getVectorHash(),
+        fields.getStatementHash(),
+        clock == 0 ? null : new MessageHeader(timestampMillis, clock, List.of()));
+  }
+
+  private static long requireBounded(String name, long value) {
+    return WireReader.requireRange(name, value, 0, MessageHeader.MAX_CLOCK);
   }
 
   @Override
@@ -50,11 +71,17 @@ public record StatusFrame(
 
   @Override
   public void writeFields(WireWriter writer) {
-    writer.writeEnum(state);
-    writer.writeBoolean(isFollower);
-    writer.writeVarint(laptopPeerCount);
-    writer.writeVarint(messageCount);
-    writer.writeVarint(payloadBytes);
-    writer.writeLong(vectorHash);
+    writer.writeProto(
+        AntiEntropySchema.Status.newBuilder()
+            .setState(WireWriter.encodeEnum(state))
+            .setIsFollower(isFollower)
+            .setLaptopPeerCount(laptopPeerCount)
+            .setMessageCount(messageCount)
+            .setPayloadBytes(payloadBytes)
+            .setVectorHash(vectorHash)
+            .setStatementHash(statementHash)
+            .setNewestTimestampMillis(newest == null ? 0 : newest.timestampMillis())
+            .setNewestClockOffset(newest == null ? 0 : newest.clock() - newest.timestampMillis())
+            .build());
   }
 }

@@ -1,15 +1,15 @@
 package io.balticrelay.protocol.messaging;
 
-import io.balticrelay.protocol.broadcast.Broadcaster;
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.broadcast.GossipFrame;
+import io.balticrelay.protocol.broadcast.GraftFrame;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
+import io.balticrelay.protocol.broadcast.Plumtree;
 import io.balticrelay.protocol.broadcast.PruneFrame;
 import io.balticrelay.protocol.broadcast.RouteFrame;
-import io.balticrelay.protocol.broadcast.TreePolicy;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.channel.LeaveFrame;
 import io.balticrelay.protocol.channel.Link;
@@ -21,11 +21,16 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.reconciliation.AntiEntropy;
 import io.balticrelay.protocol.reconciliation.ChannelCatchUp;
+import io.balticrelay.protocol.reconciliation.DigestExchange;
+import io.balticrelay.protocol.reconciliation.DigestFrame;
 import io.balticrelay.protocol.reconciliation.IncomingRange;
 import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import io.balticrelay.protocol.reconciliation.SetStepFrame;
+import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.Handover;
 import io.balticrelay.protocol.replication.HoldAckFrame;
 import io.balticrelay.protocol.replication.HoldFrame;
@@ -35,40 +40,42 @@ import io.balticrelay.protocol.replication.Publisher;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.replication.Recruiter;
 import io.balticrelay.protocol.sync.Digest;
-import io.balticrelay.protocol.sync.DigestExchange;
-import io.balticrelay.protocol.sync.DigestFrame;
-import io.balticrelay.protocol.sync.HeadsFrame;
-import io.balticrelay.protocol.sync.SummaryFrame;
-import io.balticrelay.protocol.sync.VectorExchange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the broadcast, catch-up and replication of one carried channel. */
-final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
+final class ChannelSession
+    implements Publisher.Host,
+        ChannelCatchUp.Listener,
+        AntiEntropy.Listener,
+        Plumtree.Receiver,
+        DigestExchange.Listener {
   private final Channel channel;
   private final NodeContext context;
   private final SharedServices shared;
-  private final TreePolicy tree;
-  private final Broadcaster broadcaster;
+  private final Plumtree tree;
   private final ChannelCatchUp catchUp;
-  private final VectorExchange vectorExchange;
+  private final StatementSet statements;
+  private final AntiEntropy antiEntropy;
   private final Publisher publisher;
   private final Recruiter recruiter;
   private final Handover handover;
 
   private final HoldResponder holdResponder;
-  private @Nullable DigestExchange digestExchange;
+  private final DigestExchange digestExchange;
   private boolean isReportedCaughtUp;
 
   ChannelSession(Channel channel, SharedServices shared) {
     this.channel = channel;
     this.context = channel.getContext();
     this.shared = shared;
-    tree = shared.treeMode().createPolicy(channel, shared.childBudget());
-    broadcaster = new Broadcaster(channel, tree, shared.announcementRequest());
+    tree = new Plumtree(channel, shared.childBudget(), shared.treeMode(), this);
     catchUp = new ChannelCatchUp(channel, shared.fetchScheduler(), this);
-    vectorExchange = new VectorExchange(channel, catchUp);
+    statements = new StatementSet(channel.getId(), context.getStore(), context.getAuthenticator());
+    antiEntropy = new AntiEntropy(channel, statements, this);
+    digestExchange = new DigestExchange(channel, this);
     publisher = new Publisher(channel, this);
 
     recruiter = new Recruiter(channel, publisher, shared.recruitBudget());
@@ -88,23 +95,17 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
     publisher.addPost(post, onStored);
   }
 
+  StatementSet getStatements() {
+    return statements;
+  }
+
   void setDigest(@Nullable Digest digest) {
-    digestExchange =
-        digest == null
-            ? null
-            : new DigestExchange(
-                channel,
-                digest,
-                failure -> shared.listener().onDigestFailed(channel.getId(), failure));
-    if (digestExchange != null) {
-      digestExchange.queryPeers();
-    }
+    digestExchange.setDigest(digest);
+    reportCaughtUp();
   }
 
   void announceDigest() {
-    if (digestExchange != null) {
-      digestExchange.announceChange();
-    }
+    digestExchange.announceChange();
   }
 
   Messaging.ChannelStatus getStatus() {
@@ -130,14 +131,11 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
     ChannelPeer peer = channel.findPeer(link);
     if (peer == null) {
       peer = channel.addPeer(link);
-      vectorExchange.sendSummary(peer);
-      sendStatus(peer);
-      tree.onPeerAdded(peer);
+      antiEntropy.addPeer(peer);
+      tree.onNeighborUp(peer);
+      digestExchange.addPeer(peer);
       publisher.onPeerAdded(peer);
       catchUp.onPeerChanged(peer);
-      if (digestExchange != null) {
-        digestExchange.queryPeer(peer);
-      }
     }
     return peer;
   }
@@ -146,10 +144,10 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
     ChannelPeer peer = channel.findPeer(link);
     if (peer != null) {
       channel.removePeer(peer);
-      tree.onPeerRemoved(peer);
-      broadcaster.removePeer(peer);
+      tree.onNeighborDown(peer);
+      digestExchange.removePeer(peer);
       catchUp.removePeer(peer);
-      vectorExchange.removePeer(peer);
+      antiEntropy.removePeer(peer);
       publisher.removePeer(peer);
       handover.removePeer(peer);
       holdResponder.removePeer(peer);
@@ -166,44 +164,38 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
       closePeer(peer.getLink());
     }
     catchUp.close();
+    tree.close();
   }
 
   void onFrame(Link link, ChannelFrame frame) {
-    ChannelPeer peer = frame instanceof SummaryFrame ? openPeer(link) : channel.findPeer(link);
+    ChannelPeer peer =
+        frame instanceof SetStepFrame.Heads heads && heads.step().isOpening()
+            ? openPeer(link)
+            : channel.findPeer(link);
     if (peer == null) {
       return;
     }
     switch (frame.getType()) {
       case FrameTypes.GOSSIP -> onGossip(peer, (GossipFrame) frame);
-      case FrameTypes.IHAVE -> onIHave(peer, (IHaveFrame) frame);
+      case FrameTypes.IHAVE -> tree.onIHave(peer, (IHaveFrame) frame);
       case FrameTypes.STATUS -> onStatus(peer, (StatusFrame) frame);
       case FrameTypes.LEAVE -> closePeer(link);
-      case FrameTypes.SUMMARY -> vectorExchange.onSummary(peer, (SummaryFrame) frame);
-      case FrameTypes.HEADS -> {
-        vectorExchange.onHeads(peer, (HeadsFrame) frame);
-        catchUp.onPeerChanged(peer);
-      }
+      case FrameTypes.HEADS -> antiEntropy.onHeads(peer, (SetStepFrame.Heads) frame);
+      case FrameTypes.STATEMENTS -> antiEntropy.onStatements(peer, (SetStepFrame.Statements) frame);
       case FrameTypes.REQUEST ->
           shared.rangeServer().onRequest(channel, peer, (RequestFrame) frame);
       case FrameTypes.PREVIEW_REQUEST ->
           shared.rangeServer().onPreviewRequest(channel, peer, (PreviewRequestFrame) frame);
       case FrameTypes.RESPONSE -> catchUp.onResponse(peer, (ResponseFrame) frame);
       case FrameTypes.ROUTE -> tree.onRoute(peer, (RouteFrame) frame);
-      case FrameTypes.GRAFT -> {
-        tree.onGraft(peer);
-        broadcaster.flushAnnouncements(peer);
-      }
+      case FrameTypes.GRAFT -> tree.onGraft(peer, (GraftFrame) frame);
       case FrameTypes.PRUNE -> tree.onPrune(peer, (PruneFrame) frame);
       case FrameTypes.HOLD -> onHold(peer, (HoldFrame) frame);
       case FrameTypes.HOLD_ACK -> {
         publisher.onHoldAck(peer, (HoldAckFrame) frame);
         handover.onHoldAck(peer, (HoldAckFrame) frame);
       }
-      case FrameTypes.APPLICATION_DIGEST -> {
-        if (digestExchange != null) {
-          digestExchange.onFrame(peer, (DigestFrame) frame);
-        }
-      }
+      case FrameTypes.APPLICATION_DIGEST -> digestExchange.onFrame(peer, (DigestFrame) frame);
       default -> throw new IllegalArgumentException("unexpected frame type " + frame.getType());
     }
   }
@@ -219,32 +211,72 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
   }
 
   private void onGossip(ChannelPeer peer, GossipFrame gossip) {
-    FeedPosition end = gossip.end();
-    boolean isDuplicate = channel.getLog().contains(end);
-    context.incrementCounter(Counter.GOSSIP_RECEIVED);
-    tree.onGossip(peer, gossip, isDuplicate);
-    catchUp.recordPush(end);
-    if (isDuplicate) {
-      context.incrementCounter(Counter.GOSSIP_DUPLICATES);
-      broadcaster.cancelAnnouncement(peer, end);
-    } else {
-      catchUp.receivePush(peer, gossip.range(), end, gossip.hopCount());
-    }
+    catchUp.recordPush(gossip.end());
+    tree.onGossip(peer, gossip);
   }
 
-  private void onIHave(ChannelPeer peer, IHaveFrame announcement) {
-    for (FeedPosition head : announcement.heads()) {
-      broadcaster.cancelAnnouncement(peer, head);
-    }
-    tree.onIHave(peer, announcement);
-    catchUp.addOffers(peer, announcement.heads(), false);
+  @Override
+  public void receiveRange(ChannelPeer sender, GossipFrame gossip) {
+    catchUp.receivePush(sender, gossip.range(), gossip.end(), gossip.hopCount());
+  }
+
+  @Override
+  public void addMissing(ChannelPeer announcer, List<FeedPosition> heads) {
+    catchUp.addOffers(announcer, heads, false);
+  }
+
+  @Override
+  public void onHeads(ChannelPeer peer, List<FeedPosition> heads) {
+    catchUp.addOffers(peer, heads, true);
+  }
+
+  @Override
+  public void onCompared(ChannelPeer peer) {
+    catchUp.onPeerChanged(peer);
+  }
+
+  @Override
+  public boolean isExpectingMessages(ChannelPeer peer) {
+    return catchUp.hasOffers(peer) || catchUp.isVerifyingPushes();
+  }
+
+  @Override
+  public boolean flushAnnouncements(ChannelPeer peer) {
+    return tree.flushAnnouncements(peer);
+  }
+
+  @Override
+  public @Nullable ByteString summarizeApplicationState() {
+    return digestExchange.summarizeState();
+  }
+
+  @Override
+  public void compareApplicationState(ChannelPeer peer, ByteString summary) {
+    digestExchange.onGraft(peer, summary);
+  }
+
+  @Override
+  public void onRepaired(ChannelPeer announcer) {
+    tree.onRepaired(announcer);
+  }
+
+  @Override
+  public boolean hasWithheldOffers() {
+    return digestExchange.isCatchingUp();
+  }
+
+  @Override
+  public void onDigestCaughtUp() {
+    catchUp.updateState();
+  }
+
+  @Override
+  public void onDigestFailed(RuntimeException failure) {
+    shared.listener().onDigestFailed(channel.getId(), failure);
   }
 
   private void onStatus(ChannelPeer peer, StatusFrame status) {
-    peer.setStatus(status);
-    if (!catchUp.isVerifyingPushes()) {
-      vectorExchange.checkStatus(peer, status);
-    }
+    antiEntropy.onStatus(peer, status);
     catchUp.onPeerChanged(peer);
   }
 
@@ -260,14 +292,15 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
     VerifiedRange range = incoming.verified();
     FeedPosition end = range.getEnd();
     ChannelPeer sender = incoming.sender();
-    broadcaster.spreadRange(
-        range,
-        incoming.hopCount(),
-        incoming.isLive(),
-        peer -> peer == sender || catchUp.isOfferedBy(peer, end),
-        tree::isPushTarget);
+    Predicate<ChannelPeer> hasRange = peer -> peer == sender || catchUp.isOfferedBy(peer, end);
+    if (incoming.isLive()) {
+      tree.broadcastRange(range, incoming.hopCount(), hasRange);
+    } else {
+      tree.announceRange(range, hasRange);
+    }
+    antiEntropy.onAppended();
     holdResponder.onAppended(end);
-    if (incoming.origin() == IncomingRange.Origin.REPAIR && sender.isOpen()) {
+    if (incoming.origin() == IncomingRange.Origin.REPAIR) {
       tree.onRepaired(sender);
     }
   }
@@ -279,12 +312,8 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
 
   @Override
   public void spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
-    broadcaster.spreadRange(
-        range,
-        0,
-        true,
-        peer -> false,
-        peer -> tree.isPushTarget(peer) || (holders.contains(peer) && !tree.isNearby(peer)));
+    tree.broadcastOwnRange(range, holders);
+    antiEntropy.onAppended();
   }
 
   @Override
@@ -294,7 +323,7 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
 
   @Override
   public void startComparison(ChannelPeer peer) {
-    vectorExchange.sendSummary(peer);
+    antiEntropy.startComparison(peer);
   }
 
   @Override
@@ -310,7 +339,7 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
 
   @Override
   public void onSyncStateChanged(SyncState previous) {
-    channel.getPeers().forEach(this::sendStatus);
+    antiEntropy.sendStatuses();
     if (channel.isCaughtUp() || previous == SyncState.CURRENT) {
       tree.updateTree();
     }
@@ -336,30 +365,23 @@ final class ChannelSession implements Publisher.Host, ChannelCatchUp.Listener {
     catchUp.restartComparisons();
   }
 
-  void flushAnnouncements() {
-    broadcaster.flushAnnouncements();
+  void onResumed() {
+    digestExchange.restartCatchUp();
+    catchUp.restartComparisons();
   }
 
   /** Runs the tasks of each second. Returns true if the channel need no longer be carried. */
   boolean runMaintenance() {
     catchUp.runMaintenance();
+    antiEntropy.runMaintenance();
     tree.updateTree();
     recruiter.recruitCarriers();
     return handover.advanceHandover();
   }
 
-  /** Checks that no peer has missed anything. Called every few seconds. */
-  void runAntiEntropy() {
-    vectorExchange.retryComparisons();
-    channel.getPeers().forEach(this::sendStatus);
-    if (digestExchange != null) {
-      digestExchange.queryPeers();
-    }
-  }
-
-  private void sendStatus(ChannelPeer peer) {
-    if (broadcaster.flushAnnouncements(peer)) {
-      peer.sendFrame(StatusFrame.describeChannel(channel));
-    }
+  void onHeartbeat() {
+    tree.dispatchAnnouncements();
+    antiEntropy.onHeartbeat();
+    digestExchange.onHeartbeat();
   }
 }

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,9 @@ public interface Messaging {
    * @throws IllegalStateException if {@code channel} is not followed
    */
   void announceDigest(ChannelId channel);
+
+  /** Returns the statements of {@code channel}. They spread only while the channel is carried. */
+  StatementSet getStatements(ChannelId channel);
 
   /** Returns the holders of an own post (empty until it is saved), or null if it is unknown. */
   @Nullable List<MemberId> getHolders(ChannelId channel, long postId);

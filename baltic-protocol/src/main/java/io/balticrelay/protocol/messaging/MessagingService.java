@@ -2,7 +2,6 @@ package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.broadcast.ChildBudget;
 import io.balticrelay.protocol.broadcast.TreeMode;
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.Counter;
@@ -24,12 +23,13 @@ import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.FetchScheduler;
 import io.balticrelay.protocol.reconciliation.RangeServer;
+import io.balticrelay.protocol.reconciliation.SetStepFrame;
+import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.CarriedChannels;
 import io.balticrelay.protocol.replication.ProbeFrame;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.replication.Recruiter;
 import io.balticrelay.protocol.sync.Digest;
-import io.balticrelay.protocol.sync.SummaryFrame;
 import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -41,16 +41,14 @@ import org.jspecify.annotations.Nullable;
 /** A device's data plane: broadcast, catch-up and saving for each channel that it carries. */
 public final class MessagingService implements Messaging, Neighbor.Listener {
 
-  private static final int ANTI_ENTROPY_INTERVAL_MILLIS = 5_000;
-
-  /** How long the announcements of messages that no tree spreads are batched. */
-  private static final int ANNOUNCE_DELAY_MILLIS = 100;
+  /** The interval at which channels that a neighbor has left, and still lists, are opened again. */
+  private static final int REOPEN_INTERVAL_MILLIS = 5_000;
 
   private final NodeContext context;
   private final SharedServices shared;
   private final Map<ChannelId, ChannelSession> sessions = new LinkedHashMap<>();
 
-  private long nextAntiEntropyMillis;
+  private long nextReopenMillis;
 
   /** Resumes carrying the channels of the previous run, and registers with the store. */
   public MessagingService(Ports ports, Overlay overlay, Messaging.Listener listener) {
@@ -62,9 +60,6 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
       Ports ports, Overlay overlay, Messaging.Listener listener, TreeMode treeMode) {
     context = new NodeContext(ports, overlay);
 
-    Alarm announceAlarm =
-        context.createAlarm(() -> sessions.values().forEach(ChannelSession::flushAnnouncements));
-
     shared =
         new SharedServices(
             treeMode,
@@ -73,7 +68,6 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
             new ChildBudget(context),
             new CarriedChannels(context),
             Recruiter.createBudget(),
-            () -> announceAlarm.scheduleWithin(ANNOUNCE_DELAY_MILLIS),
             listener);
     ports.store().setDamageListener(this::onLogDamaged);
     shared.carriedChannels().readRoles().forEach(this::addSession);
@@ -130,6 +124,14 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   @Override
   public void attachDigest(ChannelId channel, Digest digest) {
     getFollowedSession(channel).setDigest(digest);
+  }
+
+  @Override
+  public StatementSet getStatements(ChannelId channel) {
+    ChannelSession session = sessions.get(channel);
+    return session != null
+        ? session.getStatements()
+        : new StatementSet(channel, context.getStore(), context.getAuthenticator());
   }
 
   @Override
@@ -220,7 +222,9 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
       }
     } else if (session != null) {
       session.onFrame(link, channelFrame);
-    } else if (frame instanceof SummaryFrame && !link.isLiveLaneFull()) {
+    } else if (frame instanceof SetStepFrame.Heads heads
+        && heads.step().isOpening()
+        && !link.isLiveLaneFull()) {
       link.sendFrame(new LeaveFrame(channelFrame.channel()));
     }
   }
@@ -309,7 +313,6 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     if (context.getAccessLink().isThrottled()) {
       context.getOverlay().reportCongestion();
     }
-    shared.childBudget().updateLimit();
     shared.fetchScheduler().runMaintenance();
     shared.carriedChannels().enforceQuota();
     for (ChannelSession session : new ArrayList<>(sessions.values())) {
@@ -327,15 +330,14 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
 
   @Override
   public void onResumed() {
-    sessions.values().forEach(session -> session.getCatchUp().restartComparisons());
+    sessions.values().forEach(ChannelSession::onResumed);
   }
 
   @Override
   public void onHeartbeat() {
-    sessions.values().forEach(ChannelSession::flushAnnouncements);
-    if (context.getTimeMillis() >= nextAntiEntropyMillis) {
-      nextAntiEntropyMillis = context.getTimeMillis() + ANTI_ENTROPY_INTERVAL_MILLIS;
-      sessions.values().forEach(ChannelSession::runAntiEntropy);
+    sessions.values().forEach(ChannelSession::onHeartbeat);
+    if (context.getTimeMillis() >= nextReopenMillis) {
+      nextReopenMillis = context.getTimeMillis() + REOPEN_INTERVAL_MILLIS;
       shared.carriedChannels().getRetiredChannels().sendProbes();
       context.getLinks().forEach(this::openSharedChannels);
     }

@@ -7,11 +7,7 @@ import io.balticrelay.protocol.reconciliation.FetchScheduler;
 import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.replication.CarriedChannels;
 
-/**
- * The parts of the data plane that span a device's channels.
- *
- * @param announcementRequest schedules the next batch of announcements of all channels
- */
+/** The parts of the data plane that span a device's channels. */
 record SharedServices(
     TreeMode treeMode,
     FetchScheduler fetchScheduler,
@@ -19,5 +15,4 @@ record SharedServices(
     ChildBudget childBudget,
     CarriedChannels carriedChannels,
     RateLimiter recruitBudget,
-    Runnable announcementRequest,
     Messaging.Listener listener) {}

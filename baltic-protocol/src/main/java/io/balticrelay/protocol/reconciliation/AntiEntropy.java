@@ -1,5 +1,26 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.Lane;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Compares a channel's version vector and statements with each peer's.
  *
@@ -29,6 +50,7 @@ public final class AntiEntropy {
   private final Alarm statementTimer;
   private final long[] recentVectorHashes = new long[RECENT_HASH_COUNT];
   private int nextHashIndex;
+  private boolean hasAppendedSinceHeartbeat;
 
   /** The other parts of the channel. */
   public interface Listener {
@@ -37,6 +59,11 @@ public final class AntiEntropy {
 
     /** Reports that {@link ChannelPeer#isCompared} has become true. */
     void onCompared(ChannelPeer peer);
+
+    /**
+     * Returns whether messages that {@code peer} has pushed or announced have yet to be appended.
+     */
+    boolean isExpectingMessages(ChannelPeer peer);
 
     /** Sends the pending announcements, or returns false if the link has no capacity. */
     boolean flushAnnouncements(ChannelPeer peer);
@@ -90,7 +117,11 @@ public final class AntiEntropy {
     for (long hash : recentVectorHashes) {
       isRecent |= hash == status.vectorHash();
     }
+    boolean isNewDifference = state.heads.isMatched && !isRecent;
     state.heads.setMatched(isRecent);
+    if (isNewDifference && isAtRest(peer)) {
+      state.heads.repeatComparison();
+    }
     // Statements are not announced, so their difference will not end by itself.
     if (previous == null || previous.statementHash() != status.statementHash()) {
       boolean isEqual = status.statementHash() == getStatementHash();
@@ -103,8 +134,17 @@ public final class AntiEntropy {
     }
   }
 
+  /** Returns whether no message is in flight that could explain a difference from {@code peer}. */
+  private boolean isAtRest(ChannelPeer peer) {
+    return peer.isCaughtUp()
+        && peer.isCompared()
+        && !hasAppendedSinceHeartbeat
+        && !listener.isExpectingMessages(peer);
+  }
+
   /** Reports that the log has grown. */
   public void onAppended() {
+    hasAppendedSinceHeartbeat = true;
     long hash = channel.getLog().getVectorHash();
     recentVectorHashes[nextHashIndex] = hash;
     nextHashIndex = (nextHashIndex + 1) % RECENT_HASH_COUNT;
@@ -122,6 +162,7 @@ public final class AntiEntropy {
 
   /** Sends the statuses that have changed, in the heartbeats' packets. */
   public void onHeartbeat() {
+    hasAppendedSinceHeartbeat = false;
     for (PeerState state : peers.values()) {
       if (context.getTimeMillis() - state.statusSentMillis >= STATUS_INTERVAL_MILLIS) {
         state.sendStatus();
@@ -156,8 +197,11 @@ public final class AntiEntropy {
 
     PeerState(ChannelPeer peer) {
       this.peer = peer;
-      heads = new Exchange<>(peer, vector, SetStepFrame.Heads::new, items -> listener.onHeads(peer, items));
-      statementExchange = new Exchange<>(peer, statements, SetStepFrame.Statements::new, this::addStatements);
+      heads =
+          new Exchange<>(
+              peer, vector, SetStepFrame.Heads::new, items -> listener.onHeads(peer, items));
+      statementExchange =
+          new Exchange<>(peer, statements, SetStepFrame.Statements::new, this::addStatements);
     }
 
     void sendSteps() {
@@ -215,7 +259,11 @@ public final class AntiEntropy {
     private Lane lane = Lane.LIVE;
     private long dueMillis;
 
-    Exchange(ChannelPeer peer, ReconciledSet<T> set, BiFunction<ChannelId, SetStep<T>, SetStepFrame> frameFactory, Consumer<List<T>> itemReceiver) {
+    Exchange(
+        ChannelPeer peer,
+        ReconciledSet<T> set,
+        BiFunction<ChannelId, SetStep<T>, SetStepFrame> frameFactory,
+        Consumer<List<T>> itemReceiver) {
       this.peer = peer;
       this.frameFactory = frameFactory;
       this.itemReceiver = itemReceiver;
@@ -229,11 +277,17 @@ public final class AntiEntropy {
     }
 
     void startComparisonIfDue() {
-      if (!(isMatched && isCompared) && context.getTimeMillis() >= dueMillis && !peer.getLink().isLiveLaneFull()) {
-        context.incrementCounter(Counter.DIGEST_MISMATCHES);
-        comparisonCount++;
-        startComparison();
+      if (!(isMatched && isCompared)
+          && context.getTimeMillis() >= dueMillis
+          && !peer.getLink().isLiveLaneFull()) {
+        repeatComparison();
       }
+    }
+
+    void repeatComparison() {
+      context.incrementCounter(Counter.DIGEST_MISMATCHES);
+      comparisonCount++;
+      startComparison();
     }
 
     void onStep(SetStep<T> step) {
@@ -253,7 +307,9 @@ public final class AntiEntropy {
     }
 
     private void postponeComparison() {
-      dueMillis = context.getTimeMillis() + COMPARISON_BACKOFF.getDelayMillis(comparisonCount + 1, context.getRandom());
+      dueMillis =
+          context.getTimeMillis()
+              + COMPARISON_BACKOFF.getDelayMillis(comparisonCount + 1, context.getRandom());
     }
 
     @Override
@@ -283,7 +339,10 @@ public final class AntiEntropy {
     public void onCompared() {
       isCompared = true;
       PeerState state = peers.get(peer);
-      if (state != null && state.heads.isCompared && state.statementExchange.isCompared && !peer.isCompared()) {
+      if (state != null
+          && state.heads.isCompared
+          && state.statementExchange.isCompared
+          && !peer.isCompared()) {
         peer.setCompared(true);
         listener.onCompared(peer);
       }

@@ -268,7 +268,8 @@ public final class ChannelCatchUp {
     }
   }
 
-  private void updateState() {
+  /** Reconsiders the state, after a change of anything that it depends on. */
+  public void updateState() {
     for (ChannelPeer peer : channel.getPeers()) {
       if (missingFeeds.getAnnouncer(peer).tryRestartComparison(context.getTimeMillis())) {
         restartComparison(peer);

@@ -1,5 +1,13 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.FrameTypes;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+
 /** A step of the comparison of a channel's version vectors, or of its statements. */
 public sealed interface SetStepFrame extends ChannelFrame {
   SetStep<?> step();

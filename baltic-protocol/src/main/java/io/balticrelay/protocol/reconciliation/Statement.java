@@ -1,5 +1,15 @@
 package io.balticrelay.protocol.reconciliation;
 
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A signed fact about a channel. A statement replaces an earlier version with the same kind, signer
  * and key. Members also replicate the kinds that they do not know.
@@ -7,7 +17,13 @@ package io.balticrelay.protocol.reconciliation;
  * @param kind a name and a format version, such as "retention 1"
  * @param signer the member that has signed it, or null for the deployment's authority
  */
-public record Statement(String kind, long key, long version, ByteString body, @Nullable Credential signer, ByteString signature) {
+public record Statement(
+    String kind,
+    long key,
+    long version,
+    ByteString body,
+    @Nullable Credential signer,
+    ByteString signature) {
   /** The kind under which {@link #encodeSubject} is signed. */
   public static final String SIGNATURE_KIND = "channel statement 1";
 
@@ -15,7 +31,8 @@ public record Statement(String kind, long key, long version, ByteString body, @N
   private static final int MAX_KIND_BYTES = 64;
 
   /** Returns the bytes that the signer signs. */
-  public static byte[] encodeSubject(ChannelId channel, String kind, long key, long version, ByteString body) {
+  public static byte[] encodeSubject(
+      ChannelId channel, String kind, long key, long version, ByteString body) {
     return WireWriter.encodeValue(
         writer -> {
           channel.writeTo(writer);
@@ -24,9 +41,18 @@ public record Statement(String kind, long key, long version, ByteString body, @N
   }
 
   /** Creates a statement of this device. */
-  public static Statement sign(Authenticator authenticator, ChannelId channel, String kind, long key, long version, ByteString body) {
-    byte[] signature = authenticator.signStatement(SIGNATURE_KIND, encodeSubject(channel, kind, key, version, body));
-    return new Statement(kind, key, version, body, authenticator.getCredential(), ByteString.copyFrom(signature));
+  public static Statement sign(
+      Authenticator authenticator,
+      ChannelId channel,
+      String kind,
+      long key,
+      long version,
+      ByteString body) {
+    byte[] signature =
+        authenticator.signStatement(
+            SIGNATURE_KIND, encodeSubject(channel, kind, key, version, body));
+    return new Statement(
+        kind, key, version, body, authenticator.getCredential(), ByteString.copyFrom(signature));
   }
 
   public static Statement readFrom(WireReader reader) {

@@ -1,5 +1,26 @@
 package io.balticrelay.protocol.reconciliation;
 
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.PrefixIndex;
+import io.balticrelay.protocol.message.SetSummary;
+import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A channel's signed statements: the latest version for each kind, signer and key. They are stored
  * in the channel's directory, all carriers replicate them, and retention never removes one.
@@ -14,7 +35,8 @@ public final class StatementSet implements ReconciledSet<Statement> {
   private final StateStore state;
   private final Authenticator authenticator;
   private final Map<String, Entry> entriesByStateKey = new TreeMap<>();
-  private final PrefixIndex<Entry> index = new PrefixIndex<>(Entry::fingerprint, Entry::fingerprint);
+  private final PrefixIndex<Entry> index =
+      new PrefixIndex<>(Entry::fingerprint, Entry::fingerprint);
   private final Map<@Nullable MemberId, Integer> bytesBySigner = new HashMap<>();
   private final List<Consumer<Statement>> listeners = new ArrayList<>();
 
@@ -30,7 +52,9 @@ public final class StatementSet implements ReconciledSet<Statement> {
   private record Entry(Statement statement, long fingerprint) {
     /** Equal versions are ordered by their fingerprints, so that all members keep the same one. */
     boolean replaces(Entry other) {
-      return statement.version() == other.statement.version() ? fingerprint > other.fingerprint : statement.version() > other.statement.version();
+      return statement.version() == other.statement.version()
+          ? fingerprint > other.fingerprint
+          : statement.version() > other.statement.version();
     }
   }
 
@@ -53,7 +77,9 @@ public final class StatementSet implements ReconciledSet<Statement> {
     listeners.add(listener);
   }
 
-  /** Returns the statements of {@code kind}. The caller checks whether their signers may make them. */
+  /**
+   * Returns the statements of {@code kind}. The caller checks whether their signers may make them.
+   */
   public List<Statement> getStatements(String kind) {
     List<Statement> statements = getItems(0, -1);
     statements.removeIf(statement -> !statement.kind().equals(kind));
@@ -73,8 +99,12 @@ public final class StatementSet implements ReconciledSet<Statement> {
     if (previous != null && !entry.replaces(previous)) {
       return AddResult.KNOWN;
     }
-    int signerBytes = bytesBySigner.getOrDefault(statement.getSignerId(), 0) + bytes.length - (previous == null ? 0 : previous.statement.getEncodedBytes());
-    if (statement.body().size() > Statement.MAX_BODY_BYTES || (statement.signer() != null && signerBytes > MAX_BYTES_PER_SIGNER)) {
+    int signerBytes =
+        bytesBySigner.getOrDefault(statement.getSignerId(), 0)
+            + bytes.length
+            - (previous == null ? 0 : previous.statement.getEncodedBytes());
+    if (statement.body().size() > Statement.MAX_BODY_BYTES
+        || (statement.signer() != null && signerBytes > MAX_BYTES_PER_SIGNER)) {
       return AddResult.OVER_QUOTA;
     }
     if (!statement.isAuthentic(channel, authenticator)) {
@@ -99,7 +129,12 @@ public final class StatementSet implements ReconciledSet<Statement> {
 
   private static String createStateKey(Statement statement) {
     long kindHash = Identifiers.hashToLong(ByteString.copyFromUtf8(statement.kind()).toByteArray());
-    return KEY_PREFIX + Objects.toString(statement.getSignerId(), "authority") + "-" + Identifiers.formatHex(kindHash) + "-" + Identifiers.formatHex(statement.key());
+    return KEY_PREFIX
+        + Objects.toString(statement.getSignerId(), "authority")
+        + "-"
+        + Identifiers.formatHex(kindHash)
+        + "-"
+        + Identifiers.formatHex(statement.key());
   }
 
   @Override

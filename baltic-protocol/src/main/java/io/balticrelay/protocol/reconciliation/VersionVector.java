@@ -1,5 +1,14 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.SetSummary;
+import io.balticrelay.protocol.port.ChannelLog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
 /** A channel's log, as the set of its heads. */
 final class VersionVector implements ReconciledSet<FeedPosition> {
   private static final int POSITION_BYTES = 26;
@@ -40,7 +49,10 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
     peerHeads.forEach(head -> headsByAuthor.put(head.author(), head));
     return head -> {
       FeedPosition peerHead = headsByAuthor.get(head.author());
-      return peerHead != null && (peerHead.equals(head) || (peerHead.sequence() > head.sequence() && log.getHeads(head.author()).size() == 1));
+      return peerHead != null
+          && (peerHead.equals(head)
+              || (peerHead.sequence() > head.sequence()
+                  && log.getHeads(head.author()).size() == 1));
     };
   }
 }

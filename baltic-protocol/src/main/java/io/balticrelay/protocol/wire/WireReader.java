@@ -77,6 +77,13 @@ public final class WireReader {
     }
   }
 
+  /**
+   * Returns the constant with {@code index}, or {@code unknown} if a later release has added it.
+   */
+  public static <T> T decodeEnum(int index, T[] values, T unknown) {
+    return index >= 0 && index < values.length ? values[index] : unknown;
+  }
+
   public void skipRemaining() {
     ((Buffer) source).position(source.limit());
   }

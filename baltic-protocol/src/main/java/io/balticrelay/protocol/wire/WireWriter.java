@@ -76,8 +76,12 @@ public final class WireWriter {
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of wire enums is part of the format.
+  public static int encodeEnum(Enum<?> value) {
+    return value.ordinal();
+  }
+
   public void writeEnum(Enum<?> value) {
-    writeByte(value.ordinal());
+    writeByte(encodeEnum(value));
   }
 
   public void writeInt(int value) {

@@ -2,8 +2,11 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.broadcast.GraftFrame;
 import io.balticrelay.protocol.identity.DeviceClass;
-import io.balticrelay.protocol.sync.DigestFrame;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.reconciliation.DigestFrame;
 import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +65,13 @@ class ApplicationDigestTest {
     LastWriterWinsMap map = attachMap(laptops.get(1));
     map.put("key", new byte[] {1});
 
-    DigestFrame frame = new DigestFrame(FakeFleet.CHANNEL, DigestFrame.Step.DELTA, new byte[] {5});
+    DigestFrame frame =
+        new DigestFrame(
+            FakeFleet.CHANNEL,
+            DigestFrame.Step.DELTA,
+            ByteString.copyFrom(new byte[] {5}),
+            List.of(),
+            List.of());
     laptops.get(0).links.get(0).sendFrame(frame);
     laptops.get(0).links.get(0).sendFrame(frame);
     fleet.advanceTime(100);
@@ -70,5 +79,67 @@ class ApplicationDigestTest {
     assertThat(laptops.get(1).getCounter("application_digest_failures")).isEqualTo(2);
     assertThat(laptops.get(1).digestFailures).hasSize(1);
     assertThat(map.get("key")).containsExactly(1);
+  }
+
+  @Test
+  void passesThroughMembersWithoutADigest() {
+    FakeDevice first = fleet.addFollower(DeviceClass.LAPTOP);
+    for (int index = 1; index < 5; index++) {
+      fleet.linkDevices(fleet.addFollower(DeviceClass.LAPTOP), fleet.devices.get(index - 1));
+    }
+    fleet.advanceTime(3_000);
+    LastWriterWinsMap near = attachMap(first);
+    near.put("key", new byte[] {1});
+    LastWriterWinsMap far = attachMap(fleet.devices.get(4));
+    fleet.advanceTime(1_000);
+    assertThat(far.get("key")).containsExactly(1);
+
+    near.put("key", new byte[] {2});
+    first.service.announceDigest(FakeFleet.CHANNEL);
+    fleet.advanceTime(1_000);
+
+    assertThat(far.get("key")).containsExactly(2);
+  }
+
+  @Test
+  void graftsAnnouncerOfStateThatTheParentWithholds() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    List<LastWriterWinsMap> maps = laptops.stream().map(this::attachMap).toList();
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    LastWriterWinsMap phoneMap = attachMap(phone);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(5_000);
+    MemberId parent = phone.getStatus().eagerPeers().get(0);
+    for (FakeLink link : phone.links) {
+      link.sentFrames.clear();
+      link.reverse.filter = frame -> link.target.id.equals(parent) ? null : frame;
+    }
+
+    maps.get(0).put("key", new byte[] {1});
+    laptops.get(0).service.announceDigest(FakeFleet.CHANNEL);
+    fleet.advanceTime(4_000);
+
+    assertThat(phoneMap.get("key")).containsExactly(1);
+    assertThat(phone.links.stream().flatMap(link -> link.getSentFrames(GraftFrame.class).stream()))
+        .singleElement()
+        .extracting(GraftFrame::applicationSummary)
+        .isEqualTo(ByteString.copyFrom(phoneMap.summarize()));
+  }
+
+  @Test
+  void isNotCaughtUpBeforeTheStateHasArrived() {
+    FakeDevice laptop = fleet.addMesh(2).get(0);
+    attachMap(laptop).put("key", new byte[] {1});
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    LastWriterWinsMap map = attachMap(phone);
+    fleet.linkDevices(phone, laptop);
+    laptop.findLink(phone).stallBulkLane(5_000);
+
+    fleet.advanceTime(4_000);
+    assertThat(phone.getStatus().isCaughtUp()).isFalse();
+    fleet.advanceTime(2_000);
+
+    assertThat(map.get("key")).containsExactly(1);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 }

@@ -4,20 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.broadcast.PruneFrame;
+import io.balticrelay.protocol.broadcast.RouteFrame;
 import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageRange;
-import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.UplinkStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class BroadcastTest {
@@ -131,15 +132,31 @@ class BroadcastTest {
     }
   }
 
+  /** Posts 10 kB/s, as the budget counts it. */
+  private List<Long> postSteadily(FakeDevice author, int durationSeconds) {
+    List<Long> postIds = new ArrayList<>();
+    while (postIds.size() < 10 * durationSeconds) {
+      Post post = fleet.createPost(780);
+      author.service.postMessage(FakeFleet.CHANNEL, post, failure -> {});
+      postIds.add(post.id());
+      fleet.advanceTime(100);
+    }
+    return postIds;
+  }
+
   @Test
   void refusesGraftsAboveBudgetWithRetryHintAndStillDelivers() {
     FakeDevice hub = fleet.addMesh(1).get(0);
+    hub.uplinkStatus = new UplinkStatus(200_000, 0, 0);
+    FakeDevice author = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(author, hub);
+    List<Long> postIds = postSteadily(author, 15);
     for (int index = 0; index < 100; index++) {
       fleet.linkDevices(fleet.addFollower(DeviceClass.PHONE), hub);
     }
-    fleet.advanceTime(500);
+    postIds.addAll(postSteadily(author, 1));
 
-    assertThat(hub.getStatus().eagerPeers()).hasSize(48);
+    assertThat(hub.getStatus().eagerPeers()).hasSizeBetween(10, 20);
     for (FakeLink link : hub.links) {
       boolean isAccepted = hub.getStatus().eagerPeers().contains(link.target.id);
       assertThat(link.target.getStatus().eagerPeers().contains(hub.id)).isEqualTo(isAccepted);
@@ -147,51 +164,74 @@ class BroadcastTest {
           .hasSize(isAccepted ? 0 : 1)
           .allMatch(prune -> prune.retryMillis() > 0);
     }
-    assertDeliveredEverywhere(postFromRandomDevices(3));
+    fleet.advanceTime(2_500);
+    assertDeliveredEverywhere(postIds);
   }
 
   @Test
-  void shedsChildrenWhenOwnAccessLinkQueues() {
+  void shedsOnlyTheChildrenThatItsUplinkCannotCarry() {
     List<FakeDevice> laptops = fleet.addMesh(8);
     FakeDevice root =
         Collections.max(laptops, Comparator.comparing(d -> d.getStatus().eagerPeers().size()));
+    laptops.remove(root);
 
-    root.links.forEach(link -> link.roundTripMillis = 2_000);
-    fleet.advanceTime(2_000);
-    assertThat(root.getStatus().eagerPeers()).as("after a short stall").hasSize(7);
-    fleet.advanceTime(6_000);
+    root.uplinkStatus = new UplinkStatus(100_000, 0, 0);
+    List<Long> postIds = postSteadily(laptops.get(0), 5);
+    assertThat(root.getStatus().eagerPeers()).hasSize(7);
+    root.uplinkStatus = new UplinkStatus(8_000, 0, 0);
+    postIds.addAll(postSteadily(laptops.get(0), 1));
 
     assertThat(root.getStatus().eagerPeers()).hasSize(1);
-    assertDeliveredEverywhere(postFromRandomDevices(10));
+    fleet.advanceTime(2_000);
+    assertDeliveredEverywhere(postIds);
   }
 
-  /** 100 bytes per second cannot be the cause of the queue, so the phone keeps its parent. */
-  @ParameterizedTest
-  @CsvSource({"60000,0", "100,1"})
-  void requestsAtItsOwnPaceOnlyWhilePushesOverloadItsLink(int payloadBytes, int parentCount) {
+  @Test
+  void requestsAtItsOwnPaceOnlyWhilePushesQueue() {
     List<FakeDevice> laptops = fleet.addMesh(4);
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
     fleet.linkToAll(phone, laptops);
     fleet.advanceTime(2_000);
-    phone.links.forEach(link -> link.roundTripMillis = 2_000);
-    phone.links.forEach(
-        link -> link.reverse.filter = frame -> frame.getLane() == Lane.BULK ? null : frame);
-    FakeFleet.storeRanges(laptops, fleet.createFeed(500, 100));
 
-    for (int index = 0; index < 15; index++) {
-      laptops
-          .get(0)
-          .service
-          .postMessage(FakeFleet.CHANNEL, fleet.createPost(payloadBytes), failure -> {});
-      fleet.advanceTime(1_000);
-    }
-    assertThat(phone.getStatus().eagerPeers()).hasSize(parentCount);
-    phone.links.forEach(link -> link.roundTripMillis = 20);
-    phone.links.forEach(link -> link.reverse.filter = frame -> frame);
-    fleet.advanceTime(60_000);
+    phone.links.forEach(link -> link.reverse.queuedLiveBytes = 20_000);
+    List<Long> postIds = postSteadily(laptops.get(0), 15);
+    long pushCount = phone.getCounter("gossip_received");
+    assertThat(pushCount).isLessThan(10);
+    phone.links.forEach(link -> link.reverse.queuedLiveBytes = 0);
+    postIds.addAll(postSteadily(laptops.get(0), 5));
 
+    assertThat(phone.getCounter("gossip_received") - pushCount).isBetween(50L, 55L);
     assertThat(phone.getStatus().eagerPeers()).hasSize(1);
-    assertThat(phone.getLog().getMessageCount()).isEqualTo(515);
+    assertDeliveredEverywhere(postIds);
+  }
+
+  @Test
+  void pushesBypassMemberThatClaimsTheBestRouteAndForwardsNothing() {
+    FakeDevice faulty = fleet.addFollower(DeviceClass.PHONE);
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    while (laptops.size() < 40) {
+      FakeDevice laptop = fleet.addFollower(DeviceClass.LAPTOP);
+      fleet
+          .random
+          .ints(3, 0, laptops.size())
+          .forEach(index -> fleet.linkDevices(laptop, laptops.get(index)));
+      laptops.add(laptop);
+    }
+    fleet.linkToAll(faulty, laptops.subList(20, 40));
+    RouteFrame falseRoute =
+        new RouteFrame(FakeFleet.CHANNEL, faulty.getRoot(FakeFleet.CHANNEL), 0, List.of(0), false);
+    for (FakeLink link : faulty.links) {
+      link.sendFrame(falseRoute);
+      link.filter = frame -> null;
+    }
+    postSteadily(laptops.get(0), 10);
+    long earlierCount = fleet.sumCounter("fetched_messages");
+
+    int postCount = postSteadily(laptops.get(0), 300).size();
+
+    assertThat(fleet.sumCounter("fetched_messages") - earlierCount)
+        .isLessThan(postCount * laptops.size() / 20);
+    assertThat(laptops).allMatch(laptop -> laptop.getLog().getMessageCount() > postCount);
   }
 
   @Test

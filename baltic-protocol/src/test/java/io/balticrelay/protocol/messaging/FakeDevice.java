@@ -10,9 +10,15 @@ import io.balticrelay.protocol.overlay.Overlay;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.port.UplinkStatus;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** A messaging service on fake ports, with a membership that the test controls. */
@@ -24,6 +30,7 @@ final class FakeDevice implements Overlay {
   final List<RuntimeException> digestFailures = new ArrayList<>();
   long resumeCount;
   FakeStore store;
+  UplinkStatus uplinkStatus = UplinkStatus.IDLE;
   MessagingService service;
 
   private final FakeFleet fleet;
@@ -148,6 +155,30 @@ final class FakeDevice implements Overlay {
   @Override
   public long getResumeCount() {
     return resumeCount;
+  }
+
+  /** Elects the laptop with the lowest id among the connected carriers. */
+  @Override
+  public MemberId getRoot(ChannelId channel) {
+    Set<FakeDevice> component = new HashSet<>(List.of(this));
+    ArrayDeque<FakeDevice> queue = new ArrayDeque<>(component);
+    while (!queue.isEmpty()) {
+      for (FakeLink link : queue.remove().links) {
+        if (link.target.channels.contains(channel) && component.add(link.target)) {
+          queue.add(link.target);
+        }
+      }
+    }
+    return Collections.min(
+            component,
+            Comparator.comparing((FakeDevice device) -> device.deviceClass != DeviceClass.LAPTOP)
+                .thenComparing(device -> device.id))
+        .id;
+  }
+
+  @Override
+  public UplinkStatus getUplinkStatus() {
+    return uplinkStatus;
   }
 
   @Override

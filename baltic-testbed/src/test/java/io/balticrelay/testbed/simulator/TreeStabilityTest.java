@@ -12,14 +12,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.broadcast.GraftFrame;
 import io.balticrelay.protocol.broadcast.RouteFrame;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** The broadcast tree under concurrent authors and failures. */
@@ -90,19 +92,23 @@ class TreeStabilityTest {
     return scenario;
   }
 
-  /** Returns the sender of the lowest rank among the routes that have no hop. */
+  /** Returns the device that the last route before the run names as the root. */
   private static int findRoot() {
-    TreeMap<Long, Integer> devicesByRank = new TreeMap<>();
+    Map<MemberId, Integer> devicesByMember = new HashMap<>();
+    MemberId[] lastRoot = new MemberId[1];
     try (Simulation simulation = createSimulation(createScenario())) {
       simulation.setInterceptor(
           (sender, receiver, frame) -> {
-            if (frame instanceof RouteFrame route && route.path().size() == 1) {
-              devicesByRank.put(route.rootRank(), sender);
+            if (frame instanceof RouteFrame route) {
+              lastRoot[0] = route.root();
+              if (route.path().size() == 1) {
+                devicesByMember.put(route.root(), sender);
+              }
             }
             return 0;
           });
       runUntil(simulation, 0);
     }
-    return devicesByRank.firstEntry().getValue();
+    return devicesByMember.get(lastRoot[0]);
   }
 }

@@ -2,22 +2,22 @@ package io.balticrelay.protocol.broadcast;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.message.FeedPosition;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
  * The tree of Leitão, Pereira and Rodrigues, "Epidemic Broadcast Trees" (SRDS 2007). Links start
- * eager and are symmetric. There is no child budget.
+ * eager and are symmetric.
  */
-final class PaperTree implements TreePolicy {
+final class PaperPolicy implements EagerPeerPolicy {
   /** The paper's threshold for rotating senders. */
   private static final int HOP_THRESHOLD = 7;
 
   private static final int MAX_ANNOUNCEMENT_COUNT = 256;
 
   private final Channel channel;
+  private final EagerPeers eagerPeers;
   private final boolean isHopOptimized;
 
   /** For each recent message that is announced and missing, the announcer with the fewest hops. */
@@ -25,7 +25,8 @@ final class PaperTree implements TreePolicy {
 
   private record Announcement(ChannelPeer peer, int hopCount) {}
 
-  PaperTree(Channel channel, boolean isHopOptimized) {
+  PaperPolicy(Channel channel, EagerPeers eagerPeers, boolean isHopOptimized) {
+    this.eagerPeers = eagerPeers;
     this.channel = channel;
     this.isHopOptimized = isHopOptimized;
   }
@@ -36,23 +37,20 @@ final class PaperTree implements TreePolicy {
   }
 
   @Override
-  public void onPeerAdded(ChannelPeer peer) {
-    peer.setEager(true);
+  public void onNeighborUp(ChannelPeer peer) {
+    eagerPeers.graftPeer(peer);
   }
 
   @Override
-  public void onPeerRemoved(ChannelPeer peer) {
+  public void onNeighborDown(ChannelPeer peer) {
     announcements.values().removeIf(announcement -> announcement.peer() == peer);
   }
 
   @Override
-  public void onGraft(ChannelPeer peer) {
-    peer.setEager(true);
-  }
-
-  @Override
   public void onPrune(ChannelPeer peer, PruneFrame prune) {
-    peer.setEager(false);
+    if (eagerPeers.isParent(peer)) {
+      eagerPeers.prunePeer(peer);
+    }
   }
 
   @Override
@@ -77,28 +75,17 @@ final class PaperTree implements TreePolicy {
   public void onGossip(ChannelPeer peer, GossipFrame gossip, boolean isDuplicate) {
     Announcement best = announcements.remove(gossip.end());
     if (isDuplicate) {
-      prunePeer(peer);
+      eagerPeers.prunePeer(peer);
     } else if (best != null && gossip.hopCount() - best.hopCount() >= HOP_THRESHOLD) {
-      graftPeer(best.peer());
-      prunePeer(peer);
-    } else {
-      peer.setEager(true);
+      eagerPeers.graftPeer(best.peer());
+      eagerPeers.prunePeer(peer);
+    } else if (!peer.isEager()) {
+      eagerPeers.graftPeer(peer);
     }
   }
 
   @Override
-  public void onRepaired(ChannelPeer peer) {
-    graftPeer(peer);
-  }
-
-  private void graftPeer(ChannelPeer peer) {
-    channel.getContext().incrementCounter(Counter.GRAFTS_SENT);
-    peer.setEager(true);
-    peer.sendFrame(new GraftFrame(channel.getId()));
-  }
-
-  private void prunePeer(ChannelPeer peer) {
-    peer.setEager(false);
-    peer.sendFrame(new PruneFrame(channel.getId(), 0));
+  public boolean onRepaired(ChannelPeer announcer) {
+    return true;
   }
 }

@@ -3,10 +3,10 @@ package io.balticrelay.protocol.broadcast;
 import io.balticrelay.protocol.channel.ChannelPeer;
 
 /**
- * Decides which links of a channel are eager. Delivery never depends on it: whatever is not pushed
- * is announced and then requested.
+ * Decides which links of a channel are grafted and pruned. Delivery never depends on it: whatever
+ * is not pushed is announced and then requested.
  */
-public interface TreePolicy {
+interface EagerPeerPolicy {
   /** Returns false if each message is to be announced at once, with its hop count. */
   boolean isBatchingAnnouncements();
 
@@ -15,11 +15,9 @@ public interface TreePolicy {
     return false;
   }
 
-  void onPeerAdded(ChannelPeer peer);
+  void onNeighborUp(ChannelPeer peer);
 
-  void onPeerRemoved(ChannelPeer peer);
-
-  void onGraft(ChannelPeer peer);
+  void onNeighborDown(ChannelPeer peer);
 
   void onPrune(ChannelPeer peer, PruneFrame prune);
 
@@ -30,14 +28,9 @@ public interface TreePolicy {
   /** Reports an eager push from {@code peer}, before it is verified. */
   void onGossip(ChannelPeer peer, GossipFrame gossip, boolean isDuplicate);
 
-  /** Reports a live message that was not pushed in time and that {@code peer} supplied. */
-  void onRepaired(ChannelPeer peer);
+  /** Reports a missing message that {@code announcer} has supplied. Returns whether to graft it. */
+  boolean onRepaired(ChannelPeer announcer);
 
   /** Reconsiders the links. Called once a second, and when the channel's state changes. */
-  default void updateTree() {}
-
-  /** Returns whether live messages are pushed to {@code peer}. */
-  default boolean isPushTarget(ChannelPeer peer) {
-    return peer.isEager();
-  }
+  default void updateLinks() {}
 }

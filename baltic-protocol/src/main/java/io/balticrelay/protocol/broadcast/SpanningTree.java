@@ -1,0 +1,321 @@
+package io.balticrelay.protocol.broadcast;
+
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.overlay.CongestionLevel;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the eager links on a shortest-delay tree towards the root that the membership has elected,
+ * by path-vector routing. Unlike pruning on duplicates, this is unaffected by overlapping
+ * broadcasts.
+ *
+ * <p>A member grafts its parent, and for a lease each announcer that has repaired a missing
+ * message. Duplicates prune only the latter. So messages keep flowing while routes converge, and
+ * around a member that advertises a route and forwards nothing.
+ */
+final class SpanningTree implements EagerPeerPolicy {
+  private static final int HOP_COST = 2;
+  private static final int RESERVED_UPLINK_COST = 40;
+  private static final int PHONE_COST = 150;
+  private static final int CATCHING_UP_COST = 300;
+
+  /** The cost of a congested or suspected forwarder, and of a relay. */
+  private static final int LAST_RESORT_COST = 1_000;
+
+  private static final int SWITCH_MARGIN = 8;
+  private static final int UPDATE_DELAY_MILLIS = 20;
+
+  /** While routes converge, the old parent still carries messages. */
+  private static final int GRAFT_DELAY_MILLIS = 300;
+
+  private static final int NEARBY_HOP_COUNT = 3;
+  private static final int REPAIR_LEASE_MILLIS = 10_000;
+
+  /** The messages that must bypass a silent parent before it is suspected. */
+  private static final int SUSPICION_MESSAGE_COUNT = 3;
+
+  private static final int SUSPICION_SILENCE_MILLIS = 700;
+  private static final Backoff SUSPICION_BACKOFF = new Backoff(10_000, 600_000);
+  private static final Backoff REPAIR_GRAFT_BACKOFF = new Backoff(500, 30_000);
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final EagerPeers eagerPeers;
+  private final ChildBudget.Account budget;
+  private final Map<ChannelPeer, Edge> edges = new LinkedHashMap<>();
+  private final Alarm updateTimer;
+  private final Alarm graftTimer;
+  private final Integer pathId;
+
+  /** The next hop of the advertised route. */
+  private @Nullable Edge nextHop;
+
+  /** Follows {@link #nextHop} once that is stable. */
+  private @Nullable Edge parent;
+
+  private @Nullable RouteFrame advertisedRoute;
+  private long lastParentPushMillis;
+  private int bypassCount;
+  private int redundantGraftCount;
+  private long nextRepairGraftMillis;
+
+  private static final class Edge {
+    final ChannelPeer peer;
+    @Nullable RouteFrame route;
+    long retryMillis;
+    long leaseEndMillis;
+    long suspectedUntilMillis;
+    int suspicionCount;
+
+    Edge(ChannelPeer peer) {
+      this.peer = peer;
+    }
+  }
+
+  SpanningTree(Channel channel, EagerPeers eagerPeers, ChildBudget.Account budget) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.eagerPeers = eagerPeers;
+    this.budget = budget;
+    updateTimer = context.createAlarm(this::updateLinks);
+    graftTimer = context.createAlarm(() -> setParent(nextHop));
+    pathId = context.getSelf().hashCode();
+  }
+
+  @Override
+  public boolean isBatchingAnnouncements() {
+    return true;
+  }
+
+  @Override
+  public boolean isNearby(ChannelPeer peer) {
+    RouteFrame own = advertisedRoute;
+    RouteFrame other = getEdge(peer).route;
+    if (own == null || other == null || parent != nextHop) {
+      return false;
+    }
+    int commonCount = 0;
+    while (commonCount < Math.min(own.path().size(), other.path().size())
+        && own.path().get(commonCount).equals(other.path().get(commonCount))) {
+      commonCount++;
+    }
+    return commonCount > 0
+        && own.path().size() + other.path().size() - 2 * commonCount <= NEARBY_HOP_COUNT;
+  }
+
+  @Override
+  public void onNeighborUp(ChannelPeer peer) {
+    if (advertisedRoute == null) {
+      updateLinks();
+    }
+    edges.put(peer, new Edge(peer));
+    peer.sendFrame(Objects.requireNonNull(advertisedRoute));
+  }
+
+  @Override
+  public void onNeighborDown(ChannelPeer peer) {
+    Edge edge = edges.remove(peer);
+    if (edge == parent || edge == nextHop) {
+      parent = edge == parent ? null : parent;
+      nextHop = edge == nextHop ? null : nextHop;
+      updateTimer.scheduleWithin(0);
+    }
+  }
+
+  @Override
+  public void onPrune(ChannelPeer peer, PruneFrame prune) {
+    if (prune.retryMillis() > 0) {
+      Edge edge = getEdge(peer);
+      edge.retryMillis = context.getTimeMillis() + prune.retryMillis();
+      parent = edge == parent ? null : parent;
+      updateLinks();
+    }
+  }
+
+  @Override
+  public void onRoute(ChannelPeer peer, RouteFrame route) {
+    getEdge(peer).route = route;
+    updateTimer.scheduleWithin(parent == null ? 0 : UPDATE_DELAY_MILLIS);
+  }
+
+  @Override
+  public void onGossip(ChannelPeer peer, GossipFrame gossip, boolean isDuplicate) {
+    Edge sender = getEdge(peer);
+    if (isDuplicate) {
+      for (Edge edge : isRepairGraft(sender) ? List.of(sender) : edges.values()) {
+        if (isRepairGraft(edge)) {
+          eagerPeers.prunePeer(edge.peer);
+          nextRepairGraftMillis =
+              context.getTimeMillis()
+                  + REPAIR_GRAFT_BACKOFF.getDelayMillis(++redundantGraftCount, context.getRandom());
+        }
+      }
+    } else if (sender == parent) {
+      resetSuspicion();
+    } else if (isRepairGraft(sender)) {
+      recordBypass();
+    }
+  }
+
+  @Override
+  public boolean onRepaired(ChannelPeer announcer) {
+    if (announcer.isEager()) {
+      return false;
+    }
+    recordBypass();
+    long nowMillis = context.getTimeMillis();
+    if (nowMillis - nextRepairGraftMillis > REPAIR_LEASE_MILLIS) {
+      redundantGraftCount = 0;
+    }
+    Edge edge = getEdge(announcer);
+    edge.leaseEndMillis = nowMillis + REPAIR_LEASE_MILLIS;
+    return nowMillis >= nextRepairGraftMillis && acceptsGraft(edge);
+  }
+
+  private void recordBypass() {
+    long nowMillis = context.getTimeMillis();
+    if (parent != null
+        && ++bypassCount >= SUSPICION_MESSAGE_COUNT
+        && nowMillis - lastParentPushMillis > SUSPICION_SILENCE_MILLIS
+        && nowMillis >= parent.suspectedUntilMillis) {
+      parent.suspectedUntilMillis =
+          nowMillis
+              + SUSPICION_BACKOFF.getDelayMillis(++parent.suspicionCount, context.getRandom());
+      updateTimer.scheduleWithin(0);
+    }
+  }
+
+  @Override
+  public void updateLinks() {
+    long nowMillis = context.getTimeMillis();
+    MemberId root = context.getOverlay().getRoot(channel.getId());
+    boolean isRoot = root.equals(context.getSelf());
+    Edge previousHop = nextHop;
+    nextHop = isRoot ? null : selectNextHop(root);
+    boolean isPathChanged = advertiseRoute(root, isRoot);
+    if (isPathChanged || nextHop != previousHop) {
+      graftTimer.cancel();
+    }
+    if (parent == null || nowMillis < parent.suspectedUntilMillis) {
+      setParent(nextHop);
+    } else if (parent != nextHop && (nextHop != null || isRoot)) {
+      graftTimer.scheduleWithin(GRAFT_DELAY_MILLIS);
+    }
+    for (Edge edge : edges.values()) {
+      if (nowMillis >= edge.leaseEndMillis && isRepairGraft(edge)) {
+        eagerPeers.prunePeer(edge.peer);
+      }
+    }
+  }
+
+  private @Nullable Edge selectNextHop(MemberId root) {
+    Edge best = null;
+    int bestCost = Integer.MAX_VALUE;
+    for (Edge edge : edges.values()) {
+      RouteFrame route = edge.route;
+      if (route == null
+          || !route.root().equals(root)
+          || route.path().isEmpty()
+          || route.path().size() >= RouteFrame.MAX_PATH_LENGTH
+          || route.path().contains(pathId)
+          || !acceptsGraft(edge)) {
+        continue;
+      }
+      int cost = route.cost() + getLinkCost(edge) - (edge == nextHop ? SWITCH_MARGIN : 0);
+      if (cost < bestCost) {
+        best = edge;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+
+  private boolean acceptsGraft(Edge edge) {
+    return context.getTimeMillis() >= edge.retryMillis
+        && !edge.peer.getLink().getNeighbor().isSuspected()
+        && edge.route != null
+        && (edge.peer.isEager() || !edge.route.isFull());
+  }
+
+  private boolean isRepairGraft(Edge edge) {
+    return edge != parent && eagerPeers.isParent(edge.peer);
+  }
+
+  private void setParent(@Nullable Edge newParent) {
+    if (newParent == parent) {
+      return;
+    }
+    if (parent != null) {
+      eagerPeers.prunePeer(parent.peer);
+    }
+    parent = newParent;
+    resetSuspicion();
+    if (newParent != null) {
+      eagerPeers.graftPeer(newParent.peer);
+    }
+  }
+
+  /** Sends the own route if it has changed. Returns whether its path has. */
+  private boolean advertiseRoute(MemberId root, boolean isRoot) {
+    int cost = getForwardingCost();
+    List<Integer> path = new ArrayList<>();
+    if (nextHop != null) {
+      RouteFrame hopRoute = Objects.requireNonNull(nextHop.route);
+      cost = Math.min(RouteFrame.MAX_COST, cost + hopRoute.cost() + getLinkCost(nextHop));
+      path.addAll(hopRoute.path());
+      context.getOverlay().retainLink(nextHop.peer.getLink().getNeighbor());
+    }
+    if (isRoot || nextHop != null) {
+      path.add(pathId);
+    }
+    RouteFrame previous = advertisedRoute;
+    RouteFrame route =
+        new RouteFrame(channel.getId(), root, cost, path, !budget.hasCapacityForChild());
+    boolean isPathChanged = previous == null || !previous.path().equals(path);
+    if (previous == null
+        || isPathChanged
+        || previous.isFull() != route.isFull()
+        || Math.abs(previous.cost() - cost) > SWITCH_MARGIN + cost / 8) {
+      advertisedRoute = route;
+      edges.keySet().forEach(peer -> peer.sendFrame(route));
+    }
+    return isPathChanged;
+  }
+
+  private int getForwardingCost() {
+    return (context.isLaptop() ? 0 : PHONE_COST)
+        + (channel.isCaughtUp() ? 0 : CATCHING_UP_COST)
+        + (context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL
+            ? 0
+            : LAST_RESORT_COST);
+  }
+
+  private int getLinkCost(Edge edge) {
+    Link link = edge.peer.getLink();
+    return HOP_COST
+        + link.getNeighbor().getPathStatistics().minRoundTripMillis() / 2
+        + (link.isScarce() ? RESERVED_UPLINK_COST : 0)
+        + (link.getNeighbor().isRelayed() ? LAST_RESORT_COST : 0)
+        + (context.getTimeMillis() < edge.suspectedUntilMillis ? LAST_RESORT_COST : 0);
+  }
+
+  private void resetSuspicion() {
+    lastParentPushMillis = context.getTimeMillis();
+    bypassCount = 0;
+  }
+
+  private Edge getEdge(ChannelPeer peer) {
+    return Objects.requireNonNull(edges.get(peer));
+  }
+}

@@ -1,0 +1,379 @@
+package io.balticrelay.protocol.reconciliation;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.reconciliation.DigestFrame.Step;
+import io.balticrelay.protocol.sync.Digest;
+import io.balticrelay.protocol.wire.Lane;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reconciles an application's {@link Digest} over a channel's tree, as the log is reconciled.
+ *
+ * <p>After a change, eager peers get the summary at once and lazy ones with the next heartbeat. A
+ * lazy summary that the tree does not make obsolete in time is fetched, and its sender is grafted.
+ * One request is open at a time, and its answer uses the bulk lane. A member without a digest
+ * relays between those that have one.
+ */
+public final class DigestExchange {
+  private static final int PUSH_DELAY_MILLIS = 50;
+  private static final int MISSING_TIMEOUT_MILLIS = 1_000;
+  private static final int RESPONSE_TIMEOUT_MILLIS = 10_000;
+
+  /** The interval at which changes that the application has not announced are looked for. */
+  private static final int POLL_INTERVAL_MILLIS = 5_000;
+
+  /** The interval of the queries that make up for failed steps and changed relays. */
+  private static final int QUERY_INTERVAL_MILLIS = 30_000;
+
+  private static final int MAX_OFFER_COUNT = 16;
+  private static final int MAX_QUEUED_BYTES = 2 * Digest.MAX_BYTES;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final Listener listener;
+  private final Alarm pushTimer;
+  private final Alarm fetchTimer;
+  private final Alarm answerTimer;
+  private final Map<Route, ByteString> receivedRequests = new LinkedHashMap<>();
+  private final Map<Route, Offer> offers = new LinkedHashMap<>();
+  private final Set<ChannelPeer> queriedPeers = new HashSet<>();
+  private final Set<ChannelPeer> peersWithoutDigest = new HashSet<>();
+  private @Nullable Digest digest;
+  private @Nullable Offer requestedOffer;
+  private @Nullable ByteString pushedSummary;
+  private @Nullable ByteString announcedSummary;
+  private long requestDeadlineMillis;
+  private long queryDeadlineMillis;
+  private long nextPollMillis;
+  private long nextQueryMillis;
+  private boolean isCatchingUp;
+  private boolean hasFailed;
+
+  /** The other parts of the channel. */
+  public interface Listener {
+    /** Reports state that the tree did not bring and that {@code announcer} has supplied. */
+    void onRepaired(ChannelPeer announcer);
+
+    /** Reports that {@link #isCatchingUp} has become false. */
+    void onDigestCaughtUp();
+
+    /** Reports the digest's first failure. */
+    void onDigestFailed(RuntimeException failure);
+  }
+
+  /** The way to a member with a digest: a peer, and the members beyond it. */
+  private record Route(ChannelPeer peer, List<Long> remainingMembers) {
+    Route(ChannelPeer peer) {
+      this(peer, List.of());
+    }
+  }
+
+  private record Offer(Route route, ByteString summary, long dueMillis, boolean isLazy) {}
+
+  public DigestExchange(Channel channel, Listener listener) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.listener = listener;
+    pushTimer = context.createAlarm(this::pushSummary);
+    answerTimer = context.createAlarm(this::answerRequests);
+    fetchTimer = context.createAlarm(this::requestNextOffer);
+  }
+
+  /** Attaches {@code newDigest}, or detaches the present one if it is null. */
+  public void setDigest(@Nullable Digest newDigest) {
+    digest = newDigest;
+    offers.clear();
+    requestedOffer = null;
+    pushedSummary = null;
+    hasFailed = false;
+    restartCatchUp();
+    announceChange();
+  }
+
+  /** Returns whether the digest has yet to be compared with the peers', or to fetch from them. */
+  public boolean isCatchingUp() {
+    return isCatchingUp && !channel.getPeers().isEmpty();
+  }
+
+  /** Compares the digest with every peer's, as after a suspension. */
+  public void restartCatchUp() {
+    isCatchingUp = digest != null;
+    channel.getPeers().forEach(this::addPeer);
+  }
+
+  /** Sends the summary to the tree soon, because the local state has changed. */
+  public void announceChange() {
+    pushTimer.scheduleWithin(PUSH_DELAY_MILLIS);
+  }
+
+  public void addPeer(ChannelPeer peer) {
+    if (digest != null) {
+      queriedPeers.add(peer);
+      queryDeadlineMillis = context.getTimeMillis() + RESPONSE_TIMEOUT_MILLIS;
+      sendStep(new Route(peer), Step.QUERY, summarizeState());
+    }
+  }
+
+  public void removePeer(ChannelPeer peer) {
+    queriedPeers.remove(peer);
+    peersWithoutDigest.remove(peer);
+    receivedRequests.keySet().removeIf(route -> route.peer == peer);
+    offers.keySet().removeIf(route -> route.peer == peer);
+    if (digest != null) {
+      isCatchingUp |= channel.getPeers().isEmpty();
+      fetchTimer.scheduleWithin(0);
+    }
+  }
+
+  /** Returns the digest's summary, or null if there is no digest or it has failed. */
+  public @Nullable ByteString summarizeState() {
+    return callDigest(Digest::summarize);
+  }
+
+  /** Exchanges the difference with a peer that has sent {@code summary} in its graft. */
+  public void onGraft(ChannelPeer peer, ByteString summary) {
+    onStep(new Route(peer), Step.QUERY, summary);
+  }
+
+  public void onHeartbeat() {
+    if (digest == null) {
+      return;
+    }
+    long nowMillis = context.getTimeMillis();
+    if (nowMillis >= nextPollMillis) {
+      nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
+      pushSummary();
+    }
+    boolean isQueryDue = nowMillis >= nextQueryMillis;
+    nextQueryMillis = isQueryDue ? nowMillis + QUERY_INTERVAL_MILLIS : nextQueryMillis;
+    for (ChannelPeer peer : channel.getPeers()) {
+      if (isQueryDue) {
+        sendStep(new Route(peer), Step.QUERY, pushedSummary);
+      } else if (!peer.isEager()
+          && !peersWithoutDigest.contains(peer)
+          && !Objects.equals(pushedSummary, announcedSummary)) {
+        sendStep(new Route(peer), Step.LAZY_SUMMARY, pushedSummary);
+      }
+    }
+    announcedSummary = pushedSummary;
+    requestNextOffer();
+  }
+
+  private void pushSummary() {
+    ByteString summary = summarizeState();
+    if (summary == null || summary.equals(pushedSummary)) {
+      return;
+    }
+    pushedSummary = summary;
+    for (ChannelPeer peer : channel.getPeers()) {
+      if (peer.isEager() && peersWithoutDigest.contains(peer)) {
+        sendStep(new Route(peer), Step.NOTICE, ByteString.EMPTY);
+      } else if (peer.isEager()) {
+        sendStep(new Route(peer), Step.SUMMARY, summary);
+      }
+    }
+  }
+
+  public void onFrame(ChannelPeer sender, DigestFrame frame) {
+    if (!frame.remainingMembers().isEmpty() || (digest == null && frame.step() == Step.NOTICE)) {
+      relayFrame(sender, frame);
+    } else {
+      List<Long> returnPath = new ArrayList<>(frame.passedMembers());
+      Collections.reverse(returnPath);
+      onStep(new Route(sender, returnPath), frame.step(), frame.body());
+    }
+  }
+
+  private void relayFrame(ChannelPeer sender, DigestFrame frame) {
+    List<Long> passed = new ArrayList<>(frame.passedMembers());
+    passed.add(sender.getId().value());
+    List<Long> remaining = new ArrayList<>(frame.remainingMembers());
+    Long nextMember = remaining.isEmpty() ? null : remaining.remove(0);
+    for (ChannelPeer peer : channel.getPeers()) {
+      long member = peer.getId().value();
+      if (passed.size() <= DigestFrame.MAX_HOP_COUNT
+          && !passed.contains(member)
+          && (nextMember == null ? peer.isEager() : nextMember == member)) {
+        sendFrame(
+            peer, new DigestFrame(channel.getId(), frame.step(), frame.body(), passed, remaining));
+      }
+    }
+  }
+
+  private void onStep(Route route, Step step, ByteString body) {
+    boolean isDirect = route.remainingMembers.isEmpty();
+    if (digest == null) {
+      if (step == Step.QUERY || step == Step.REQUEST || step == Step.SUMMARY) {
+        sendStep(route, Step.ABSENT, ByteString.EMPTY);
+      }
+      return;
+    }
+    if (isDirect) {
+      peersWithoutDigest.remove(route.peer);
+    }
+    switch (step) {
+      case SUMMARY, LAZY_SUMMARY -> addOffer(route, body, step == Step.LAZY_SUMMARY);
+      case QUERY -> {
+        addOffer(route, body, false);
+        sendStep(route, Step.SUMMARY, summarizeState());
+      }
+      case REQUEST -> {
+        if (receivedRequests.size() < MAX_OFFER_COUNT || hasCapacity(route.peer, Lane.BULK)) {
+          receivedRequests.put(route, body);
+        }
+        answerRequests();
+      }
+      case DELTA -> mergeDelta(route, body);
+      case ABSENT -> {
+        completeRequest(route);
+        if (isDirect) {
+          queriedPeers.remove(route.peer);
+          peersWithoutDigest.add(route.peer);
+          sendStep(route, Step.NOTICE, route.peer.isEager() ? ByteString.EMPTY : null);
+        }
+      }
+      case NOTICE -> sendStep(route, Step.QUERY, summarizeState());
+      case UNKNOWN -> {}
+    }
+    requestNextOffer();
+  }
+
+  private void answerRequests() {
+    for (Route route : new ArrayList<>(receivedRequests.keySet())) {
+      if (hasCapacity(route.peer, Lane.BULK)) {
+        byte[] request = Objects.requireNonNull(receivedRequests.remove(route)).toByteArray();
+        sendStep(route, Step.DELTA, callDigest(state -> state.fetch(request)));
+      } else {
+        answerTimer.scheduleWithin(PUSH_DELAY_MILLIS);
+      }
+    }
+  }
+
+  private void addOffer(Route route, ByteString summary, boolean isLazy) {
+    if (route.remainingMembers.isEmpty()) {
+      queriedPeers.remove(route.peer);
+    }
+    long dueMillis = context.getTimeMillis() + (isLazy ? MISSING_TIMEOUT_MILLIS : 0);
+    Offer previous = offers.get(route);
+    if (previous != null || offers.size() < MAX_OFFER_COUNT) {
+      offers.put(
+          route,
+          new Offer(
+              route,
+              summary,
+              previous == null ? dueMillis : Math.min(dueMillis, previous.dueMillis),
+              isLazy));
+    }
+  }
+
+  private void mergeDelta(Route route, ByteString delta) {
+    Offer offer = completeRequest(route);
+    boolean isChanged =
+        callDigest(state -> state.merge(delta.toByteArray()) ? new byte[0] : null) != null;
+    if (isChanged) {
+      announceChange();
+      if (offer != null && offer.isLazy) {
+        listener.onRepaired(route.peer);
+      }
+      // The delta may be partial.
+      if (offer != null) {
+        offers.putIfAbsent(route, new Offer(route, offer.summary, offer.dueMillis, false));
+      } else {
+        sendStep(route, Step.QUERY, summarizeState());
+      }
+    }
+  }
+
+  /** Ends the open request if it went along {@code route}, and returns its offer. */
+  private @Nullable Offer completeRequest(Route route) {
+    Offer offer = requestedOffer;
+    if (offer == null || !offer.route.equals(route)) {
+      return null;
+    }
+    requestedOffer = null;
+    return offer;
+  }
+
+  private void requestNextOffer() {
+    long nowMillis = context.getTimeMillis();
+    if (requestedOffer != null
+        && requestedOffer.route.peer.isOpen()
+        && nowMillis < requestDeadlineMillis) {
+      return;
+    }
+    requestedOffer = null;
+    for (Offer offer : new ArrayList<>(offers.values())) {
+      if (offer.dueMillis > nowMillis) {
+        fetchTimer.scheduleWithin(offer.dueMillis - nowMillis);
+        continue;
+      }
+      offers.remove(offer.route);
+      ByteString request = callDigest(state -> state.compare(offer.summary.toByteArray()));
+      if (request != null) {
+        requestedOffer = offer;
+        requestDeadlineMillis = nowMillis + RESPONSE_TIMEOUT_MILLIS;
+        sendStep(offer.route, Step.REQUEST, request);
+        return;
+      }
+    }
+    if (isCatchingUp() && (queriedPeers.isEmpty() || nowMillis >= queryDeadlineMillis)) {
+      isCatchingUp = false;
+      listener.onDigestCaughtUp();
+    }
+  }
+
+  /** A call into the application. */
+  private interface Call {
+    byte @Nullable [] computeBody(Digest state);
+  }
+
+  private @Nullable ByteString callDigest(Call call) {
+    try {
+      byte[] body = digest == null ? null : call.computeBody(digest);
+      if (body != null && body.length > Digest.MAX_BYTES) {
+        throw new IllegalStateException(
+            "a digest may return at most " + Digest.MAX_BYTES + " bytes, got " + body.length);
+      }
+      return body == null ? null : ByteString.copyFrom(body);
+    } catch (RuntimeException e) {
+      context.incrementCounter(Counter.APPLICATION_DIGEST_FAILURES);
+      if (!hasFailed) {
+        hasFailed = true;
+        listener.onDigestFailed(e);
+      }
+      return null;
+    }
+  }
+
+  /** Sends nothing if {@code body} is null. */
+  private void sendStep(Route route, Step step, @Nullable ByteString body) {
+    if (body != null) {
+      sendFrame(
+          route.peer,
+          new DigestFrame(channel.getId(), step, body, List.of(), route.remainingMembers));
+    }
+  }
+
+  private static void sendFrame(ChannelPeer peer, DigestFrame frame) {
+    if (hasCapacity(peer, frame.getLane())) {
+      peer.sendFrame(frame);
+    }
+  }
+
+  private static boolean hasCapacity(ChannelPeer peer, Lane lane) {
+    return peer.getLink().getNeighbor().getQueuedBytes(lane) <= MAX_QUEUED_BYTES;
+  }
+}
