@@ -36,7 +36,12 @@ class BenchIT {
     assertThat(runBenchmark("store").path("verifiedCount").asInt()).isEqualTo(300);
   }
 
-  private JsonNode runBenchmark(String... arguments) throws Exception {
+  @Test
+  void agedStoreVerifiesEachCatchUp() throws Exception {
+    assertThat(runBenchmark("aged-store", "--old-messages", "0,6000").findValuesAsText("verifiedCount")).containsExactly("300", "300");
+  }
+
+private JsonNode runBenchmark(String... arguments) throws Exception {
     List<String> command = new ArrayList<>(List.of("bench"));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--messages", "300", "--authors", "20"));

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * it recovers from the files again. Any thread may open it; then the protocol thread owns it.
  */
 final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
-  /** The store compares its memtables with their total limit whenever one grows by this much. */
-  private static final int GROWTH_STEP_BYTES = 8192;
+  /** How often, while one memtable fills, the store compares all of them with their total limit. */
+private static final int GROWTH_STEP_COUNT = 512;
 
   private final ChannelId channel;
   private final StoreContext context;
@@ -340,8 +340,8 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
       }
       throw context.reportFailure("append messages", context.getDirectory(), e);
     }
-    if (log.getIndex().getMemtableWeight() / GROWTH_STEP_BYTES
-        > previousWeight / GROWTH_STEP_BYTES) {
+    int step = 1 + context.limits().memtableBytes() / GROWTH_STEP_COUNT;
+if (log.getIndex().getMemtableWeight() / step > previousWeight / step) {
       context.listener().onMemtableGrowth();
     }
   }

@@ -274,7 +274,11 @@ public final class DiskStore implements MessageStore, Closeable {
     }
   }
 
-  DiskChannelLog getLog(ChannelId channel) {
+  StoreContext getContext() {
+return context;
+}
+
+DiskChannelLog getLog(ChannelId channel) {
     DiskChannelLog log = logs.get(channel);
     if (log != null) {
       return log;

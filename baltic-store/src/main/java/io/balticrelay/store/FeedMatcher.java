@@ -36,7 +36,8 @@ final class FeedMatcher {
 
   AppendPlan planAppend(ChannelId channel, VerifiedRange verified) throws IOException {
     int skippedCount = countSkippedMessages(verified);
-    if (skippedCount == verified.hashes().size() || isPruned(verified.range())) {
+    MessageHeader last = verified.range().posts().get(verified.hashes().size() - 1).header();
+if (skippedCount == verified.hashes().size() || isPruned(verified.range().getLastSequence(), last == null ? 0 : last.clock())) {
       return new AppendPlan(AppendResult.DUPLICATE, verified, null);
     }
     VerifiedRange missing = skippedCount == 0 ? verified : removePrefix(verified, skippedCount);
@@ -183,12 +184,11 @@ final class FeedMatcher {
     return null;
   }
 
-  private boolean isPruned(MessageRange range) {
-    MessageHeader last = range.posts().get(range.posts().size() - 1).header();
-    for (Branch branch : feed.getBranches()) {
-      if (branch.isPruned()
-          && range.getLastSequence() <= branch.getFloorSequence()
-          && (last == null || last.clock() <= branch.getFloorClock())) {
+  /** A restored author's new messages reuse pruned sequence numbers, but have later clocks. */
+private boolean isPruned(long sequence, long clock) {
+for (int index = 0; index < feed.getBranches().size(); index++) {
+Branch branch = feed.getBranches().get(index);
+if (branch.isPruned() && sequence <= branch.getFloorSequence() && clock <= branch.getFloorClock()) {
         return true;
       }
     }
@@ -237,9 +237,9 @@ final class FeedMatcher {
       isForked |= feed.hasUsedSequence(sequence);
       Branch above = feed.findOpenFloor(sequence, shortHash);
       mayBeKnown = above != null && above.getFloorHash().equals(hash);
-      header.placements()[index] =
-          Placement.encodePlacement(
-              branchIndex, mayBeKnown, isForked && isRepeated(header, index, verified));
+      // A pruned message returns as the prefix of a fork, and must not be delivered again.
+boolean isRepeated = (verified != null && isPruned(sequence, header.clocks()[index])) || (isForked && isRepeated(header, index, verified));
+header.placements()[index] = Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated);
     }
     return branchCount;
   }

@@ -215,6 +215,10 @@ final class OpenLog implements Closeable {
     long target = directory.findStartPosition(Math.max(position, floorPosition));
     LogPrefix end = index.getEnd();
     if (target <= floorPosition || target > end.position()) {
+if (checkpointFailure != null) {
+// Pruned segments are deleted only after a checkpoint.
+requestCheckpoint();
+}
       return;
     }
     isPruning = true;

@@ -1,5 +1,8 @@
 package io.balticrelay.store;
 
+import java.util.stream.IntStream;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.MessageHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -198,7 +201,74 @@ class DiskOutboxTest {
     assertThat(Files.size(store.directory.resolve(StateMap.FILE_NAME))).isLessThan(2_500_000);
   }
 
-  private Outbox getOutbox() {
+  @Test
+  void keepsHeaderOfPendingPost() throws IOException {
+    Post post = createPost(1, 5).withHeader(new MessageHeader(5, 6, List.of(new Dependency(new ChannelId(9), 3, 4))));
+    getOutbox().addPost(CHANNEL, post);
+    store.restartStore();
+    assertThat(getOutbox().getPendingPosts(CHANNEL)).containsExactly(post);
+  }
+
+  @Test
+  void readsOlderHoldersFromDiskOnDemand() throws IOException {
+    saveManyPosts(0, 3000);
+    getOutbox().markSaved(CHANNEL, 5, HOLDERS.subList(1, 3));
+    saveManyPosts(3000, 3200);
+    store.disk.readBytes = 0;
+    store.restartStore();
+    assertThat(store.disk.readBytes).isLessThan(20_000);
+    for (int id = 0; id < 3200; id++) {
+      assertThat(getOutbox().getHolders(CHANNEL, id)).isEqualTo(id == 5 ? HOLDERS.subList(1, 3) : HOLDERS);
+    }
+    assertThat(getOutbox().getHolders(CHANNEL, 3200)).isEmpty();
+  }
+
+  @Test
+  void losesOnlyDamagedPageOfHolders() throws IOException {
+    saveManyPosts(0, 1000);
+    TestStore.flipByte(TestStore.listFiles(store.directory, ".*run").get(0), 20);
+    saveManyPosts(1000, 3000);
+    assertThat(IntStream.range(0, 3000).filter(id -> getOutbox().getHolders(CHANNEL, id).isEmpty())).hasSizeBetween(1, 100);
+    assertThat(Files.size(file)).isLessThan(20_000);
+  }
+
+  @Test
+  void listsAndRemovesStateKeys() throws IOException {
+    for (String key : List.of("revoked-2", "revoked-1", "revoked-3", "role")) {
+      store.store.writeState(key, new byte[0]);
+    }
+    store.store.getState().removeValue("revoked-3");
+    store.restartStore();
+    assertThat(store.store.getState().listKeys("revoked-")).containsExactly("revoked-1", "revoked-2");
+  }
+
+  @Test
+  void keepsChannelStateAfterDamageAtEveryByte() throws IOException {
+    store.store.getChannelState(CHANNEL).writeValue("role", new byte[] {1});
+    store.store.getChannelState(CHANNEL).writeValue("role", new byte[] {2});
+    store.syncStore();
+    Path stateFile = store.getLogDirectory().resolve(StateMap.FILE_NAME);
+    for (int position = 0; position < Files.size(stateFile); position++) {
+      TestStore.flipByte(stateFile, position);
+      store.restartStore();
+      assertThat(store.store.listLogs()).containsExactly(CHANNEL);
+      assertThat(store.store.getChannelState(CHANNEL).readValue("role")).containsExactly(2);
+      TestStore.flipByte(stateFile, position);
+    }
+  }
+
+  /** Reopens the store with a limit of 100 holder lists in memory. */
+  private void saveManyPosts(int firstId, int endId) throws IOException {
+    store.close();
+    store = new TestStore(store.directory, new StoreLimits(2000, 60_000));
+    for (int id = firstId; id < endId; id++) {
+      getOutbox().addPost(CHANNEL, createPost(id, 0));
+      getOutbox().markSaved(CHANNEL, id, HOLDERS);
+      store.runTasks();
+    }
+  }
+
+private Outbox getOutbox() {
     return store.store.getOutbox();
   }
 

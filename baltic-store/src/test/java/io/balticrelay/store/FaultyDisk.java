@@ -25,7 +25,8 @@ final class FaultyDisk extends Disk {
   /** The size of each file at its last sync, and 0 for each synced directory. */
   final Map<Path, Long> syncedSizes = new HashMap<>();
 
-  int syncCount;
+  long readBytes;
+int syncCount;
   int openFileCount;
 
   @Override
@@ -84,7 +85,9 @@ final class FaultyDisk extends Disk {
       if (path.equals(unreadableFile)) {
         throw new IOException("Input/output error");
       }
-      return file.read(target, position);
+      int byteCount = file.read(target, position);
+readBytes += Math.max(0, byteCount);
+return byteCount;
     }
 
     @Override

@@ -1,5 +1,9 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.port.StoreException;
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -38,7 +42,79 @@ class StoreFuzzTest {
     return Stream.concat(createSeeds(DiskOutbox.FILE_NAME), createSeeds(StateMap.FILE_NAME));
   }
 
-  @MethodSource("createSegments")
+  static Stream<byte[]> createRuns() throws IOException {
+    Path directory = Files.createTempDirectory("baltic-fuzz");
+    try (TestStore store = createCheckpointedStore(directory)) {
+      Path run = store.directory.resolve("seed.run");
+      SortedRun.writeRun(store.store.getContext(), run,
+          RowCursor.iterateRows(IntStream.range(0, 300).mapToObj(index -> new long[] {index / 7, index, 1}).toList()));
+      return mutateBytes(Files.readAllBytes(run));
+    } finally {
+      TestStore.deleteTree(directory);
+    }
+  }
+
+  static Stream<byte[]> createEdits() {
+    return mutateBytes(new byte[] {0, 0, 9, 1});
+  }
+
+  /** A run with valid checksums and any content ends its reads, or reports damage. */
+  @MethodSource("createRuns")
+  @FuzzTest(maxDuration = "1m")
+  void readsAnyRun(byte[] input) throws IOException {
+    Path directory = Files.createTempDirectory("baltic-fuzz");
+    try (TestStore store = new TestStore(directory)) {
+      Path path = Files.write(store.directory.resolve("input.run"), repairChecksums(input));
+      RowCursor rows = new SortedRun(store.store.getContext(), path, input.length).seekRow(3, 22);
+      int rowCount = 0;
+      while (rowCount < input.length && rows.readRow() != null) {
+        rowCount++;
+      }
+    } catch (IndexDamagedException expected) {
+      // Any other exception fails the test.
+    } finally {
+      TestStore.deleteTree(directory);
+    }
+  }
+
+  /** The input selects the checkpoint, the floor or a run, a position in it, and the bytes to write there. */
+  @MethodSource("createEdits")
+  @FuzzTest(maxDuration = "1m")
+  void keepsStreamAfterAnyEditOfOneDerivedFile(byte[] input) throws IOException {
+    Path directory = Files.createTempDirectory("baltic-fuzz");
+    try (TestStore store = createCheckpointedStore(directory)) {
+      long floorOffset = store.getReader().getFloorOffset();
+      List<StoredMessage> expected = store.getReader().read(floorOffset, 100, 10_000);
+      store.close();
+      List<Path> files = new ArrayList<>(TestStore.listFiles(directory, "checkpoint|floor|.*run"));
+// The names of runs are random.
+files.sort(Comparator.comparingLong(path -> path.toFile().length()));
+      Random random = new Random(Arrays.hashCode(input));
+      Path file = files.get(random.nextInt(files.size()));
+      byte[] bytes = Files.readAllBytes(file);
+      int position = random.nextInt(bytes.length);
+      System.arraycopy(input, 0, bytes, position, Math.min(input.length, bytes.length - position));
+      Files.write(file, bytes);
+      store.openStore();
+      try {
+  store.getReader().read(floorOffset, 100, 10_000);
+} catch (StoreException e) {
+  store.runTasks();
+}
+      assertThat(store.getReader().read(floorOffset, 100, 10_000)).isEqualTo(expected);
+    } finally {
+      TestStore.deleteTree(directory);
+    }
+  }
+
+  private static TestStore createCheckpointedStore(Path directory) throws IOException {
+    TestStore store = new TestStore(directory, TestStore.SMALL_LIMITS);
+    store.appendSingly(TestMessage.createTimedFeed(TestMessage.CAROL, 14));
+    store.pruneBefore(3000);
+    return store;
+  }
+
+@MethodSource("createSegments")
   @FuzzTest(maxDuration = "1m")
   void recoversFromAnySegment(byte[] input) throws IOException {
     checkStore(
@@ -125,7 +201,11 @@ class StoreFuzzTest {
     Path directory = Files.createTempDirectory("baltic-fuzz");
     byte[] valid = Files.readAllBytes(createStore(directory).directory.resolve(fileName));
     TestStore.deleteTree(directory);
-    Random random = new Random(1);
+    return mutateBytes(valid);
+}
+
+private static Stream<byte[]> mutateBytes(byte[] valid) {
+Random random = new Random(1);
     Stream<byte[]> mutations =
         Stream.generate(valid::clone)
             .peek(bytes -> bytes[random.nextInt(bytes.length)] = (byte) random.nextInt())

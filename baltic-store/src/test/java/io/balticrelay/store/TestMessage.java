@@ -1,5 +1,8 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.ConversationPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.Credential;
@@ -25,11 +28,33 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
   static final MemberId ALICE = new MemberId(1);
   static final MemberId BOB = new MemberId(2);
 
-  /** Returns the successor of {@code parent}, or a first message if it is null. */
+  static final Credential CREDENTIAL = new Credential(new byte[32], new byte[64]);
+
+/** The only author whose id matches the credential, as a floor requires. */
+static final MemberId CAROL = CREDENTIAL.getMemberId();
+
+/** Returns the successor of {@code parent}, or a first message if it is null. */
   static TestMessage create(MemberId author, TestMessage parent, long postId, int payloadBytes) {
     byte[] payload = new byte[payloadBytes];
     new Random(postId).nextBytes(payload);
-    Post post = new Post(postId, ByteBuffer.wrap(payload));
+    return create(author, parent, new Post(postId, ByteBuffer.wrap(payload)));
+}
+
+/** Returns a message of format 2 whose timestamp and clock are {@code timeMillis}. */
+static TestMessage createAt(MemberId author, TestMessage parent, long postId, long timeMillis) {
+  return create(author, parent, create(author, parent, postId, 20).post.withHeader(new MessageHeader(timeMillis, timeMillis, List.of())));
+}
+
+/** Returns a feed whose post ids and times equal the sequence numbers. */
+static List<TestMessage> createTimedFeed(MemberId author, int count) {
+  List<TestMessage> feed = new ArrayList<>();
+  for (int sequence = 1; sequence <= count; sequence++) {
+    feed.add(createAt(author, sequence == 1 ? null : feed.get(sequence - 2), sequence, sequence));
+  }
+  return feed;
+}
+
+static TestMessage create(MemberId author, TestMessage parent, Post post) {
     long sequence = parent == null ? 1 : parent.sequence + 1;
     Hash previous = parent == null ? Hash.ZERO : parent.hash;
     return new TestMessage(author, parent, sequence, post, hashPost(author, previous, post));
@@ -54,7 +79,7 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
             first.author,
             first.sequence,
             first.parent == null ? Hash.ZERO : first.parent.hash,
-            first.parent == null ? new Credential(new byte[32], new byte[64]) : null,
+            first.parent == null ? CREDENTIAL : null,
             chain.stream().map(TestMessage::post).toList(),
             signHash(hashes.get(hashes.size() - 1))),
         hashes);
@@ -75,7 +100,15 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
     return new VerifiedRange(range, hashes);
   }
 
-  FeedPosition getPosition() {
+  FeedFloor toFloor() {
+  return new FeedFloor(CREDENTIAL, sequence, hash, post.header().clock());
+}
+
+ConversationPosition getConversationPosition() {
+  return ConversationPosition.of(author, sequence, post.header(), hash);
+}
+
+FeedPosition getPosition() {
     return new FeedPosition(author, sequence, hash);
   }
 
@@ -100,7 +133,15 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
                   author.writeTo(writer);
                   previous.writeTo(writer);
                   post.writeTo(writer);
+if (post.header() != null) {
+post.header().writeTo(writer);
+}
                 }));
     return new Hash(word, ~word, word + 1, word - 1);
   }
+
+@Override
+public String toString() {
+  return "post " + post.id() + " at " + sequence;
+}
 }

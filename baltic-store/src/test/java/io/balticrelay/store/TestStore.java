@@ -1,5 +1,7 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.port.RangeResult;
+import io.balticrelay.protocol.port.RangeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
@@ -10,7 +12,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,8 +23,11 @@ import java.util.stream.Stream;
 final class TestStore implements Closeable {
   static final ChannelId CHANNEL = new ChannelId(7);
 
-  final FaultyDisk disk = new FaultyDisk();
-  final Queue<Runnable> tasks = new ArrayDeque<>();
+  /** A checkpoint after about three records, and a new segment after about six. */
+static final StoreLimits SMALL_LIMITS = new StoreLimits(2000, 1800);
+
+final FaultyDisk disk = new FaultyDisk();
+  final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   final Path directory;
   private final StoreLimits limits;
   final List<StoreException> failures = new ArrayList<>();
@@ -87,7 +92,57 @@ final class TestStore implements Closeable {
     return getLog().appendRange(TestMessage.toRange(chain));
   }
 
-  /** Syncs, and returns the failure or null. */
+  /** Appends and syncs each message as its own record, as live delivery does. */
+void appendSingly(List<TestMessage> messages) {
+  for (TestMessage message : messages) {
+    assertThat(appendChain(List.of(message))).isEqualTo(ChannelLog.AppendResult.APPENDED);
+    assertThat(syncStore()).isNull();
+  }
+}
+
+void pruneBefore(long position) {
+  getLog().pruneBefore(position);
+  runTasks();
+}
+
+RangeResult readRanges(TestMessage head, long firstSequence) {
+  List<RangeResult> results = new ArrayList<>();
+  getLog().readRanges(List.of(new RangeQuery(head.getPosition(), firstSequence, head.sequence())), Integer.MAX_VALUE, results::addAll);
+  assertThat(results).isEmpty();
+  runTasks();
+  return results.get(0);
+}
+
+Path getLogDirectory() {
+  return SegmentDirectory.getChannelPath(directory, CHANNEL);
+}
+
+/** Restarts without the checkpoint. */
+void rebuildIndex() throws IOException {
+  close();
+  Files.deleteIfExists(getLogDirectory().resolve(Checkpoint.FILE_NAME));
+  openStore();
+}
+
+static List<Path> listFiles(Path root, String pattern) throws IOException {
+  try (Stream<Path> paths = Files.walk(root)) {
+    return paths.filter(Files::isRegularFile).filter(path -> path.getFileName().toString().matches(pattern)).sorted().toList();
+  }
+}
+
+/** Replaces {@code target} with a copy of {@code source}. */
+static void copyTree(Path source, Path target) throws IOException {
+  if (Files.exists(target)) {
+    deleteTree(target);
+  }
+  for (Path file : listFiles(source, ".*")) {
+    Path copy = target.resolve(source.relativize(file));
+    Files.createDirectories(copy.getParent());
+    Files.copy(file, copy);
+  }
+}
+
+/** Syncs, and returns the failure or null. */
   StoreException syncStore() {
     List<StoreException> results = new ArrayList<>();
     store.syncWrites(results::add);

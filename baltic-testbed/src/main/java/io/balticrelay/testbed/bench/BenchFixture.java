@@ -169,7 +169,12 @@ final class BenchFixture implements AutoCloseable {
     }
   }
 
-  private synchronized void releaseResources() {
+  /** Returns the author with {@code index}, from the busiest. */
+DeviceIdentity deriveAuthor(int index) {
+  return authority.deriveDevice(index, DeviceClass.LAPTOP);
+}
+
+private synchronized void releaseResources() {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
     try {
       FileTrees.deleteTree(directory);

@@ -94,7 +94,7 @@ public final class StoreBenchmark {
         Path.of(dataDirectory, "store"), identity.getMemberId(), tasks::add, tasks::add);
   }
 
-  private static void syncStore(DiskStore store, Queue<Runnable> tasks) {
+  static void syncStore(DiskStore store, Queue<Runnable> tasks) {
     store.syncWrites(
         failure -> {
           if (failure != null) {

@@ -1,0 +1,154 @@
+package io.balticrelay.store;
+
+import org.junit.jupiter.api.Test;
+import java.util.Collections;
+import org.junit.jupiter.api.BeforeEach;
+import java.io.IOException;
+import java.util.List;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.ReadStatus;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AfterEach;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.FeedPosition;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.balticrelay.store.TestMessage.ALICE;
+import static io.balticrelay.store.TestMessage.BOB;
+import static io.balticrelay.store.TestMessage.CAROL;
+import static io.balticrelay.store.TestStore.CHANNEL;
+import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+
+/** Pruning, and feeds that start at a floor. */
+class FloorTest {
+  @TempDir Path directory;
+  private TestStore store;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    store = new TestStore(directory.resolve("store"), TestStore.SMALL_LIMITS);
+  }
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+  }
+
+  private final List<TestMessage> feed = TestMessage.createTimedFeed(CAROL, 30);
+
+  @Test
+  void prunesWholeSegmentsAndKeepsLaterOffsetsAndCursors() throws IOException {
+    store.appendSingly(feed.subList(0, 16));
+    long position = store.getLog().getAppendPosition();
+    store.appendSingly(feed.subList(16, 30));
+    List<StoredMessage> messages = store.readMessages();
+    store.pruneBefore(position);
+    int floor = (int) store.getReader().getFloorOffset();
+    assertThat(floor).isBetween(10, 16);
+    assertThat(store.listSegments().getSegmentPath(0)).doesNotExist();
+    for (int round = 0; round < 2; round++) {
+      ChannelReader reader = store.getReader();
+      assertThat(reader.read(floor, 99, 99_999)).isEqualTo(messages.subList(floor, 30));
+      assertThat(reader.getPrefixHash(floor)).isEqualTo(messages.get(floor - 1).prefixHash());
+      assertThatThrownBy(() -> reader.read(floor - 1, 1, 0)).isInstanceOf(PrunedOffsetException.class);
+      assertThat(store.readRanges(feed.get(29), floor).status()).isEqualTo(ReadStatus.PRUNED);
+      assertThat(store.readRanges(feed.get(29), floor + 1).ranges().get(0).credential()).isNotNull();
+      assertThat(store.appendChain(feed.subList(0, 5))).isEqualTo(AppendResult.DUPLICATE);
+      assertThat(store.appendChain(feed)).isEqualTo(AppendResult.DUPLICATE);
+      assertThat(store.getLog().getMessageCount()).isEqualTo(30 - floor);
+      store.rebuildIndex();
+    }
+  }
+
+  @Test
+  void continuesFullyPrunedFeedAndAcceptsItsLaterFork() throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    long position = store.getLog().getAppendPosition();
+    store.pruneBefore(position);
+    store.restartStore();
+    assertThat(store.getLog().getHeads()).isEmpty();
+    assertThat(store.getLog().getAppendPosition()).isEqualTo(position);
+    assertThat(store.getLog().getNewestHeader().clock()).isEqualTo(3);
+    assertThat(store.getLog().getFloors(CAROL)).extracting(FeedFloor::getPosition).containsExactly(feed.get(2).getPosition());
+    store.appendSingly(List.of(feed.get(3), TestMessage.createAt(CAROL, null, 100, 100)));
+    assertThat(store.getReader().read(3, 9, 999)).extracting(StoredMessage::postId).containsExactly(4L, 100L);
+  }
+
+  @Test
+  void extendsFeedDownwardsUntilItMeetsItsFloor() throws IOException {
+    assertThat(store.getLog().addFloor(feed.get(9).toFloor())).isTrue();
+    store.restartStore();
+    assertThat(store.getLog().getHeads()).isEmpty();
+    store.appendChain(feed.subList(10, 20));
+    store.appendChain(feed.subList(0, 5));
+    assertThat(store.getLog().getHeads()).containsExactly(feed.get(19).getPosition(), feed.get(4).getPosition());
+    assertThat(store.readRanges(feed.get(19), 1).status()).isEqualTo(ReadStatus.PRUNED);
+    store.appendChain(feed.subList(3, 25));
+    store.rebuildIndex();
+    assertThat(store.getLog().getHeads()).containsExactly(feed.get(24).getPosition());
+    assertThat(store.getLog().getFloors(CAROL)).isEmpty();
+    assertThat(store.readMessages()).hasSize(25);
+    assertThat(TestMessage.verifyRange(store.readRanges(feed.get(24), 1).ranges().get(0)).hashes()).hasSize(25);
+  }
+
+  @Test
+  void findsLastMessageBeforeTime() {
+    store.appendSingly(feed);
+    for (int sinceMillis = 0; sinceMillis < 33; sinceMillis++) {
+      List<FeedPosition> results = new ArrayList<>();
+      store.getLog().findFloor(feed.get(27).getPosition(), sinceMillis, floor -> results.add(floor == null ? null : floor.getPosition()));
+      store.runTasks();
+      assertThat(results).containsExactly(sinceMillis < 2 ? null : feed.get(Math.min(27, sinceMillis - 2)).getPosition());
+    }
+  }
+
+  @Test
+  void losesOnlyPrunedMessagesWhenPruningStopsAtAnyWrite() throws IOException {
+    store.appendSingly(feed);
+    List<StoredMessage> messages = store.readMessages();
+    store.close();
+    TestStore.copyTree(store.directory, directory.resolve("backup"));
+    for (int freeBytes = 0; freeBytes < 2000; freeBytes += 21) {
+      TestStore.copyTree(directory.resolve("backup"), store.directory);
+      store.openStore();
+      store.disk.freeBytes = freeBytes;
+      store.pruneBefore(5000);
+      store.disk.freeBytes = Long.MAX_VALUE;
+      store.restartStore();
+      assertThat(store.getReader().read(16, 99, 99_999)).isEqualTo(messages.subList(16, 30));
+      store.rebuildIndex();
+      assertThat(store.getReader().read(16, 99, 99_999)).isEqualTo(messages.subList(16, 30));
+      store.close();
+    }
+  }
+
+  @Test
+  void freesDiskOnceFailedPruningCanFinish() throws IOException {
+    store.appendSingly(feed);
+    store.disk.freeBytes = 0;
+    store.pruneBefore(5000);
+    store.disk.freeBytes = Long.MAX_VALUE;
+    store.pruneBefore(5000);
+    assertThat(store.listSegments().getSegmentPath(0)).doesNotExist();
+  }
+
+  @Test
+  void keepsDiskUseFlatThroughYearOfOwnPosts() throws IOException {
+    List<TestMessage> year = TestMessage.createTimedFeed(CAROL, 365 * 5);
+    List<Long> positions = new ArrayList<>();
+    List<Long> sizes = new ArrayList<>();
+    for (int day = 0; day < 365; day++) {
+      for (TestMessage message : year.subList(5 * day, 5 * day + 5)) {
+        store.store.getOutbox().addPost(CHANNEL, message.post());
+        store.appendSingly(List.of(message));
+        store.store.getOutbox().markSaved(CHANNEL, message.post().id(), List.of(ALICE, BOB, new MemberId(message.hash().word0())));
+      }
+      positions.add(store.getLog().getAppendPosition());
+      store.pruneBefore(day < 7 ? 0 : positions.get(day - 7));
+      sizes.add(DiskUsage.measureUsage(store.directory, 0).storeBytes());
+    }
+    assertThat(Collections.max(sizes.subList(300, 365))).isLessThan(Collections.max(sizes.subList(0, 65)) * 11 / 10);
+  }
+}
