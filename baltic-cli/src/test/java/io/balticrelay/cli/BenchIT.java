@@ -38,10 +38,13 @@ class BenchIT {
 
   @Test
   void agedStoreVerifiesEachCatchUp() throws Exception {
-    assertThat(runBenchmark("aged-store", "--old-messages", "0,6000").findValuesAsText("verifiedCount")).containsExactly("300", "300");
+    assertThat(
+            runBenchmark("aged-store", "--old-messages", "0,6000")
+                .findValuesAsText("verifiedCount"))
+        .containsExactly("300", "300");
   }
 
-private JsonNode runBenchmark(String... arguments) throws Exception {
+  private JsonNode runBenchmark(String... arguments) throws Exception {
     List<String> command = new ArrayList<>(List.of("bench"));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--messages", "300", "--authors", "20"));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Consecutive messages of a feed, from its first message, from a fork or from a floor. */
 final class Branch {
   /** The number of words in {@link #writeTo}. */
-  static final int WORD_COUNT = 16;
+  static final int WORD_COUNT = 20;
 
   private final int index;
   private final long firstSequence;
@@ -31,6 +31,9 @@ final class Branch {
   private long floorSequence;
   private Hash floorHash = Hash.ZERO;
   private long floorClock;
+
+  /** The hash of the floor at which the branch began, which pruning does not change. */
+  private Hash originHash = Hash.ZERO;
 
   // Not stored, because each start checks the damaged segments.
   private @Nullable BitSet lostMessages;
@@ -56,13 +59,14 @@ final class Branch {
     branch.floorClock = words.get();
     branch.lastHash = new Hash(words.get(), words.get(), words.get(), words.get());
     branch.floorHash = new Hash(words.get(), words.get(), words.get(), words.get());
+    branch.originHash = new Hash(words.get(), words.get(), words.get(), words.get());
     return branch;
   }
 
   void writeTo(LongBuffer words) {
     words.put(parent).put(firstSequence).put(startPosition).put(maxTimestamp);
     words.put(lastSequence).put(isSuperseded ? 1 : 0).put(floorSequence).put(floorClock);
-    for (Hash hash : List.of(lastHash, floorHash)) {
+    for (Hash hash : List.of(lastHash, floorHash, originHash)) {
       words.put(hash.word0()).put(hash.word1()).put(hash.word2()).put(hash.word3());
     }
   }
@@ -115,6 +119,10 @@ final class Branch {
     return floorHash;
   }
 
+  Hash getOriginHash() {
+    return originHash;
+  }
+
   long getFloorClock() {
     return floorClock;
   }
@@ -134,6 +142,7 @@ final class Branch {
 
   void raiseFloor(long sequence, Hash hash, long clock) {
     floorSequence = sequence;
+    originHash = sequence < firstSequence ? hash : originHash;
     floorHash = sequence == lastSequence && sequence >= firstSequence ? lastHash : hash;
     floorClock = Math.max(floorClock, clock);
     if (lostMessages != null) {

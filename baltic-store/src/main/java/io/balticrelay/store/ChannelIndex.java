@@ -279,7 +279,7 @@ final class ChannelIndex {
       Branch above = feed.findBranchAbove(lastSequence, header.shortHashes()[start]);
       if (above != null) {
         above.setParent(branch.getIndex());
-        lastHash = above.isPruned() ? lastHash : above.getFloorHash();
+        lastHash = above.getOriginHash();
       }
     }
     branch.extendTo(lastSequence, lastHash, maxTimestamp);

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   /** How often, while one memtable fills, the store compares all of them with their total limit. */
-private static final int GROWTH_STEP_COUNT = 512;
+  private static final int GROWTH_STEP_COUNT = 512;
 
   private final ChannelId channel;
   private final StoreContext context;
@@ -341,7 +341,7 @@ private static final int GROWTH_STEP_COUNT = 512;
       throw context.reportFailure("append messages", context.getDirectory(), e);
     }
     int step = 1 + context.limits().memtableBytes() / GROWTH_STEP_COUNT;
-if (log.getIndex().getMemtableWeight() / step > previousWeight / step) {
+    if (log.getIndex().getMemtableWeight() / step > previousWeight / step) {
       context.listener().onMemtableGrowth();
     }
   }

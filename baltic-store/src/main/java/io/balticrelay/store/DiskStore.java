@@ -275,10 +275,10 @@ public final class DiskStore implements MessageStore, Closeable {
   }
 
   StoreContext getContext() {
-return context;
-}
+    return context;
+  }
 
-DiskChannelLog getLog(ChannelId channel) {
+  DiskChannelLog getLog(ChannelId channel) {
     DiskChannelLog log = logs.get(channel);
     if (log != null) {
       return log;

@@ -97,31 +97,17 @@ final class Feed {
     return false;
   }
 
-  /** Returns the branch that starts at an open floor with these values, or null. */
-  @Nullable Branch findOpenFloor(long sequence, int shortHash) {
+  /** Returns the branch that began at a floor with these values and has no parent yet, or null. */
+  @Nullable Branch findBranchAbove(long sequence, int shortHash) {
     for (int index = 0; index < branches.size(); index++) {
       Branch branch = branches.get(index);
-      if (branch.getFloorSequence() == sequence
-          && branch.hasOpenFloor()
-          && branch.getFloorHash().getShortHash() == shortHash) {
+      if (branch.getFirstSequence() == sequence + 1
+          && branch.getParent() == Placement.NO_BRANCH
+          && branch.getOriginHash().getShortHash() == shortHash) {
         return branch;
       }
     }
     return null;
-  }
-
-  /** Like {@link #findOpenFloor}, but in a replay pruning may since have replaced that floor. */
-  @Nullable Branch findBranchAbove(long sequence, int shortHash) {
-    Branch above = findOpenFloor(sequence, shortHash);
-    for (Branch branch : branches) {
-      if (above == null
-          && branch.isPruned()
-          && branch.getParent() == Placement.NO_BRANCH
-          && branch.getFirstSequence() == sequence + 1) {
-        above = branch;
-      }
-    }
-    return above;
   }
 
   List<FeedFloor> getFloors() {

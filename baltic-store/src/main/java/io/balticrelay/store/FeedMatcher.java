@@ -37,7 +37,8 @@ final class FeedMatcher {
   AppendPlan planAppend(ChannelId channel, VerifiedRange verified) throws IOException {
     int skippedCount = countSkippedMessages(verified);
     MessageHeader last = verified.range().posts().get(verified.hashes().size() - 1).header();
-if (skippedCount == verified.hashes().size() || isPruned(verified.range().getLastSequence(), last == null ? 0 : last.clock())) {
+    if (skippedCount == verified.hashes().size()
+        || isPruned(verified.range().getLastSequence(), last == null ? 0 : last.clock())) {
       return new AppendPlan(AppendResult.DUPLICATE, verified, null);
     }
     VerifiedRange missing = skippedCount == 0 ? verified : removePrefix(verified, skippedCount);
@@ -142,31 +143,34 @@ if (skippedCount == verified.hashes().size() || isPruned(verified.range().getLas
    */
   private int countSkippedMessages(VerifiedRange verified) throws IOException {
     MessageRange range = verified.range();
-    int count = findLastAttachment(verified, verified.hashes().size());
-    for (Branch branch : feed.getBranches()) {
-      long floorIndex = branch.getFloorSequence() - range.firstSequence();
-      if (branch.hasOpenFloor() && floorIndex >= 0 && floorIndex < count) {
-        int lowerCount = findLastAttachment(verified, (int) floorIndex);
-        if (lowerCount > 0
-            || range.firstSequence() == 1
-            || findAttachment(range.firstSequence() - 1, range.previousHash()) != null) {
-          count = lowerCount;
-        }
-      }
-    }
-    return count;
-  }
-
-  /** Returns the longest prefix within {@code maxCount} to whose end a successor can attach. */
-  private int findLastAttachment(VerifiedRange verified, int maxCount) throws IOException {
-    int count = feed.getBranches().isEmpty() ? 0 : maxCount;
+    long previousSequence = range.firstSequence() - 1;
+    int count = feed.getBranches().isEmpty() ? 0 : verified.hashes().size();
     while (count > 0
-        && findAttachment(
-                verified.range().firstSequence() + count - 1, verified.hashes().get(count - 1))
-            == null) {
+        && findAttachment(previousSequence + count, verified.hashes().get(count - 1)) == null) {
       count--;
     }
-    return count;
+    if (count == 0 || feed.getBranches().stream().noneMatch(Branch::hasOpenFloor)) {
+      return count;
+    }
+    // The prefix may have gaps. One is filled if it attaches, and if it ends at an open floor.
+    int skippedCount = 0;
+    boolean isAttached =
+        previousSequence == 0 || findAttachment(previousSequence, range.previousHash()) != null;
+    boolean isInGap = false;
+    for (int length = 1; length <= count; length++) {
+      long sequence = previousSequence + length;
+      Branch branch = findAttachment(sequence, verified.hashes().get(length - 1));
+      if (branch != null) {
+        boolean isKept =
+            branch.isAvailable(sequence)
+                ? !isInGap && skippedCount < length - 1
+                : isAttached && branch.hasOpenFloor();
+        skippedCount = isKept ? skippedCount : length;
+        isAttached = true;
+      }
+      isInGap = branch == null;
+    }
+    return skippedCount;
   }
 
   /** Returns the branch on which the message is available or is the floor, or null. */
@@ -185,10 +189,12 @@ if (skippedCount == verified.hashes().size() || isPruned(verified.range().getLas
   }
 
   /** A restored author's new messages reuse pruned sequence numbers, but have later clocks. */
-private boolean isPruned(long sequence, long clock) {
-for (int index = 0; index < feed.getBranches().size(); index++) {
-Branch branch = feed.getBranches().get(index);
-if (branch.isPruned() && sequence <= branch.getFloorSequence() && clock <= branch.getFloorClock()) {
+  private boolean isPruned(long sequence, long clock) {
+    for (int index = 0; index < feed.getBranches().size(); index++) {
+      Branch branch = feed.getBranches().get(index);
+      if (branch.isPruned()
+          && sequence <= branch.getFloorSequence()
+          && clock <= branch.getFloorClock()) {
         return true;
       }
     }
@@ -235,11 +241,13 @@ if (branch.isPruned() && sequence <= branch.getFloorSequence() && clock <= branc
       branchIndex = branchEnd == sequence - 1 ? branchIndex : branchCount++;
       branchEnd = sequence;
       isForked |= feed.hasUsedSequence(sequence);
-      Branch above = feed.findOpenFloor(sequence, shortHash);
-      mayBeKnown = above != null && above.getFloorHash().equals(hash);
+      Branch above = feed.findBranchAbove(sequence, shortHash);
+      mayBeKnown = above != null && above.hasOpenFloor() && above.getFloorHash().equals(hash);
       // A pruned message returns as the prefix of a fork, and must not be delivered again.
-boolean isRepeated = (verified != null && isPruned(sequence, header.clocks()[index])) || (isForked && isRepeated(header, index, verified));
-header.placements()[index] = Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated);
+      boolean isRepeated =
+          (verified != null && isPruned(sequence, header.clocks()[index]))
+              || (isForked && isRepeated(header, index, verified));
+      header.placements()[index] = Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated);
     }
     return branchCount;
   }

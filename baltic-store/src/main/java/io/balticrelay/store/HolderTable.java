@@ -105,7 +105,16 @@ final class HolderTable {
   void flushDuringReplay() throws IOException {
     if (addedCount * ROW_WEIGHT >= context.limits().getTotalMemtableBytes()) {
       List<long[]> rows = freezeRows();
-      installRuns(writeRun(runs, rows, nextRunId++), rows);
+      try {
+        installRuns(writeRun(runs, rows, nextRunId++), rows);
+      } catch (IOException e) {
+        if (StoreLimits.exceedsHeapShare((long) rows.size() * ROW_WEIGHT)) {
+          throw new IOException(
+              Disk.createFailure("write the holders of saved posts", context.getDirectory(), e)
+                  .getMessage(),
+              e);
+        }
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -113,10 +114,25 @@ final class Memtable implements RowSource {
     }
   }
 
+  /**
+   * Sorts primitive key prefixes first, after which the exact sort needs about one comparison a
+   * row.
+   */
   private static RowCursor sortRows(List<Entry> entries, long kind) {
-    List<long[]> sorted = new ArrayList<>();
+    List<long[]> unsorted = new ArrayList<>();
     for (Entry entry : entries) {
-      entry.emitRows(kind, sorted);
+      entry.emitRows(kind, unsorted);
+    }
+    long[] keys = new long[unsorted.size()];
+    long indexMask = 2L * Integer.highestOneBit(keys.length) - 1;
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] =
+          ((Rows.abbreviateKey(unsorted.get(index)) + Long.MIN_VALUE) & ~indexMask) | index;
+    }
+    Arrays.sort(keys);
+    List<long[]> sorted = new ArrayList<>(keys.length);
+    for (long key : keys) {
+      sorted.add(unsorted.get((int) (key & indexMask)));
     }
     sorted.sort(RowCursor::compareRows);
     return RowCursor.iterateRows(sorted);

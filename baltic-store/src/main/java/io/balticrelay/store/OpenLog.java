@@ -215,10 +215,10 @@ final class OpenLog implements Closeable {
     long target = directory.findStartPosition(Math.max(position, floorPosition));
     LogPrefix end = index.getEnd();
     if (target <= floorPosition || target > end.position()) {
-if (checkpointFailure != null) {
-// Pruned segments are deleted only after a checkpoint.
-requestCheckpoint();
-}
+      if (checkpointFailure != null) {
+        // Pruned segments are deleted only after a checkpoint.
+        requestCheckpoint();
+      }
       return;
     }
     isPruning = true;
@@ -278,7 +278,7 @@ requestCheckpoint();
 
   /**
    * Blocks for a checkpoint, and returns whether it is written. A holder with a full disk must
-   * still serve its log, so a failure is thrown only when the rows take a quarter of the heap.
+   * still serve its log, so a failure is thrown only when the rows take too much heap.
    */
   boolean writeCheckpointNow() throws IOException {
     CheckpointWriter.Changes changes = index.freezeChanges();
@@ -296,7 +296,7 @@ requestCheckpoint();
       return true;
     } catch (IOException e) {
       long weight = changes.memtables().stream().mapToLong(Memtable::getWeight).sum();
-      if (e instanceof IndexDamagedException || weight > Runtime.getRuntime().maxMemory() / 4) {
+      if (e instanceof IndexDamagedException || StoreLimits.exceedsHeapShare(weight)) {
         throw e;
       }
       context.reportFailure("write a checkpoint", directory.getPath(), e);

@@ -13,4 +13,11 @@ record StoreLimits(int segmentBytes, int memtableBytes) {
   long getTotalMemtableBytes() {
     return 3L * memtableBytes;
   }
+
+  /**
+   * A store must open on a full disk, so it keeps the rows that it cannot write up to this limit.
+   */
+  static boolean exceedsHeapShare(long weight) {
+    return weight > Runtime.getRuntime().maxMemory() / 4;
+  }
 }

@@ -1,26 +1,25 @@
 package io.balticrelay.store;
 
-import org.junit.jupiter.api.Test;
-import io.balticrelay.protocol.port.StoreException;
-import org.junit.jupiter.api.BeforeEach;
-import io.balticrelay.protocol.message.VerifiedRange;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import io.balticrelay.protocol.port.ReadStatus;
-import io.balticrelay.protocol.identity.ChannelId;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.balticrelay.protocol.port.ChannelLog;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.balticrelay.store.TestMessage.ALICE;
-import static io.balticrelay.store.TestMessage.BOB;
 import static io.balticrelay.store.TestMessage.CAROL;
 import static io.balticrelay.store.TestStore.CHANNEL;
-import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.ReadStatus;
+import io.balticrelay.protocol.port.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Bounded resources, and faults in the checkpoint and its runs. */
 class CheckpointTest {
@@ -62,7 +61,8 @@ class CheckpointTest {
     long weight = 0;
     for (int channel = 0; channel < 200; channel++) {
       assertThat(store.store.getReader(new ChannelId(channel)).read(0, 9, 100)).hasSize(1);
-      weight += store.store.getLog(new ChannelId(channel)).getOpenLog().getIndex().getMemtableWeight();
+      weight +=
+          store.store.getLog(new ChannelId(channel)).getOpenLog().getIndex().getMemtableWeight();
     }
     assertThat(store.disk.openFileCount).isLessThanOrEqualTo(2 * FileCache.MAX_FILE_COUNT + 1);
     assertThat(weight).isLessThanOrEqualTo(TestStore.SMALL_LIMITS.getTotalMemtableBytes());
@@ -182,19 +182,22 @@ class CheckpointTest {
     List<TestMessage> feed = TestMessage.createTimedFeed(CAROL, 1500);
     ChannelReader reader = store.getReader();
     AtomicBoolean isFinished = new AtomicBoolean();
-    CompletableFuture<Void> reading = CompletableFuture.runAsync(() -> {
-      while (!isFinished.get()) {
-        try {
-          for (StoredMessage message : reader.read(reader.getFloorOffset(), 100, 100_000)) {
-            assertThat(message.postId()).isEqualTo(message.offset());
-            assertThat(reader.findOffset(CAROL, message.sequence())).isIn(message.offset(), ChannelReader.BELOW_FLOOR);
-          }
-          assertThat(reader.readHistory(null, 200, 100_000).hasDamage()).isFalse();
-        } catch (PrunedOffsetException expected) {
-          // The floor has risen since it was read.
-        }
-      }
-    });
+    CompletableFuture<Void> reading =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isFinished.get()) {
+                try {
+                  for (StoredMessage message : reader.read(reader.getFloorOffset(), 100, 100_000)) {
+                    assertThat(message.postId()).isEqualTo(message.offset());
+                    assertThat(reader.findOffset(CAROL, message.sequence()))
+                        .isIn(message.offset(), ChannelReader.BELOW_FLOOR);
+                  }
+                  assertThat(reader.readHistory(null, 200, 100_000).hasDamage()).isFalse();
+                } catch (PrunedOffsetException expected) {
+                  // The floor has risen since it was read.
+                }
+              }
+            });
     try {
       for (int start = 0; start < feed.size(); start += 20) {
         store.appendSingly(feed.subList(start, start + 20));

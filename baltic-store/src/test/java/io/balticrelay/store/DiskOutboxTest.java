@@ -1,13 +1,12 @@
 package io.balticrelay.store;
 
-import java.util.stream.IntStream;
-import io.balticrelay.protocol.message.Dependency;
-import io.balticrelay.protocol.message.MessageHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.StoreException;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,7 +203,9 @@ class DiskOutboxTest {
 
   @Test
   void keepsHeaderOfPendingPost() throws IOException {
-    Post post = createPost(1, 5).withHeader(new MessageHeader(5, 6, List.of(new Dependency(new ChannelId(9), 3, 4))));
+    Post post =
+        createPost(1, 5)
+            .withHeader(new MessageHeader(5, 6, List.of(new Dependency(new ChannelId(9), 3, 4))));
     getOutbox().addPost(CHANNEL, post);
     store.restartStore();
     assertThat(getOutbox().getPendingPosts(CHANNEL)).containsExactly(post);
@@ -218,7 +220,8 @@ class DiskOutboxTest {
     store.restartStore();
     assertThat(store.disk.readBytes).isLessThan(20_000);
     for (int id = 0; id < 3200; id++) {
-      assertThat(getOutbox().getHolders(CHANNEL, id)).isEqualTo(id == 5 ? HOLDERS.subList(1, 3) : HOLDERS);
+      assertThat(getOutbox().getHolders(CHANNEL, id))
+          .isEqualTo(id == 5 ? HOLDERS.subList(1, 3) : HOLDERS);
     }
     assertThat(getOutbox().getHolders(CHANNEL, 3200)).isEmpty();
   }
@@ -228,7 +231,8 @@ class DiskOutboxTest {
     saveManyPosts(0, 1000);
     TestStore.flipByte(TestStore.listFiles(store.directory, ".*run").get(0), 20);
     saveManyPosts(1000, 3000);
-    assertThat(IntStream.range(0, 3000).filter(id -> getOutbox().getHolders(CHANNEL, id).isEmpty())).hasSizeBetween(1, 100);
+    assertThat(IntStream.range(0, 3000).filter(id -> getOutbox().getHolders(CHANNEL, id).isEmpty()))
+        .hasSizeBetween(1, 100);
     assertThat(Files.size(file)).isLessThan(20_000);
   }
 
@@ -239,7 +243,8 @@ class DiskOutboxTest {
     }
     store.store.getState().removeValue("revoked-3");
     store.restartStore();
-    assertThat(store.store.getState().listKeys("revoked-")).containsExactly("revoked-1", "revoked-2");
+    assertThat(store.store.getState().listKeys("revoked-"))
+        .containsExactly("revoked-1", "revoked-2");
   }
 
   @Test
@@ -268,7 +273,7 @@ class DiskOutboxTest {
     }
   }
 
-private Outbox getOutbox() {
+  private Outbox getOutbox() {
     return store.store.getOutbox();
   }
 

@@ -26,7 +26,7 @@ final class FaultyDisk extends Disk {
   final Map<Path, Long> syncedSizes = new HashMap<>();
 
   long readBytes;
-int syncCount;
+  int syncCount;
   int openFileCount;
 
   @Override
@@ -86,8 +86,8 @@ int syncCount;
         throw new IOException("Input/output error");
       }
       int byteCount = file.read(target, position);
-readBytes += Math.max(0, byteCount);
-return byteCount;
+      readBytes += Math.max(0, byteCount);
+      return byteCount;
     }
 
     @Override

@@ -1,19 +1,20 @@
 package io.balticrelay.store;
 
-import io.balticrelay.protocol.port.RangeResult;
-import java.nio.file.Files;
+import static io.balticrelay.store.TestMessage.CAROL;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.balticrelay.protocol.message.ConversationPosition;
-import java.util.List;
-import java.io.IOException;
-import java.util.Random;
-import io.balticrelay.protocol.port.ReadStatus;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.RangeResult;
+import io.balticrelay.protocol.port.ReadStatus;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import io.balticrelay.protocol.message.FeedFloor;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.balticrelay.store.TestMessage.CAROL;
+import java.util.List;
+import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -31,7 +32,7 @@ class FloorModelTest {
   private Random random;
   private TestStore store;
 
-  @Property(tries = 100, seed = "1", shrinking = ShrinkingMode.OFF)
+  @Property(tries = 150, seed = "1", shrinking = ShrinkingMode.OFF)
   void keepsIndexesConsistentWithStream(@ForAll long seed) throws IOException {
     random = new Random(seed);
     created.clear();
@@ -41,7 +42,9 @@ class FloorModelTest {
       created.add(TestMessage.createAt(CAROL, parent < 0 ? null : created.get(parent), id, id + 1));
     }
     Path directory = Files.createTempDirectory("baltic-model");
-    try (TestStore opened = new TestStore(directory, new StoreLimits(500 + random.nextInt(3000), 500 + random.nextInt(9000)))) {
+    try (TestStore opened =
+        new TestStore(
+            directory, new StoreLimits(500 + random.nextInt(3000), 500 + random.nextInt(9000)))) {
       store = opened;
       for (int step = 0; step < 80; step++) {
         runStep(created.get(random.nextInt(Math.min(created.size(), step + 5))));
@@ -74,7 +77,10 @@ class FloorModelTest {
         if (store.appendChain(chain) == ChannelLog.AppendResult.MISSING_PREDECESSOR) {
           assertThat(hasPredecessor).isFalse();
         } else {
-          assertThat(store.getLog().contains(message.getPosition()) || store.getLog().isBelowFloor(message.getPosition())).isTrue();
+          assertThat(
+                  store.getLog().contains(message.getPosition())
+                      || store.getLog().isBelowFloor(message.getPosition()))
+              .isTrue();
         }
       }
     }
@@ -84,8 +90,11 @@ class FloorModelTest {
   private List<Object> describeLog() {
     ChannelLog log = store.getLog();
     ChannelReader reader = store.getReader();
-    return List.of(log.getHeads(), log.getFloors(CAROL).stream().map(FeedFloor::getPosition).toList(),
-        reader.getPrefixHash(reader.getMessageCount()), log.getAppendPosition());
+    return List.of(
+        log.getHeads(),
+        log.getFloors(CAROL).stream().map(FeedFloor::getPosition).toList(),
+        reader.getPrefixHash(reader.getMessageCount()),
+        log.getAppendPosition());
   }
 
   private void assertIndexes() {
@@ -96,19 +105,25 @@ class FloorModelTest {
     stream.addAll(held.subList(stream.size() - floor, held.size()));
     assertThat(stream).doesNotHaveDuplicates();
     assertThat(stream.subList(floor, stream.size())).isEqualTo(held);
-    List<TestMessage> stored = created.stream().filter(message -> log.contains(message.getPosition())).toList();
-assertThat(stored).hasSize((int) log.getMessageCount()).allMatch(message -> held.contains(message) || log.isBelowFloor(message.getPosition()));
-assertThat(held).isSubsetOf(stored);
-    assertThat(reader.findNextOffset(CAROL, 0)).isEqualTo(held.isEmpty() ? ChannelReader.ABSENT : floor + 1);
+    List<TestMessage> stored =
+        created.stream().filter(message -> log.contains(message.getPosition())).toList();
+    assertThat(stored)
+        .hasSize((int) log.getMessageCount())
+        .allMatch(message -> held.contains(message) || log.isBelowFloor(message.getPosition()));
+    assertThat(held).isSubsetOf(stored);
+    assertThat(reader.findNextOffset(CAROL, 0))
+        .isEqualTo(held.isEmpty() ? ChannelReader.ABSENT : floor + 1);
     for (TestMessage message : created) {
       int index = held.indexOf(message);
-      
-      assertThat(Math.max(0, reader.findOffset(CAROL, 1, message.post().getTag()))).isEqualTo(index < 0 ? 0 : floor + index + 1);
+
+      assertThat(Math.max(0, reader.findOffset(CAROL, 1, message.post().getTag())))
+          .isEqualTo(index < 0 ? 0 : floor + index + 1);
       if (index >= 0) {
         assertThat(reader.findNextOffset(CAROL, floor + index)).isEqualTo(floor + index + 1);
       }
     }
-    for (TestMessage head : held.stream().filter(message -> log.getHeads().contains(message.getPosition())).toList()) {
+    for (TestMessage head :
+        held.stream().filter(message -> log.getHeads().contains(message.getPosition())).toList()) {
       assertThat(held).noneMatch(message -> head.equals(message.parent()));
       TestMessage first = head;
       while (first.parent() != null && held.contains(first.parent())) {
@@ -118,7 +133,11 @@ assertThat(held).isSubsetOf(stored);
       assertThat(result.status()).isEqualTo(ReadStatus.OK);
       result.ranges().forEach(TestMessage::verifyRange);
     }
-    assertThat(readWholeHistory()).isEqualTo(held.stream().sorted(Comparator.comparing(TestMessage::getConversationPosition).reversed()).toList());
+    assertThat(readWholeHistory())
+        .isEqualTo(
+            held.stream()
+                .sorted(Comparator.comparing(TestMessage::getConversationPosition).reversed())
+                .toList());
   }
 
   private List<TestMessage> readWholeHistory() {
@@ -126,7 +145,10 @@ assertThat(held).isSubsetOf(stored);
     HistoryPage page;
     do {
       ConversationPosition before =
-          messages.isEmpty() ? null : ConversationPosition.parse(messages.get(messages.size() - 1).getConversationPosition().toString());
+          messages.isEmpty()
+              ? null
+              : ConversationPosition.parse(
+                  messages.get(messages.size() - 1).getConversationPosition().toString());
       page = store.getReader().readHistory(before, 1 + random.nextInt(9), random.nextInt(300));
       messages.addAll(page.messages());
     } while (page.hasMore());

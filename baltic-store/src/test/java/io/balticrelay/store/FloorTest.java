@@ -1,25 +1,26 @@
 package io.balticrelay.store;
 
-import org.junit.jupiter.api.Test;
-import java.util.Collections;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import java.util.List;
-import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.port.ReadStatus;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AfterEach;
-import io.balticrelay.protocol.message.FeedFloor;
-import io.balticrelay.protocol.message.FeedPosition;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.balticrelay.store.TestMessage.ALICE;
 import static io.balticrelay.store.TestMessage.BOB;
 import static io.balticrelay.store.TestMessage.CAROL;
 import static io.balticrelay.store.TestStore.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+import io.balticrelay.protocol.port.ReadStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Pruning, and feeds that start at a floor. */
 class FloorTest {
@@ -52,9 +53,11 @@ class FloorTest {
       ChannelReader reader = store.getReader();
       assertThat(reader.read(floor, 99, 99_999)).isEqualTo(messages.subList(floor, 30));
       assertThat(reader.getPrefixHash(floor)).isEqualTo(messages.get(floor - 1).prefixHash());
-      assertThatThrownBy(() -> reader.read(floor - 1, 1, 0)).isInstanceOf(PrunedOffsetException.class);
+      assertThatThrownBy(() -> reader.read(floor - 1, 1, 0))
+          .isInstanceOf(PrunedOffsetException.class);
       assertThat(store.readRanges(feed.get(29), floor).status()).isEqualTo(ReadStatus.PRUNED);
-      assertThat(store.readRanges(feed.get(29), floor + 1).ranges().get(0).credential()).isNotNull();
+      assertThat(store.readRanges(feed.get(29), floor + 1).ranges().get(0).credential())
+          .isNotNull();
       assertThat(store.appendChain(feed.subList(0, 5))).isEqualTo(AppendResult.DUPLICATE);
       assertThat(store.appendChain(feed)).isEqualTo(AppendResult.DUPLICATE);
       assertThat(store.getLog().getMessageCount()).isEqualTo(30 - floor);
@@ -71,9 +74,13 @@ class FloorTest {
     assertThat(store.getLog().getHeads()).isEmpty();
     assertThat(store.getLog().getAppendPosition()).isEqualTo(position);
     assertThat(store.getLog().getNewestHeader().clock()).isEqualTo(3);
-    assertThat(store.getLog().getFloors(CAROL)).extracting(FeedFloor::getPosition).containsExactly(feed.get(2).getPosition());
+    assertThat(store.getLog().getFloors(CAROL))
+        .extracting(FeedFloor::getPosition)
+        .containsExactly(feed.get(2).getPosition());
     store.appendSingly(List.of(feed.get(3), TestMessage.createAt(CAROL, null, 100, 100)));
-    assertThat(store.getReader().read(3, 9, 999)).extracting(StoredMessage::postId).containsExactly(4L, 100L);
+    assertThat(store.getReader().read(3, 9, 999))
+        .extracting(StoredMessage::postId)
+        .containsExactly(4L, 100L);
   }
 
   @Test
@@ -83,14 +90,16 @@ class FloorTest {
     assertThat(store.getLog().getHeads()).isEmpty();
     store.appendChain(feed.subList(10, 20));
     store.appendChain(feed.subList(0, 5));
-    assertThat(store.getLog().getHeads()).containsExactly(feed.get(19).getPosition(), feed.get(4).getPosition());
+    assertThat(store.getLog().getHeads())
+        .containsExactly(feed.get(19).getPosition(), feed.get(4).getPosition());
     assertThat(store.readRanges(feed.get(19), 1).status()).isEqualTo(ReadStatus.PRUNED);
     store.appendChain(feed.subList(3, 25));
     store.rebuildIndex();
     assertThat(store.getLog().getHeads()).containsExactly(feed.get(24).getPosition());
     assertThat(store.getLog().getFloors(CAROL)).isEmpty();
     assertThat(store.readMessages()).hasSize(25);
-    assertThat(TestMessage.verifyRange(store.readRanges(feed.get(24), 1).ranges().get(0)).hashes()).hasSize(25);
+    assertThat(TestMessage.verifyRange(store.readRanges(feed.get(24), 1).ranges().get(0)).hashes())
+        .hasSize(25);
   }
 
   @Test
@@ -98,9 +107,16 @@ class FloorTest {
     store.appendSingly(feed);
     for (int sinceMillis = 0; sinceMillis < 33; sinceMillis++) {
       List<FeedPosition> results = new ArrayList<>();
-      store.getLog().findFloor(feed.get(27).getPosition(), sinceMillis, floor -> results.add(floor == null ? null : floor.getPosition()));
+      store
+          .getLog()
+          .findFloor(
+              feed.get(27).getPosition(),
+              sinceMillis,
+              floor -> results.add(floor == null ? null : floor.getPosition()));
       store.runTasks();
-      assertThat(results).containsExactly(sinceMillis < 2 ? null : feed.get(Math.min(27, sinceMillis - 2)).getPosition());
+      assertThat(results)
+          .containsExactly(
+              sinceMillis < 2 ? null : feed.get(Math.min(27, sinceMillis - 2)).getPosition());
     }
   }
 
@@ -143,12 +159,19 @@ class FloorTest {
       for (TestMessage message : year.subList(5 * day, 5 * day + 5)) {
         store.store.getOutbox().addPost(CHANNEL, message.post());
         store.appendSingly(List.of(message));
-        store.store.getOutbox().markSaved(CHANNEL, message.post().id(), List.of(ALICE, BOB, new MemberId(message.hash().word0())));
+        store
+            .store
+            .getOutbox()
+            .markSaved(
+                CHANNEL,
+                message.post().id(),
+                List.of(ALICE, BOB, new MemberId(message.hash().word0())));
       }
       positions.add(store.getLog().getAppendPosition());
       store.pruneBefore(day < 7 ? 0 : positions.get(day - 7));
       sizes.add(DiskUsage.measureUsage(store.directory, 0).storeBytes());
     }
-    assertThat(Collections.max(sizes.subList(300, 365))).isLessThan(Collections.max(sizes.subList(0, 65)) * 11 / 10);
+    assertThat(Collections.max(sizes.subList(300, 365)))
+        .isLessThan(Collections.max(sizes.subList(0, 65)) * 11 / 10);
   }
 }

@@ -1,28 +1,28 @@
 package io.balticrelay.store;
 
-import io.balticrelay.protocol.message.MessageRange;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import io.balticrelay.protocol.message.Dependency;
-import java.util.stream.IntStream;
-import io.balticrelay.protocol.message.Post;
-import java.util.List;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import io.balticrelay.protocol.port.ChannelLog;
-import io.balticrelay.protocol.identity.ChannelId;
-import java.nio.file.Path;
-import io.balticrelay.protocol.message.Hash;
-import io.balticrelay.protocol.message.MessageHeader;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.balticrelay.store.TestMessage.ALICE;
 import static io.balticrelay.store.TestMessage.BOB;
-import static io.balticrelay.store.TestMessage.CAROL;
 import static io.balticrelay.store.TestStore.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The identity and order of messages in forked feeds. */
 class ForkTest {
@@ -58,14 +58,22 @@ class ForkTest {
   @Test
   void keepsMessagesApartWhoseHashesShareTheirFirstWord() throws IOException {
     List<TestMessage> trunk = TestMessage.createTimedFeed(BOB, 2);
-    TestMessage collision = new TestMessage(BOB, null, 1, new Post(9, ByteBuffer.allocate(1)), new Hash(trunk.get(0).hash().word0(), 0, 0, 0));
+    TestMessage collision =
+        new TestMessage(
+            BOB,
+            null,
+            1,
+            new Post(9, ByteBuffer.allocate(1)),
+            new Hash(trunk.get(0).hash().word0(), 0, 0, 0));
     TestMessage successor = TestMessage.create(BOB, collision, 10, 1);
     store.appendChain(trunk);
     assertThat(store.getLog().contains(collision.getPosition())).isFalse();
     store.appendSingly(List.of(collision, successor));
     store.rebuildIndex();
-    assertThat(store.getLog().getHeads()).containsExactly(trunk.get(1).getPosition(), successor.getPosition());
-    assertThat(store.readRanges(successor, 1).ranges().get(0).posts()).containsExactly(collision.post(), successor.post());
+    assertThat(store.getLog().getHeads())
+        .containsExactly(trunk.get(1).getPosition(), successor.getPosition());
+    assertThat(store.readRanges(successor, 1).ranges().get(0).posts())
+        .containsExactly(collision.post(), successor.post());
   }
 
   @Test
@@ -73,23 +81,36 @@ class ForkTest {
     List<TestMessage> lost = TestMessage.createTimedFeed(BOB, 2);
     TestMessage fork = TestMessage.createAt(BOB, null, 10, 10);
     List<Dependency> dependencies =
-        List.of(new Dependency(new ChannelId(99), 5, 5), new Dependency(CHANNEL, 2, lost.get(1).post().getTag()));
-    TestMessage merge = TestMessage.create(BOB, fork, new Post(11, new MessageHeader(11, 11, dependencies), ByteBuffer.allocate(0)));
+        List.of(
+            new Dependency(new ChannelId(99), 5, 5),
+            new Dependency(CHANNEL, 2, lost.get(1).post().getTag()));
+    TestMessage merge =
+        TestMessage.create(
+            BOB,
+            fork,
+            new Post(11, new MessageHeader(11, 11, dependencies), ByteBuffer.allocate(0)));
     store.appendSingly(List.of(fork, lost.get(0)));
     assertThat(store.appendChain(List.of(fork, merge))).isEqualTo(AppendResult.MISSING_PREDECESSOR);
     store.appendSingly(List.of(lost.get(1), merge));
-    assertThat(store.readRanges(merge, 1).ranges()).extracting(MessageRange::firstSequence).containsExactly(1L, 2L);
-    assertThat(store.getLog().findMessage(BOB, 1, merge.post().getTag())).isEqualTo(merge.getPosition());
+    assertThat(store.readRanges(merge, 1).ranges())
+        .extracting(MessageRange::firstSequence)
+        .containsExactly(1L, 2L);
+    assertThat(store.getLog().findMessage(BOB, 1, merge.post().getTag()))
+        .isEqualTo(merge.getPosition());
   }
 
   @Test
   void refusesOnlyNewBranchesBeyondLimit() {
     List<TestMessage> roots =
-        IntStream.rangeClosed(0, ChannelLog.MAX_BRANCH_COUNT).mapToObj(id -> TestMessage.create(BOB, null, id, 0)).toList();
+        IntStream.rangeClosed(0, ChannelLog.MAX_BRANCH_COUNT)
+            .mapToObj(id -> TestMessage.create(BOB, null, id, 0))
+            .toList();
     store.appendSingly(roots.subList(1, roots.size()));
     assertThat(store.getLog().canAddBranch(BOB)).isFalse();
     assertThat(store.appendChain(roots.subList(0, 1))).isEqualTo(AppendResult.TOO_MANY_BRANCHES);
-    store.appendSingly(List.of(TestMessage.create(BOB, roots.get(5), -1, 0), TestMessage.create(ALICE, null, 1, 0)));
+    store.appendSingly(
+        List.of(
+            TestMessage.create(BOB, roots.get(5), -1, 0), TestMessage.create(ALICE, null, 1, 0)));
   }
 
   @Test
@@ -99,7 +120,9 @@ class ForkTest {
     TestMessage next = TestMessage.createAt(BOB, early, 8, 15);
     store.appendSingly(List.of(late, TestMessage.createAt(ALICE, null, 1, 20), early, next));
     ChannelReader reader = store.getReader();
-    assertThat(reader.readHistory(null, 9, 1000).messages()).extracting(StoredMessage::offset).containsExactly(2L, 3L, 1L);
+    assertThat(reader.readHistory(null, 9, 1000).messages())
+        .extracting(StoredMessage::offset)
+        .containsExactly(2L, 3L, 1L);
     assertThat(reader.findOffset(BOB, 1, early.post().getTag())).isEqualTo(1);
     assertThat(reader.findNextOffset(BOB, 1)).isEqualTo(3);
   }

@@ -1,18 +1,19 @@
 package io.balticrelay.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.Outbox;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import io.balticrelay.protocol.message.Post;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
 import java.util.ArrayList;
-import java.io.IOException;
-import io.balticrelay.protocol.identity.MemberId;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Opens a store that release 0.1.0 wrote, with forks, repeated posts and a repaired record.
@@ -39,10 +40,16 @@ class MigrationTest {
   void keepsOffsetsCursorsHoldersAndSegments() throws IOException {
     store.openStore();
     assertContents();
-    assertThat(progress).hasSizeGreaterThan(5).isSorted().endsWith(store.getLog().getAppendPosition());
-    assertThat(TestStore.listFiles(store.directory, "format-.*")).containsExactly(store.directory.resolve("format-3"));
+    assertThat(progress)
+        .hasSizeGreaterThan(5)
+        .isSorted()
+        .endsWith(store.getLog().getAppendPosition());
+    assertThat(TestStore.listFiles(store.directory, "format-.*"))
+        .containsExactly(store.directory.resolve("format-3"));
     for (Path segment : TestStore.listFiles(store.directory, ".*segment")) {
-      assertThat(segment).hasSameBinaryContentAs(FIXTURE.resolve("store").resolve(store.directory.relativize(segment)));
+      assertThat(segment)
+          .hasSameBinaryContentAs(
+              FIXTURE.resolve("store").resolve(store.directory.relativize(segment)));
     }
     store.appendSingly(TestMessage.createTimedFeed(TestMessage.CAROL, 2));
     List<StoredMessage> messages = store.readMessages();
@@ -102,13 +109,26 @@ class MigrationTest {
 
   private void assertContents() throws IOException {
     assertThat(store.readMessages())
-        .map(message -> message.offset() + " " + message.author().value() + " " + message.sequence() + " " + message.postId() + " "
-            + message.payload().hashCode() + " " + message.prefixHash())
+        .map(
+            message ->
+                message.offset()
+                    + " "
+                    + message.author().value()
+                    + " "
+                    + message.sequence()
+                    + " "
+                    + message.postId()
+                    + " "
+                    + message.payload().hashCode()
+                    + " "
+                    + message.prefixHash())
         .isEqualTo(Files.readAllLines(FIXTURE.resolve("stream.txt")));
     assertThat(store.getLog().getMessageCount()).isEqualTo(170);
     assertThat(store.getLog().getHeads()).hasSize(10);
     Outbox outbox = store.store.getOutbox();
-    assertThat(outbox.getPendingPosts(TestStore.CHANNEL)).extracting(Post::id).containsExactly(60L, 61L);
+    assertThat(outbox.getPendingPosts(TestStore.CHANNEL))
+        .extracting(Post::id)
+        .containsExactly(60L, 61L);
     for (int id = 0; id < 60; id++) {
       assertThat(outbox.getHolders(TestStore.CHANNEL, id)).containsExactly(new MemberId(id));
     }

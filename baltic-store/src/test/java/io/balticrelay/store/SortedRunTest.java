@@ -1,16 +1,17 @@
 package io.balticrelay.store;
 
-import org.junit.jupiter.api.Test;
-import java.util.Arrays;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.io.IOException;
-import java.util.Random;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SortedRunTest {
   @Test
@@ -22,7 +23,11 @@ class SortedRunTest {
         while (expected.size() < rowCount) {
           expected.add(createRow(random, 14));
         }
-        SortedRun run = SortedRun.writeRun(store.store.getContext(), store.directory.resolve("test.run"), RowCursor.iterateRows(expected));
+        SortedRun run =
+            SortedRun.writeRun(
+                store.store.getContext(),
+                store.directory.resolve("test.run"),
+                RowCursor.iterateRows(expected));
         assertThat(run.readRowCount()).isEqualTo(rowCount);
         RowCursor rows = run.scanRows();
         for (long[] row : expected) {
@@ -43,11 +48,15 @@ class SortedRunTest {
     for (int size = 0; size < 100; size++) {
       byte[] bytes = new byte[size];
       random.nextBytes(bytes);
-      assertThat(Crc32c.Portable.computeChecksum(ByteBuffer.wrap(bytes))).isEqualTo(Crc32c.computeChecksum(ByteBuffer.wrap(bytes)));
+      assertThat(Crc32c.Portable.computeChecksum(ByteBuffer.wrap(bytes)))
+          .isEqualTo(Crc32c.computeChecksum(ByteBuffer.wrap(bytes)));
     }
   }
 
   private static long[] createRow(Random random, int maxLength) {
-    return random.longs(1 + random.nextInt(maxLength)).map(word -> word % 5 == 0 ? word : word % 3).toArray();
+    return random
+        .longs(1 + random.nextInt(maxLength))
+        .map(word -> word % 5 == 0 ? word : word % 3)
+        .toArray();
   }
 }

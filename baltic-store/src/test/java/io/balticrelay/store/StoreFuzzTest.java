@@ -1,9 +1,5 @@
 package io.balticrelay.store;
 
-import io.balticrelay.protocol.port.StoreException;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -12,6 +8,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.IOException;
@@ -19,9 +16,12 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -46,8 +46,13 @@ class StoreFuzzTest {
     Path directory = Files.createTempDirectory("baltic-fuzz");
     try (TestStore store = createCheckpointedStore(directory)) {
       Path run = store.directory.resolve("seed.run");
-      SortedRun.writeRun(store.store.getContext(), run,
-          RowCursor.iterateRows(IntStream.range(0, 300).mapToObj(index -> new long[] {index / 7, index, 1}).toList()));
+      SortedRun.writeRun(
+          store.store.getContext(),
+          run,
+          RowCursor.iterateRows(
+              IntStream.range(0, 300)
+                  .mapToObj(index -> new long[] {index / 7, index, 1})
+                  .toList()));
       return mutateBytes(Files.readAllBytes(run));
     } finally {
       TestStore.deleteTree(directory);
@@ -77,7 +82,10 @@ class StoreFuzzTest {
     }
   }
 
-  /** The input selects the checkpoint, the floor or a run, a position in it, and the bytes to write there. */
+  /**
+   * The input selects the checkpoint, the floor or a run, a position in it, and the bytes to write
+   * there.
+   */
   @MethodSource("createEdits")
   @FuzzTest(maxDuration = "1m")
   void keepsStreamAfterAnyEditOfOneDerivedFile(byte[] input) throws IOException {
@@ -87,8 +95,8 @@ class StoreFuzzTest {
       List<StoredMessage> expected = store.getReader().read(floorOffset, 100, 10_000);
       store.close();
       List<Path> files = new ArrayList<>(TestStore.listFiles(directory, "checkpoint|floor|.*run"));
-// The names of runs are random.
-files.sort(Comparator.comparingLong(path -> path.toFile().length()));
+      // The names of runs are random.
+      files.sort(Comparator.comparingLong(path -> path.toFile().length()));
       Random random = new Random(Arrays.hashCode(input));
       Path file = files.get(random.nextInt(files.size()));
       byte[] bytes = Files.readAllBytes(file);
@@ -97,10 +105,10 @@ files.sort(Comparator.comparingLong(path -> path.toFile().length()));
       Files.write(file, bytes);
       store.openStore();
       try {
-  store.getReader().read(floorOffset, 100, 10_000);
-} catch (StoreException e) {
-  store.runTasks();
-}
+        store.getReader().read(floorOffset, 100, 10_000);
+      } catch (StoreException e) {
+        store.runTasks();
+      }
       assertThat(store.getReader().read(floorOffset, 100, 10_000)).isEqualTo(expected);
     } finally {
       TestStore.deleteTree(directory);
@@ -114,7 +122,7 @@ files.sort(Comparator.comparingLong(path -> path.toFile().length()));
     return store;
   }
 
-@MethodSource("createSegments")
+  @MethodSource("createSegments")
   @FuzzTest(maxDuration = "1m")
   void recoversFromAnySegment(byte[] input) throws IOException {
     checkStore(
@@ -202,10 +210,10 @@ files.sort(Comparator.comparingLong(path -> path.toFile().length()));
     byte[] valid = Files.readAllBytes(createStore(directory).directory.resolve(fileName));
     TestStore.deleteTree(directory);
     return mutateBytes(valid);
-}
+  }
 
-private static Stream<byte[]> mutateBytes(byte[] valid) {
-Random random = new Random(1);
+  private static Stream<byte[]> mutateBytes(byte[] valid) {
+    Random random = new Random(1);
     Stream<byte[]> mutations =
         Stream.generate(valid::clone)
             .peek(bytes -> bytes[random.nextInt(bytes.length)] = (byte) random.nextInt())

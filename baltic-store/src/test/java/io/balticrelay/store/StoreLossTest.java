@@ -1,21 +1,18 @@
 package io.balticrelay.store;
 
-import org.junit.jupiter.api.Test;
-import io.balticrelay.protocol.port.StoreException;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
+import static io.balticrelay.store.TestMessage.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.balticrelay.store.TestMessage.ALICE;
-import static io.balticrelay.store.TestMessage.BOB;
-import static io.balticrelay.store.TestMessage.CAROL;
-import static io.balticrelay.store.TestStore.CHANNEL;
-import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+
+import io.balticrelay.protocol.port.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A sync fails if another program has removed what it would acknowledge. */
 class StoreLossTest {
@@ -41,7 +38,8 @@ class StoreLossTest {
     assertThat(store.syncStore()).hasMessageContaining("deleted or replaced");
     store.appendChain(feed.subList(1, 2));
     assertThat(store.syncStore()).hasMessageContaining("deleted or replaced");
-    assertThatThrownBy(() -> store.store.writeState("key", new byte[1])).isInstanceOf(StoreException.class);
+    assertThatThrownBy(() -> store.store.writeState("key", new byte[1]))
+        .isInstanceOf(StoreException.class);
     assertThat(store.getReader().getMessageCount()).isEqualTo(1);
     assertThat(store.directory).doesNotExist();
     assertThat(store.failures).isNotEmpty();
@@ -77,7 +75,8 @@ class StoreLossTest {
   void appendsNothingBehindTruncatedSegment() throws IOException {
     store.appendSingly(feed.subList(0, 1));
     Files.write(store.listSegments().getSegmentPath(0), new byte[0]);
-    assertThatThrownBy(() -> store.appendChain(feed.subList(1, 2))).hasMessageContaining("truncated");
+    assertThatThrownBy(() -> store.appendChain(feed.subList(1, 2)))
+        .hasMessageContaining("truncated");
     store.runTasks();
     assertThat(store.getLog().getHeads()).isEmpty();
     store.appendSingly(feed);

@@ -1,15 +1,15 @@
 package io.balticrelay.store;
 
-import io.balticrelay.protocol.message.FeedFloor;
-import io.balticrelay.protocol.message.MessageHeader;
-import io.balticrelay.protocol.message.ConversationPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -30,31 +30,36 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
 
   static final Credential CREDENTIAL = new Credential(new byte[32], new byte[64]);
 
-/** The only author whose id matches the credential, as a floor requires. */
-static final MemberId CAROL = CREDENTIAL.getMemberId();
+  /** The only author whose id matches the credential, as a floor requires. */
+  static final MemberId CAROL = CREDENTIAL.getMemberId();
 
-/** Returns the successor of {@code parent}, or a first message if it is null. */
+  /** Returns the successor of {@code parent}, or a first message if it is null. */
   static TestMessage create(MemberId author, TestMessage parent, long postId, int payloadBytes) {
     byte[] payload = new byte[payloadBytes];
     new Random(postId).nextBytes(payload);
     return create(author, parent, new Post(postId, ByteBuffer.wrap(payload)));
-}
-
-/** Returns a message of format 2 whose timestamp and clock are {@code timeMillis}. */
-static TestMessage createAt(MemberId author, TestMessage parent, long postId, long timeMillis) {
-  return create(author, parent, create(author, parent, postId, 20).post.withHeader(new MessageHeader(timeMillis, timeMillis, List.of())));
-}
-
-/** Returns a feed whose post ids and times equal the sequence numbers. */
-static List<TestMessage> createTimedFeed(MemberId author, int count) {
-  List<TestMessage> feed = new ArrayList<>();
-  for (int sequence = 1; sequence <= count; sequence++) {
-    feed.add(createAt(author, sequence == 1 ? null : feed.get(sequence - 2), sequence, sequence));
   }
-  return feed;
-}
 
-static TestMessage create(MemberId author, TestMessage parent, Post post) {
+  /** Returns a message of format 2 whose timestamp and clock are {@code timeMillis}. */
+  static TestMessage createAt(MemberId author, TestMessage parent, long postId, long timeMillis) {
+    return create(
+        author,
+        parent,
+        create(author, parent, postId, 20)
+            .post
+            .withHeader(new MessageHeader(timeMillis, timeMillis, List.of())));
+  }
+
+  /** Returns a feed whose post ids and times equal the sequence numbers. */
+  static List<TestMessage> createTimedFeed(MemberId author, int count) {
+    List<TestMessage> feed = new ArrayList<>();
+    for (int sequence = 1; sequence <= count; sequence++) {
+      feed.add(createAt(author, sequence == 1 ? null : feed.get(sequence - 2), sequence, sequence));
+    }
+    return feed;
+  }
+
+  static TestMessage create(MemberId author, TestMessage parent, Post post) {
     long sequence = parent == null ? 1 : parent.sequence + 1;
     Hash previous = parent == null ? Hash.ZERO : parent.hash;
     return new TestMessage(author, parent, sequence, post, hashPost(author, previous, post));
@@ -101,14 +106,14 @@ static TestMessage create(MemberId author, TestMessage parent, Post post) {
   }
 
   FeedFloor toFloor() {
-  return new FeedFloor(CREDENTIAL, sequence, hash, post.header().clock());
-}
+    return new FeedFloor(CREDENTIAL, sequence, hash, post.header().clock());
+  }
 
-ConversationPosition getConversationPosition() {
-  return ConversationPosition.of(author, sequence, post.header(), hash);
-}
+  ConversationPosition getConversationPosition() {
+    return ConversationPosition.of(author, sequence, post.header(), hash);
+  }
 
-FeedPosition getPosition() {
+  FeedPosition getPosition() {
     return new FeedPosition(author, sequence, hash);
   }
 
@@ -133,15 +138,15 @@ FeedPosition getPosition() {
                   author.writeTo(writer);
                   previous.writeTo(writer);
                   post.writeTo(writer);
-if (post.header() != null) {
-post.header().writeTo(writer);
-}
+                  if (post.header() != null) {
+                    post.header().writeTo(writer);
+                  }
                 }));
     return new Hash(word, ~word, word + 1, word - 1);
   }
 
-@Override
-public String toString() {
-  return "post " + post.id() + " at " + sequence;
-}
+  @Override
+  public String toString() {
+    return "post " + post.id() + " at " + sequence;
+  }
 }

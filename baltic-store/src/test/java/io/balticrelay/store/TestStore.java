@@ -1,22 +1,22 @@
 package io.balticrelay.store;
 
-import io.balticrelay.protocol.port.RangeResult;
-import io.balticrelay.protocol.port.RangeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.RangeQuery;
+import io.balticrelay.protocol.port.RangeResult;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /** A store whose executors run on the test's thread, when {@link #runTasks} is called. */
@@ -24,9 +24,9 @@ final class TestStore implements Closeable {
   static final ChannelId CHANNEL = new ChannelId(7);
 
   /** A checkpoint after about three records, and a new segment after about six. */
-static final StoreLimits SMALL_LIMITS = new StoreLimits(2000, 1800);
+  static final StoreLimits SMALL_LIMITS = new StoreLimits(2000, 1800);
 
-final FaultyDisk disk = new FaultyDisk();
+  final FaultyDisk disk = new FaultyDisk();
   final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   final Path directory;
   private final StoreLimits limits;
@@ -93,56 +93,64 @@ final FaultyDisk disk = new FaultyDisk();
   }
 
   /** Appends and syncs each message as its own record, as live delivery does. */
-void appendSingly(List<TestMessage> messages) {
-  for (TestMessage message : messages) {
-    assertThat(appendChain(List.of(message))).isEqualTo(ChannelLog.AppendResult.APPENDED);
-    assertThat(syncStore()).isNull();
+  void appendSingly(List<TestMessage> messages) {
+    for (TestMessage message : messages) {
+      assertThat(appendChain(List.of(message))).isEqualTo(ChannelLog.AppendResult.APPENDED);
+      assertThat(syncStore()).isNull();
+    }
   }
-}
 
-void pruneBefore(long position) {
-  getLog().pruneBefore(position);
-  runTasks();
-}
-
-RangeResult readRanges(TestMessage head, long firstSequence) {
-  List<RangeResult> results = new ArrayList<>();
-  getLog().readRanges(List.of(new RangeQuery(head.getPosition(), firstSequence, head.sequence())), Integer.MAX_VALUE, results::addAll);
-  assertThat(results).isEmpty();
-  runTasks();
-  return results.get(0);
-}
-
-Path getLogDirectory() {
-  return SegmentDirectory.getChannelPath(directory, CHANNEL);
-}
-
-/** Restarts without the checkpoint. */
-void rebuildIndex() throws IOException {
-  close();
-  Files.deleteIfExists(getLogDirectory().resolve(Checkpoint.FILE_NAME));
-  openStore();
-}
-
-static List<Path> listFiles(Path root, String pattern) throws IOException {
-  try (Stream<Path> paths = Files.walk(root)) {
-    return paths.filter(Files::isRegularFile).filter(path -> path.getFileName().toString().matches(pattern)).sorted().toList();
+  void pruneBefore(long position) {
+    getLog().pruneBefore(position);
+    runTasks();
   }
-}
 
-/** Replaces {@code target} with a copy of {@code source}. */
-static void copyTree(Path source, Path target) throws IOException {
-  if (Files.exists(target)) {
-    deleteTree(target);
+  RangeResult readRanges(TestMessage head, long firstSequence) {
+    List<RangeResult> results = new ArrayList<>();
+    getLog()
+        .readRanges(
+            List.of(new RangeQuery(head.getPosition(), firstSequence, head.sequence())),
+            Integer.MAX_VALUE,
+            results::addAll);
+    assertThat(results).isEmpty();
+    runTasks();
+    return results.get(0);
   }
-  for (Path file : listFiles(source, ".*")) {
-    Path copy = target.resolve(source.relativize(file));
-    Files.createDirectories(copy.getParent());
-    Files.copy(file, copy);
-  }
-}
 
-/** Syncs, and returns the failure or null. */
+  Path getLogDirectory() {
+    return SegmentDirectory.getChannelPath(directory, CHANNEL);
+  }
+
+  /** Restarts without the checkpoint. */
+  void rebuildIndex() throws IOException {
+    close();
+    Files.deleteIfExists(getLogDirectory().resolve(Checkpoint.FILE_NAME));
+    openStore();
+  }
+
+  static List<Path> listFiles(Path root, String pattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths
+          .filter(Files::isRegularFile)
+          .filter(path -> path.getFileName().toString().matches(pattern))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Replaces {@code target} with a copy of {@code source}. */
+  static void copyTree(Path source, Path target) throws IOException {
+    if (Files.exists(target)) {
+      deleteTree(target);
+    }
+    for (Path file : listFiles(source, ".*")) {
+      Path copy = target.resolve(source.relativize(file));
+      Files.createDirectories(copy.getParent());
+      Files.copy(file, copy);
+    }
+  }
+
+  /** Syncs, and returns the failure or null. */
   StoreException syncStore() {
     List<StoreException> results = new ArrayList<>();
     store.syncWrites(results::add);

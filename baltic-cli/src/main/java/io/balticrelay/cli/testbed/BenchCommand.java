@@ -19,7 +19,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Measure real processes over loopback. Each benchmark prints one JSON line.",
-    subcommands = {BenchCommand.CatchUp.class, BenchCommand.Api.class, BenchCommand.Store.class, BenchCommand.AgedStore.class})
+    subcommands = {
+      BenchCommand.CatchUp.class,
+      BenchCommand.Api.class,
+      BenchCommand.Store.class,
+      BenchCommand.AgedStore.class
+    })
 public final class BenchCommand {
   /** The history that a benchmark starts with. */
   static final class HistoryOptions {
@@ -139,7 +144,11 @@ public final class BenchCommand {
         "Time a start, a catch-up and a restart after a kill, on stores with long histories.",
         "Each old message is its own record of about 450 bytes with its indexes."
       },
-      footer = {"", "Example:", "  baltic bench aged-store --messages 36000 --old-messages 30000,1000000 --runs 3"})
+      footer = {
+        "",
+        "Example:",
+        "  baltic bench aged-store --messages 36000 --old-messages 30000,1000000 --runs 3"
+      })
   static final class AgedStore implements Callable<Integer> {
     @Mixin HistoryOptions history = new HistoryOptions();
 
@@ -148,23 +157,36 @@ public final class BenchCommand {
         paramLabel = "N",
         split = ",",
         defaultValue = "30000,1000000",
-        description = "The numbers of messages that both devices already hold. Default: ${DEFAULT-VALUE}.")
+        description =
+            "The numbers of messages that both devices already hold. Default: ${DEFAULT-VALUE}.")
     List<Integer> oldMessageCounts = new ArrayList<>();
 
-    @Option(names = "--runs", paramLabel = "N", description = "The runs for each number. Default: ${DEFAULT-VALUE}.")
+    @Option(
+        names = "--runs",
+        paramLabel = "N",
+        description = "The runs for each number. Default: ${DEFAULT-VALUE}.")
     int runCount = 1;
 
-    @Option(names = "--cold", description = "Add runs that first evict the stores from the page cache. Needs GNU dd.")
+    @Option(
+        names = "--cold",
+        description = "Add runs that first evict the stores from the page cache. Needs GNU dd.")
     boolean includesColdRuns;
 
     @Override
     public Integer call() throws IOException {
       return printResult(
-          new AgedStoreBenchmark(oldMessageCounts, history.messageCount, history.authorCount, runCount, includesColdRuns, history.jvmOptions).runBenchmark());
+          new AgedStoreBenchmark(
+                  oldMessageCounts,
+                  history.messageCount,
+                  history.authorCount,
+                  runCount,
+                  includesColdRuns,
+                  history.jvmOptions)
+              .runBenchmark());
     }
   }
 
-private static int printResult(Map<String, ?> result) {
+  private static int printResult(Map<String, ?> result) {
     System.out.println(Json.encodeValue(result));
     return ExitCodes.SUCCESS;
   }

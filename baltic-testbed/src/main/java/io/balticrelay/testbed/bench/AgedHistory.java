@@ -1,33 +1,33 @@
 package io.balticrelay.testbed.bench;
 
-import io.balticrelay.protocol.message.MessageRange;
-import java.util.Queue;
-import java.nio.channels.FileChannel;
-import java.util.List;
-import java.io.IOException;
-import java.util.Objects;
-import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.identity.Credential;
-import io.balticrelay.protocol.message.SetSummary;
-import io.balticrelay.protocol.message.VerifiedRange;
-import java.util.Random;
+import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.ChannelId;
-import java.util.HashMap;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
-import java.nio.ByteBuffer;
-import io.balticrelay.protocol.message.FeedPosition;
-import java.util.ArrayDeque;
-import java.util.Map;
-import java.nio.file.Files;
-import io.balticrelay.protocol.port.ChannelLog;
-import java.nio.file.Path;
+import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.message.SetSummary;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.StoredMessage;
 import io.balticrelay.testbed.workload.Payloads;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Random;
 
 /** Writes a channel's history, with one record for each message and Zipf-distributed authors. */
 final class AgedHistory {
@@ -64,7 +64,10 @@ final class AgedHistory {
     }
   }
 
-  /** Checks that the store has the heads of {@code source}, and each payload and its order after {@code offset}. */
+  /**
+   * Checks that the store has the heads of {@code source}, and each payload and its order after
+   * {@code offset}.
+   */
   int verifyStore(Path dataDirectory, SetSummary source, long offset) throws IOException {
     try (DiskStore store = openStore(dataDirectory)) {
       if (!store.openLog(CHANNEL).summarizeHeads(0, -1).equals(source)) {
@@ -75,8 +78,10 @@ final class AgedHistory {
       List<StoredMessage> messages = reader.read(offset, Integer.MAX_VALUE, Integer.MAX_VALUE);
       for (StoredMessage message : messages) {
         Long previous = lastSequences.put(message.author(), message.sequence());
-        if ((previous != null && previous + 1 != message.sequence()) || !Payloads.matchesPayload(message.postId(), message.payload())) {
-          throw new IOException("the message at offset " + message.offset() + " is altered or out of order");
+        if ((previous != null && previous + 1 != message.sequence())
+            || !Payloads.matchesPayload(message.postId(), message.payload())) {
+          throw new IOException(
+              "the message at offset " + message.offset() + " is altered or out of order");
         }
       }
       return messages.size();
@@ -89,17 +94,25 @@ final class AgedHistory {
     }
   }
 
-  /** Copies the last segment and its index file, and links the other files, which are never modified. */
+  /**
+   * Copies the last segment and its index file, and links the other files, which are never
+   * modified.
+   */
   static Path cloneStore(Path sourceData, Path targetData) throws IOException {
     Path log = Path.of("store", "channel-" + CHANNEL);
     Path source = sourceData.resolve(log);
     if (Files.exists(source)) {
       Path target = Files.createDirectories(targetData.resolve(log));
       List<String> names = List.of(Objects.requireNonNull(source.toFile().list()));
-      String lastSegment = names.stream().filter(name -> name.endsWith(".segment")).max(String::compareTo).orElseThrow();
+      String lastSegment =
+          names.stream()
+              .filter(name -> name.endsWith(".segment"))
+              .max(String::compareTo)
+              .orElseThrow();
       for (String name : names) {
         if (name.startsWith(lastSegment.replace("segment", ""))) {
-          try (FileChannel copy = FileChannel.open(Files.copy(source.resolve(name), target.resolve(name)))) {
+          try (FileChannel copy =
+              FileChannel.open(Files.copy(source.resolve(name), target.resolve(name)))) {
             copy.force(true);
           }
         } else {
@@ -111,19 +124,30 @@ final class AgedHistory {
   }
 
   private VerifiedRange createMessage(ChannelLog log, long timeMillis, boolean isOld) {
-    DeviceIdentity author = authors.get((int) Math.pow(authors.size() + 1, random.nextDouble()) - 1);
+    DeviceIdentity author =
+        authors.get((int) Math.pow(authors.size() + 1, random.nextDouble()) - 1);
     List<FeedPosition> heads = log.getHeads(author.getMemberId());
     long sequence = heads.isEmpty() ? 1 : heads.get(0).sequence() + 1;
     Hash previousHash = heads.isEmpty() ? Hash.ZERO : log.getHeadHash(heads.get(0));
     long postId = random.nextLong();
-    ByteBuffer payload = ByteBuffer.wrap(Payloads.createPayload(postId, isOld ? OLD_PAYLOAD_BYTES : NEW_PAYLOAD_BYTES));
-    List<Post> posts = List.of(new Post(postId, new MessageHeader(timeMillis, timeMillis, List.of()), payload));
+    ByteBuffer payload =
+        ByteBuffer.wrap(
+            Payloads.createPayload(postId, isOld ? OLD_PAYLOAD_BYTES : NEW_PAYLOAD_BYTES));
+    List<Post> posts =
+        List.of(new Post(postId, new MessageHeader(timeMillis, timeMillis, List.of()), payload));
     if (!isOld) {
       return author.signRange(CHANNEL, sequence, previousHash, posts);
     }
     return new VerifiedRange(
-        new MessageRange(author.getMemberId(), sequence, previousHash, sequence == 1 ? author.getCredential() : null, posts, new byte[Credential.SIGNATURE_BYTES]),
-        List.of(new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong())));
+        new MessageRange(
+            author.getMemberId(),
+            sequence,
+            previousHash,
+            sequence == 1 ? author.getCredential() : null,
+            posts,
+            new byte[Credential.SIGNATURE_BYTES]),
+        List.of(
+            new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong())));
   }
 
   private DiskStore openStore(Path dataDirectory) throws IOException {

@@ -170,11 +170,11 @@ final class BenchFixture implements AutoCloseable {
   }
 
   /** Returns the author with {@code index}, from the busiest. */
-DeviceIdentity deriveAuthor(int index) {
-  return authority.deriveDevice(index, DeviceClass.LAPTOP);
-}
+  DeviceIdentity deriveAuthor(int index) {
+    return authority.deriveDevice(index, DeviceClass.LAPTOP);
+  }
 
-private synchronized void releaseResources() {
+  private synchronized void releaseResources() {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
     try {
       FileTrees.deleteTree(directory);
