@@ -27,6 +27,7 @@ public final class NodeContext {
   private final AccessLinkMonitor accessLink = new AccessLinkMonitor();
   private final Alarm syncAlarm;
   private long lastSyncMillis;
+  private boolean isMetered;
   private boolean isSyncRunning;
   private boolean hasUnsyncedWrites;
 
@@ -58,6 +59,15 @@ public final class NodeContext {
 
   public MemberId getSelf() {
     return ports.authenticator().getCredential().getMemberId();
+  }
+
+  /** Returns whether the application has asked to save data and energy. */
+  public boolean isMetered() {
+    return isMetered;
+  }
+
+  public void setMetered(boolean isMetered) {
+    this.isMetered = isMetered;
   }
 
   public boolean isLaptop() {

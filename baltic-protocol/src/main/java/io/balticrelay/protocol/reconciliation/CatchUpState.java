@@ -41,6 +41,7 @@ final class CatchUpState {
   private long lastWitnessMillis;
   private long lostBacklogUntilMillis;
   private long verifiedUntilMillis;
+  private long deliveredCount;
   private boolean hasOverdueFeed;
   private boolean isSyncRunning;
 
@@ -90,8 +91,10 @@ final class CatchUpState {
     confirmedMillis = context.getTimeMillis();
   }
 
-  /** Records that a catch-up request has yielded new, verified messages. */
-  void recordDelivery() {
+  /** Records that a catch-up request has yielded {@code messageCount} verified messages. */
+  void recordDelivery(int messageCount) {
+    deliveredCount =
+        messageCount + (context.getTimeMillis() < verifiedUntilMillis ? deliveredCount : 0);
     verifiedUntilMillis = context.getTimeMillis() + Announcer.PROGRESS_TIMEOUT_MILLIS;
   }
 
@@ -155,6 +158,7 @@ final class CatchUpState {
   private boolean isVerifiablyBehind() {
     return channel.isOwnFeedIncomplete()
         || (context.getTimeMillis() < verifiedUntilMillis
+            && (!channel.isCaughtUp() || deliveredCount > MAX_IN_FLIGHT_COUNT / 4)
             && (missingFeeds.hasBacklog() || isFarBehind()))
         || evidence.hasMissingPosition();
   }

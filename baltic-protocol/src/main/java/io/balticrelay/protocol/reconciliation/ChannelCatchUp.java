@@ -246,6 +246,7 @@ public final class ChannelCatchUp {
 
   /** Ends the catch-up of a channel whose peers have all been removed. */
   public void close() {
+    verifier.close();
     scheduler.removeDownload(download);
   }
 
@@ -301,7 +302,7 @@ public final class ChannelCatchUp {
           && !isOffered(end, peer -> peer.isCaughtUp() && peer.isCompared())) {
         announcer.lastExclusiveDeliveryMillis = announcer.lastDeliveryMillis;
       }
-      state.recordDelivery();
+      state.recordDelivery(incoming.verified().hashes().size());
     }
     listener.onAppended(incoming);
   }

@@ -54,6 +54,14 @@ final class Download {
       MissingFeed.Claim claim, ResponseFrame.@Nullable Status status, int retryMillis) {
     MissingFeed.Offer offer = claim.offer;
     boolean isExclusive = missingFeeds.releaseClaim(claim);
+    long nowMillis = channel.getContext().getTimeMillis();
+    // A peer that delivers what it has long failed to is trusted again. A live message does not
+    // count.
+    if (claim.attachedSequence > 0
+        && claim.isExpired
+        && (nowMillis - claim.dueMillis >= Announcer.PROGRESS_TIMEOUT_MILLIS || offer.isExpired)) {
+      missingFeeds.setStalled(offer.peer, false);
+    }
     if (status == null
         || status == ResponseFrame.Status.METERED
         || !offer.getFeed().offers.contains(offer)) {
@@ -65,12 +73,10 @@ final class Download {
       onPruned.accept(offer.peer, offer.head);
     } else if (status == ResponseFrame.Status.NOT_FOUND || (isExclusive && !advanceSearch(claim))) {
       missingFeeds.dropOffer(offer);
-      missingFeeds.getAnnouncer(offer.peer).recordRetraction(channel.getContext().getTimeMillis());
+      missingFeeds.getAnnouncer(offer.peer).recordRetraction(nowMillis);
     } else if (claim.attachedSequence > 0 || claim.detachedSequence > 0) {
       offer.refusedSinceMillis = -1;
-      if (offer.isExpired) {
-        missingFeeds.setStalled(offer.peer, false);
-      }
+
     } else if (channel.hasRoom()) {
       recordRefusal(offer, retryMillis);
     }

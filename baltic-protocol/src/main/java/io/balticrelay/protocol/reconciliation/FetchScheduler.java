@@ -94,7 +94,9 @@ public final class FetchScheduler {
     tracker.expireRequests();
     for (Download download : downloads) {
       if (!download.missingFeeds.isEmpty()) {
-        download.missingFeeds.requeueOffers();
+        if (download.getDueBytes() > 0) {
+          download.missingFeeds.requeueOffers();
+        }
         scheduleRequests(0);
       }
     }

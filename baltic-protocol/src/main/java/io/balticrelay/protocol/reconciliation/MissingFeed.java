@@ -87,6 +87,10 @@ final class MissingFeed {
     final FeedSpan span;
     final @Nullable ForkResolver forkResolver;
 
+    // The state of the offer and its feed when the span was claimed.
+    final boolean isExpired;
+    final long dueMillis;
+
     /** The first sequence number that has not been received. */
     long nextSequence;
 
@@ -102,6 +106,8 @@ final class MissingFeed {
     Claim(Offer offer, FeedSpan span, @Nullable ForkResolver forkResolver) {
       this.offer = offer;
       this.span = span;
+      this.isExpired = offer.isExpired;
+      this.dueMillis = offer.getFeed().dueMillis;
       this.forkResolver = forkResolver;
       this.nextSequence = span.firstSequence();
     }

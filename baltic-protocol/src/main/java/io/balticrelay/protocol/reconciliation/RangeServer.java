@@ -42,7 +42,6 @@ public final class RangeServer {
   private final Map<Link, Client> bulkClients = new LinkedHashMap<>();
   private final Map<Link, Client> liveClients = new LinkedHashMap<>();
   private final Alarm alarm;
-  private boolean isMetered;
 
   /** One lane of one link. */
   private static final class Client {
@@ -69,7 +68,7 @@ public final class RangeServer {
   }
 
   public void setMetered(boolean isMetered) {
-    this.isMetered = isMetered;
+    context.setMetered(isMetered);
   }
 
   public void onRequest(Channel channel, ChannelPeer peer, RequestFrame request) {
@@ -87,7 +86,7 @@ public final class RangeServer {
 
   private void addJob(ReadJob job, boolean isLastResort) {
     Link link = job.peer.getLink();
-    if (isMetered && job.isBulk && !isLastResort && !link.getNeighbor().isOnLan()) {
+    if (context.isMetered() && job.isBulk && !isLastResort && !link.getNeighbor().isOnLan()) {
       link.sendFrame(
           ResponseFrame.createRefusal(
               job.channel.getId(), job.requestId, ResponseFrame.Status.METERED, RETRY_MILLIS));

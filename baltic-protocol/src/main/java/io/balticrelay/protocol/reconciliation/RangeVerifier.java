@@ -24,6 +24,9 @@ final class RangeVerifier {
   /** A sync for each range costs more CPU time than its verification (journal/node-cpu.md). */
   private static final int BULK_SYNC_INTERVAL_MILLIS = 100;
 
+  /** Each sync rewrites a page of every changed log. Acknowledgements do not wait for this. */
+  private static final int METERED_SYNC_INTERVAL_MILLIS = 1_000;
+
   /** The last messages of a backlog are synced without a delay. */
   private static final int MAX_TAIL_COUNT = 256;
 
@@ -34,6 +37,7 @@ final class RangeVerifier {
   private final Consumer<IncomingRange> onDetached;
   private final Map<MemberId, Credential> pendingCredentials = new HashMap<>();
   private int verifyingPushBytes;
+  private boolean isClosed;
 
   /**
    * Creates the verifier of {@code channel}.
@@ -51,6 +55,11 @@ final class RangeVerifier {
     this.missingFeeds = missingFeeds;
     this.onAppended = onAppended;
     this.onDetached = onDetached;
+  }
+
+  /** Drops the ranges that are still in verification, since the log may be closed. */
+  void close() {
+    isClosed = true;
   }
 
   boolean isVerifyingPushes() {
@@ -115,6 +124,9 @@ final class RangeVerifier {
             range,
             credential,
             verified -> {
+              if (isClosed) {
+                return;
+              }
               if (isPending) {
                 pendingCredentials.remove(range.author());
               }
@@ -170,6 +182,8 @@ final class RangeVerifier {
       if (incoming.origin() == IncomingRange.Origin.CATCH_UP
           && missingFeeds.getDueCount() > MAX_TAIL_COUNT) {
         context.requestThrottledSync(BULK_SYNC_INTERVAL_MILLIS);
+      } else if (incoming.isLive() && context.isMetered()) {
+        context.requestThrottledSync(METERED_SYNC_INTERVAL_MILLIS);
       } else {
         context.requestSync();
       }
