@@ -1,6 +1,7 @@
 package io.balticrelay.cli.testbed;
 
 import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.testbed.simulator.faults.FaultSet;
 import io.balticrelay.testbed.simulator.faults.RandomFaultRun;
 import io.balticrelay.testbed.workload.Event;
 import java.io.PrintWriter;
@@ -37,6 +38,11 @@ final class RandomFaultsCommand implements Callable<Integer> {
   private int seedCount = 100;
 
   @Option(
+      names = "--extended",
+      description = "Add suspensions, partial partitions and a faulty member.")
+  private boolean isExtended;
+
+  @Option(
       names = "--trace",
       paramLabel = "DEVICE",
       split = ",",
@@ -60,7 +66,7 @@ final class RandomFaultsCommand implements Callable<Integer> {
 
   private boolean isFailing(long seed) {
     PrintWriter output = spec.commandLine().getOut();
-    RandomFaultRun run = new RandomFaultRun(seed);
+    RandomFaultRun run = new RandomFaultRun(seed, isExtended ? FaultSet.EXTENDED : FaultSet.BASIC);
     List<String> problems;
     if (tracedIds == null) {
       problems = run.findProblems();

@@ -2,6 +2,7 @@ package io.balticrelay.cli.testbed;
 
 import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.PayloadKind;
 import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.WorkloadReader;
 import io.balticrelay.testbed.workload.WorkloadWriter;
@@ -50,7 +51,7 @@ public final class WorkloadCommand {
 
     @Parameters(
         paramLabel = "NAME",
-        description = "steady, churn30, overnight, hubs, faults or phases.")
+        description = "steady, churn30, overnight, hubs, faults, phases or field.")
     String name;
 
     @Option(names = "--devices", required = true, paramLabel = "N", description = "At least 20.")
@@ -77,6 +78,9 @@ public final class WorkloadCommand {
         description = "The share of devices behind a symmetric NAT.")
     double symmetricPercent = GeneratorOptions.DEFAULT_SYMMETRIC_PERCENT;
 
+    @Option(names = "--text", description = "Post JSON text instead of incompressible bytes.")
+    boolean hasTextPayloads;
+
     @Option(
         names = {"-o", "--output"},
         required = true,
@@ -92,7 +96,8 @@ public final class WorkloadCommand {
           WorkloadGenerator.generateWorkload(
               name,
               new GeneratorOptions(deviceCount, seed, duration, publicPercent, symmetricPercent));
-      WorkloadWriter.writeWorkload(workload, outputFile);
+      WorkloadWriter.writeWorkload(
+          hasTextPayloads ? workload.withPayloadKind(PayloadKind.TEXT) : workload, outputFile);
       return printDescription(spec, workload);
     }
   }

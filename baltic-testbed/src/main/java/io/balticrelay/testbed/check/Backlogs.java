@@ -3,6 +3,7 @@ package io.balticrelay.testbed.check;
 import io.balticrelay.testbed.check.DeviceRecord.Missing;
 import io.balticrelay.testbed.check.DeviceRecord.Session;
 import io.balticrelay.testbed.workload.ChannelMessages;
+import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -85,6 +86,52 @@ final class Backlogs {
         .filter(delivery -> isRequired(session, delivery))
         .mapToLong(DeviceRecord.Delivery::timeMicros)
         .reduce(session.earlierBacklogMicros(), Math::max);
+  }
+
+  /**
+   * Returns required messages that were missing 30 s into a session, each with the end of that
+   * time.
+   */
+  List<DeviceRecord.Delivery> findLateMessages(Session session) {
+    List<DeviceRecord.Delivery> lateMessages = new ArrayList<>(session.overdueDeliveries());
+    lateMessages.removeIf(delivery -> !isRequired(session, delivery));
+    Interval interval = session.interval();
+    selectCandidates(session.channel(), session.missingAtEnd(), interval.startMicros())
+        .forEach(index -> lateMessages.add(new DeviceRecord.Delivery(index, interval.endMicros())));
+    return lateMessages;
+  }
+
+  /**
+   * Returns the times in which a session lacked its backlog or a message that was not merely in
+   * flight.
+   */
+  List<Interval> findIncompleteIntervals(Session session) {
+    Interval interval = session.interval();
+    List<Interval> intervals = new ArrayList<>(session.lags());
+    intervals.add(new Interval(interval.startMicros(), findCompletionTime(session)));
+    streamSavedPosts(session.channel(), session.missingAtEnd(), interval.endMicros())
+        .mapToLong(index -> run.getSavedMicros(session.channel(), index))
+        .min()
+        .ifPresent(savedMicros -> intervals.add(new Interval(savedMicros, interval.endMicros())));
+    return intervals;
+  }
+
+  /** Returns when the app could read the 50 newest messages saved before the session, or NEVER. */
+  long findRecentReadyTime(Session session) {
+    long startMicros = session.interval().startMicros();
+    int oldestIndex =
+        IntStream.iterate(
+                run.workload.getMessages(session.channel()).countBefore(startMicros) - 1,
+                index -> index >= 0,
+                index -> index - 1)
+            .filter(index -> run.getSavedMicros(session.channel(), index) <= startMicros)
+            .limit(Limits.RECENT_MESSAGE_COUNT)
+            .min()
+            .orElse(0);
+    return session.recentMessages().stream()
+        .filter(message -> message.index() >= oldestIndex && isRequired(session, message))
+        .mapToLong(DeviceRecord.Delivery::timeMicros)
+        .reduce(startMicros, Math::max);
   }
 
   /** Returns a device's sessions, in all channels, that start at {@code startMicros}. */

@@ -42,7 +42,12 @@ final class CapacityModel {
         LongStream.of(times)
             .mapToDouble(time -> getLink(device, time).getDownBytesPerSecond())
             .sum();
-    if (deviceBytes > Limits.USABLE_CAPACITY * downlinkBytes) {
+    double liveBytes = LongStream.of(times).mapToDouble(time -> countLiveBytes(device, time)).sum();
+    if (liveBytes > Limits.USABLE_CAPACITY * downlinkBytes) {
+      return Optional.of(Finding.SATURATED_FOLLOWER);
+    }
+    if (deviceBytes
+        > Limits.USABLE_CAPACITY * (downlinkBytes - Limits.LIVE_TRAFFIC_FACTOR * liveBytes)) {
       return Optional.of(Finding.DOWNLINK_CAPACITY);
     }
     Interval competition = new Interval(start - COMPETITION_MICROS, start + COMPETITION_MICROS);
@@ -117,7 +122,13 @@ final class CapacityModel {
   private double computeFollowerLoad(
       int device, int channel, long timeMicros, Interval competition, double seconds) {
     IntToDoubleFunction getDemand =
-        member -> computeBacklogDemand(member, competition, each -> each == channel, seconds);
+        member -> {
+          double demand =
+              computeBacklogDemand(member, competition, each -> each == channel, seconds);
+          return demand == 0
+              ? 0
+              : demand + Limits.LIVE_TRAFFIC_FACTOR * getChannelBytesPerSecond(channel);
+        };
     SharedUplinks uplinks = new SharedUplinks(getDemand.applyAsDouble(device));
     for (int other : run.getFollowers(channel)) {
       if (availability.canReach(device, other, timeMicros)) {
@@ -144,6 +155,25 @@ final class CapacityModel {
             .mapToLong(backlogs::countMissingBytes)
             .sum();
     return backlogBytes / seconds / Limits.USABLE_CAPACITY;
+  }
+
+  /**
+   * Returns the payload bytes that others post to a device's channels in the second from {@code
+   * timeMicros}.
+   */
+  private long countLiveBytes(int device, long timeMicros) {
+    long byteCount = 0;
+    for (int channel : run.getTimeline(device).getState(timeMicros).channels()) {
+      ChannelMessages messages = run.workload.getMessages(channel);
+      byteCount +=
+          IntStream.range(
+                  messages.countBefore(timeMicros),
+                  messages.countBefore(timeMicros + Micros.SECOND))
+              .filter(index -> messages.getAuthor(index) != device)
+              .mapToLong(messages::getSize)
+              .sum();
+    }
+    return byteCount;
   }
 
   private double getLiveBytesPerSecond(DeviceState state) {

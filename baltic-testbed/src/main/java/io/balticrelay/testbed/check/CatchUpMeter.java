@@ -5,16 +5,16 @@ import io.balticrelay.testbed.check.RunResult.CatchUp;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.DeviceTimeline;
+import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /** Measures each return, from the {@code online} event to its last required delivery. */
 final class CatchUpMeter {
-  /** The time that a delivery may take from the store to the app after {@code caughtUp}. */
-  private static final long CLAIM_TOLERANCE_MICROS = Micros.SECOND;
 
   private final MergedRecord run;
   private final Backlogs backlogs;
@@ -41,10 +41,6 @@ final class CatchUpMeter {
         }
         lastOnlineMicros = onlineIntervals.get(index).endMicros();
       }
-      run.getDevices()
-          .get(device.index())
-          .sessions()
-          .forEach(session -> checkClaim(device.index(), session));
     }
     return catchUps;
   }
@@ -72,17 +68,21 @@ final class CatchUpMeter {
                   + " s");
     }
     boolean hasLostDisk = state.diskGeneration() != timeline.getState(start - 1).diskGeneration();
+    long processStartMicros =
+        findFirstDelay(device.processStartTimes().stream().mapToLong(Long::longValue), online);
     return new CatchUp(
         device.device(),
         start,
         hasLostDisk || lastOnlineMicros == Device.EMPTY_STORE
             ? Micros.NEVER
             : start - lastOnlineMicros,
+        online.getLengthMicros(),
         missingBytes,
         Micros.fromSeconds(missingBytes / state.link().getDownBytesPerSecond()),
-        findFirstDelay(device.processStartTimes().stream().mapToLong(Long::longValue), online),
+        processStartMicros,
         findFirstDelay(device.links().stream().mapToLong(DeviceRecord.Link::upMicros), online),
         findFirstDelay(sessions.stream().mapToLong(Session::firstMessageMicros), online),
+        findRecentReadyDelay(device.device(), start, sessions, processStartMicros),
         end == Micros.NEVER ? end : end - start);
   }
 
@@ -94,16 +94,27 @@ final class CatchUpMeter {
         .orElse(Micros.NEVER);
   }
 
-  private void checkClaim(int device, Session session) {
-    long end = Math.min(session.interval().endMicros(), backlogs.findCompletionTime(session));
-    if (session.claimMicros() < end - CLAIM_TOLERANCE_MICROS) {
-      run.getFindings()
-          .add(
-              Finding.PREMATURE_CAUGHT_UP,
-              session.claimMicros(),
-              device,
-              session.channel(),
-              "saved messages were missing until " + Micros.toSeconds(end) + " s");
-    }
+  /**
+   * Returns the time until the app could read the newest messages of its priority channel, or
+   * NEVER.
+   */
+  private long findRecentReadyDelay(
+      int device, long startMicros, List<Session> sessions, long processStartMicros) {
+    Optional<Integer> channel =
+        run.workload.getEvents(device).stream()
+            .filter(event -> event.timeMicros() == startMicros && event instanceof Event.Online)
+            .findFirst()
+            .flatMap(event -> run.workload.findPriorityChannel((Event.Online) event));
+    return sessions.stream()
+        .filter(session -> channel.equals(Optional.of(session.channel())))
+        .mapToLong(backlogs::findRecentReadyTime)
+        .filter(time -> time != Micros.NEVER)
+        .map(
+            time ->
+                Math.max(
+                    time - startMicros,
+                    processStartMicros == Micros.NEVER ? 0 : processStartMicros))
+        .findFirst()
+        .orElse(Micros.NEVER);
   }
 }

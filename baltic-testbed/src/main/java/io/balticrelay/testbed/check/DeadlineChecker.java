@@ -56,7 +56,10 @@ final class DeadlineChecker {
       finding =
           capacity
               .findExemption(device, session, witness)
-              .filter(exemption -> session.claimMicros() >= timeMicros)
+              .filter(
+                  exemption ->
+                      session.claimMicros() >= timeMicros
+                          && run.reportsBehind(device, session.channel(), timeMicros))
               .orElse(Finding.INCOMPLETE_AFTER_60_S);
     } else {
       finding =
@@ -76,12 +79,7 @@ final class DeadlineChecker {
   /** Returns the most reachable message that missed a postponed deadline, up to that deadline. */
   private Optional<Reachability> findMissedLaterDeadline(int device, Session session) {
     Interval interval = session.interval();
-    // Each entry is a message and the time until which it was missing.
-    List<Delivery> lateMessages = new ArrayList<>(session.overdueDeliveries());
-    lateMessages.removeIf(delivery -> !backlogs.isRequired(session, delivery));
-    backlogs
-        .selectCandidates(session.channel(), session.missingAtEnd(), interval.startMicros())
-        .forEach(index -> lateMessages.add(new Delivery(index, interval.endMicros())));
+    List<Delivery> lateMessages = backlogs.findLateMessages(session);
     long endMicros =
         lateMessages.stream().mapToLong(Delivery::timeMicros).max().orElse(interval.startMicros());
     HolderAvailability.Window window =

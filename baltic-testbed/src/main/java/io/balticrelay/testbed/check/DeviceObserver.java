@@ -37,6 +37,14 @@ public interface DeviceObserver {
 
   void onCaughtUpChanged(long nowMicros, int channel, boolean isCaughtUp);
 
+  /**
+   * Reports the first status that the app reads after a start, a {@code resume} or a suspension.
+   */
+  void onFirstStatus(long nowMicros, int channel, boolean isCaughtUp);
+
+  /** The app has read a message in a page of the channel's history, perhaps as a preview. */
+  void onPreviewed(long nowMicros, int channel, long postId);
+
   /** A link has entered the active view, or its shared channels have changed. */
   void onLinkUp(long nowMicros, int peer, int[] channels);
 

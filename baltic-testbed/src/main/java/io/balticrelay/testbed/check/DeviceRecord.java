@@ -15,6 +15,9 @@ import java.util.Map;
  *     stored
  * @param refetches the posts from just before a kill that the store lacked after it, with the time
  *     of the restart, which is right only if the device had not acknowledged them
+ * @param inversions the messages that arrived after a post from a later disk of their author
+ * @param recoveries the deliveries of own messages from an earlier disk
+ * @param claims in order of their start within each channel
  * @param links in order of their start
  */
 record DeviceRecord(
@@ -24,6 +27,9 @@ record DeviceRecord(
     List<Session> sessions,
     List<MessageEvent> skips,
     List<MessageEvent> refetches,
+    List<Inversion> inversions,
+    List<MessageEvent> recoveries,
+    List<Claim> claims,
     List<Link> links,
     Traffic traffic,
     Map<String, Long> counters) {
@@ -35,6 +41,15 @@ record DeviceRecord(
   record Delivery(int index, long timeMicros) {}
 
   record MessageEvent(int channel, int index, long timeMicros) {}
+
+  /**
+   * A message that arrived after {@code laterIndex}, which is right only if the author had not
+   * recovered it by then.
+   */
+  record Inversion(MessageEvent delivery, int laterIndex) {}
+
+  /** A time in which the node reported {@code caughtUp}. */
+  record Claim(int channel, Interval interval) {}
 
   /** A link as one end reported it, with unchanged channels in ascending order. */
   record Link(int peer, long upMicros, long downMicros, List<Integer> channels) {}
@@ -65,8 +80,11 @@ record DeviceRecord(
    *     time
    * @param earlierBacklogMicros the time of the last backlog delivery before those
    * @param overdue the messages from before the session that were undelivered 60 s into it
-   * @param overdueDeliveries the oldest of those that arrived in each later second
+   * @param overdueDeliveries the oldest backlog message that arrived in each second, from 30 s on
    * @param latePosts the posts of the session that were delivered more than 10 s late
+   * @param lags the times in which a message was over 10 s on its way, merged and in order
+   * @param recentMessages the newest backlog messages that were missing at the start, and when the
+   *     app could read each
    */
   record Session(
       int channel,
@@ -79,5 +97,7 @@ record DeviceRecord(
       Missing overdue,
       List<Delivery> overdueDeliveries,
       BitSet latePosts,
+      List<Interval> lags,
+      List<Delivery> recentMessages,
       Missing missingAtEnd) {}
 }

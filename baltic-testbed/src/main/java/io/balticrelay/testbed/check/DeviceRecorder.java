@@ -112,8 +112,24 @@ final class DeviceRecorder implements DeviceObserver {
   @Override
   public void onCaughtUpChanged(long nowMicros, int channel, boolean isCaughtUp) {
     StreamRecorder stream = findStream(nowMicros, channel);
-    if (stream != null && isCaughtUp) {
-      stream.recordClaim(nowMicros);
+    if (stream != null) {
+      stream.recordClaim(nowMicros, isCaughtUp);
+    }
+  }
+
+  @Override
+  public void onFirstStatus(long nowMicros, int channel, boolean isCaughtUp) {
+    StreamRecorder stream = findStream(nowMicros, channel);
+    if (stream != null) {
+      stream.claims.checkFirstStatus(nowMicros, isCaughtUp);
+    }
+  }
+
+  @Override
+  public void onPreviewed(long nowMicros, int channel, long postId) {
+    StreamRecorder stream = findStream(nowMicros, channel);
+    if (stream != null) {
+      stream.recordPreview(nowMicros, postId);
     }
   }
 
@@ -189,6 +205,9 @@ final class DeviceRecorder implements DeviceObserver {
         sessions,
         skips,
         Stream.of(streams).flatMap(stream -> stream.getRefetches().stream()).toList(),
+        Stream.of(streams).flatMap(stream -> stream.forks.inversions.stream()).toList(),
+        Stream.of(streams).flatMap(stream -> stream.forks.recoveries.stream()).toList(),
+        Stream.of(streams).flatMap(stream -> stream.claims.finishClaims().stream()).toList(),
         links,
         context.traffic(),
         counters);
@@ -214,7 +233,7 @@ final class DeviceRecorder implements DeviceObserver {
 
   private void checkPendingHandshakes(long nowMicros, int pendingCount) {
     if (pendingCount == 0
-        || context.timeline().findTime(lastSampleMicros, DeviceState::isPaused) <= nowMicros) {
+        || context.timeline().findTime(lastSampleMicros, DeviceState::isFrozen) <= nowMicros) {
       pendingSinceMicros = Micros.NEVER;
     } else if (pendingSinceMicros == Micros.NEVER) {
       pendingSinceMicros = nowMicros;

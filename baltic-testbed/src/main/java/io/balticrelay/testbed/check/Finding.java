@@ -14,6 +14,21 @@ public enum Finding {
   HALF_DONE(Category.VIOLATION),
   UNTICKETED_LINK(Category.VIOLATION),
 
+  /**
+   * {@code caughtUp} was true without a reachable saved message, without a peer, or after a
+   * wake-up.
+   */
+  FALSE_CAUGHT_UP(Category.VIOLATION),
+
+  /** A member was complete and connected for 30 s, and did not report {@code caughtUp}. */
+  CAUGHT_UP_OVERDUE(Category.VIOLATION),
+
+  /**
+   * An author was complete and connected to three others for 60 s, and saved none of its stored
+   * posts.
+   */
+  SAVING_STALLED(Category.VIOLATION),
+
   /** No member with a missing message was online and reachable. */
   NO_REACHABLE_HOLDER(Category.EXEMPTION),
   /**
@@ -25,31 +40,34 @@ public enum Finding {
   DOWNLINK_CAPACITY(Category.EXEMPTION),
   /** The missing bytes exceed 80% of the member's share of the holders' uplinks. */
   UPLINK_CAPACITY(Category.EXEMPTION),
+  /** Live traffic alone exceeds 80% of the capacity, and the member reports that it is behind. */
+  SATURATED_FOLLOWER(Category.EXEMPTION),
+
   /** No chain of brokers and no contact joined a member to the largest part of the fleet. */
   NO_ROUTE(Category.EXEMPTION),
   /** A member was paused. */
   PAUSED_MEMBER(Category.EXEMPTION),
 
   /** A return ended, or reached the end of the run, before it had caught up. */
-  CATCH_UP_UNFINISHED(Category.WARNING),
-  /** A node reported {@code caughtUp} over a second before it was. */
-  PREMATURE_CAUGHT_UP(Category.WARNING),
-  /** A post was never saved, although its author stayed online for 10 s. */
-  UNSAVED_POST(Category.WARNING),
-  /** A post was saved in a later session or never, because its author left within 10 s. */
-  INTERRUPTED_SAVE(Category.WARNING),
-  /** A follower left without a message that was posted in its session and saved 5 s earlier. */
-  UNDELIVERED_LIVE_MESSAGE(Category.WARNING),
-  /**
-   * A follower fell behind because traffic exceeds 80% of its downlink or of the public uplinks.
-   */
-  SATURATED_FOLLOWER(Category.WARNING);
+  CATCH_UP_UNFINISHED(Category.CENSORED_SAMPLE),
 
-  /** Whether a finding breaks a promise, is excluded by one, or is outside their scope. */
+  /** A post was never saved, although its author stayed online for 10 s. */
+  UNSAVED_POST(Category.CENSORED_SAMPLE),
+  /** A post was saved in a later session or never, because its author left within 10 s. */
+  INTERRUPTED_SAVE(Category.CENSORED_SAMPLE),
+  /** A follower left without a message that was posted in its session and saved 5 s earlier. */
+  UNDELIVERED_LIVE_MESSAGE(Category.CENSORED_SAMPLE);
+
+  /** How a finding relates to the promises. */
   public enum Category {
     VIOLATION,
+    /** A missed deadline that a promise excuses. */
     EXEMPTION,
-    WARNING
+    /**
+     * A sample that a latency distribution lacks. It excuses nothing: each deadline is checked
+     * separately.
+     */
+    CENSORED_SAMPLE
   }
 
   private final Category category;

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** The count and the earliest examples of each finding. Merging is commutative. */
@@ -23,6 +24,8 @@ public final class Findings {
   private final Map<Finding, Long> counts = new EnumMap<>(Finding.class);
   private final Map<Finding, TreeSet<Example>> examples = new EnumMap<>(Finding.class);
 
+  private Set<Integer> ignoredDevices = Set.of();
+
   public long getCount(Finding finding) {
     return counts.getOrDefault(finding, 0L);
   }
@@ -31,8 +34,15 @@ public final class Findings {
     return List.copyOf(examples.getOrDefault(finding, new TreeSet<>(EARLIEST_FIRST)));
   }
 
+  /** Drops the later findings about {@code devices}. */
+  void ignoreDevices(Set<Integer> devices) {
+    ignoredDevices = devices;
+  }
+
   void add(Finding finding, long timeMicros, int device, int channel, String detail) {
-    addAll(finding, 1, List.of(new Example(timeMicros, device, channel, detail)));
+    if (!ignoredDevices.contains(device)) {
+      addAll(finding, 1, List.of(new Example(timeMicros, device, channel, detail)));
+    }
   }
 
   void addAll(Finding finding, long count, List<Example> newExamples) {

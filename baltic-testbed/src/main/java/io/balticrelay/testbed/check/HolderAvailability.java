@@ -32,7 +32,8 @@ final class HolderAvailability {
   boolean canReach(int first, int second, long timeMicros) {
     return run.getTimeline(second).getState(timeMicros).isActive()
         && run.getTimeline(first).getState(timeMicros).isActive()
-        && !run.workload.getPartitions().areSeparated(first, second, timeMicros, timeMicros)
+        && (run.workload.getPartitions().isPartial(timeMicros)
+            || !run.workload.getPartitions().areSeparated(first, second, timeMicros, timeMicros))
         && isolation.hasRoute(first, timeMicros)
         && isolation.hasRoute(second, timeMicros);
   }
@@ -177,7 +178,7 @@ final class HolderAvailability {
     /** Nobody can broker to a holder that has returned until it has its first link. */
     private BitSet findOnlineSeconds(int holder) {
       BitSet seconds = new BitSet();
-      if (holder == follower) {
+      if (holder == follower || run.faultyDevices.contains(holder)) {
         return seconds;
       }
       for (Interval active :

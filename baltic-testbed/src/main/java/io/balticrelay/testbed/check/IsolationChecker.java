@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,12 @@ final class IsolationChecker {
   private final @Nullable OpenPeriod[] isolations;
   private final @Nullable OpenPeriod[] exemptions;
   private final Map<Integer, BitSet> unroutedTicksByDevice = new HashMap<>();
+  private final Map<Integer, List<Interval>> disconnectionsByDevice = new HashMap<>();
+
+  /** The member count of the largest region, at each tick. */
+  private final Map<Long, Integer> largestRegionSizes = new TreeMap<>();
+
+  private final Map<Integer, List<Interval>> intervalsByMemberLimit = new HashMap<>();
 
   IsolationChecker(MergedRecord run) {
     this.run = run;
@@ -86,6 +93,24 @@ final class IsolationChecker {
     return ticks == null || !ticks.get((int) ((timeMicros + TICK_MICROS - 1) / TICK_MICROS));
   }
 
+  /** Returns the periods in which a member was isolated or outside the largest region. */
+  List<Interval> getDisconnectedIntervals(int device) {
+    return disconnectionsByDevice.getOrDefault(device, List.of());
+  }
+
+  /** Returns the ticks in which the largest region had fewer than {@code memberCount} members. */
+  List<Interval> findIntervalsWithFewerMembers(int memberCount) {
+    return intervalsByMemberLimit.computeIfAbsent(
+        memberCount,
+        unused ->
+            largestRegionSizes.entrySet().stream()
+                .filter(entry -> entry.getValue() < memberCount)
+                .map(
+                    entry ->
+                        new Interval(entry.getKey() - TICK_MICROS, entry.getKey() + TICK_MICROS))
+                .toList());
+  }
+
   private void checkTick(long time, boolean isSampled) {
     Arrays.setAll(states, device -> run.getTimeline(device).getState(time));
     Arrays.setAll(groups, device -> run.workload.getPartitions().getGroup(device, time));
@@ -93,6 +118,7 @@ final class IsolationChecker {
         IntStream.range(0, states.length).filter(device -> states[device].isActive()).toArray();
     components.updateComponents(time);
     routes.updateRegions(time, activeDevices, states, groups);
+    largestRegionSizes.put(time, routes.getLargestRegionSize());
     findMainComponents(activeDevices);
     for (int device = 0; device < states.length; device++) {
       updatePeriods(device, time);
@@ -180,9 +206,13 @@ final class IsolationChecker {
   }
 
   private Interval endPeriod(int device, OpenPeriod period, long time) {
-    return new Interval(
-        period.startMicros(),
-        Math.min(time, run.getTimeline(device).findInactiveTime(Math.max(0, time - TICK_MICROS))));
+    Interval interval =
+        new Interval(
+            period.startMicros(),
+            Math.min(
+                time, run.getTimeline(device).findInactiveTime(Math.max(0, time - TICK_MICROS))));
+    disconnectionsByDevice.computeIfAbsent(device, unused -> new ArrayList<>()).add(interval);
+    return interval;
   }
 
   private void endIsolation(int device, long time) {

@@ -10,6 +10,21 @@ final class Limits {
   /** Promise 2: the share of a link's capacity that catch-up is expected to use. */
   static final double USABLE_CAPACITY = 0.8;
 
+  /** Promise 2: live traffic takes this multiple of its payload bytes from the capacity. */
+  static final double LIVE_TRAFFIC_FACTOR = 1.5;
+
+  /** Promise 2: the time to notice a reachable message, and to report {@code caughtUp}. */
+  static final long CLAIM_MICROS = 30 * Micros.SECOND;
+
+  /**
+   * The end of a longer freeze is a wake-up. A shorter one is within a link's lease, like a
+   * scheduling delay.
+   */
+  static final long WAKE_UP_MICROS = 5 * Micros.SECOND;
+
+  /** The messages that {@code recent_ready_s} waits for. */
+  static final int RECENT_MESSAGE_COUNT = 50;
+
   /** Promise 4. It also bounds a one-sided link. */
   static final long ISOLATION_MICROS = 30 * Micros.SECOND;
 

@@ -92,7 +92,7 @@ final class LinkGraph {
               Math.min(firstTimeline.findNextChange(time), secondTimeline.findNextChange(time)));
       if (firstTimeline.getState(time).isActive()
           && secondTimeline.getState(time).isActive()
-          && !partitions.areSeparated(first, second, time, time)) {
+          && (!partitions.areSeparated(first, second, time, time) || isRelayed(reported, time))) {
         intervals.add(new Interval(time, next));
       }
       time = next;
@@ -100,13 +100,24 @@ final class LinkGraph {
     return intervals;
   }
 
-  /** A paused process cannot drop a link, so its time starts again when it resumes. */
+  /**
+   * A link across a partial partition is relayed if it began in it or outlasts the longest lease.
+   */
+  private boolean isRelayed(Interval reported, long timeMicros) {
+    PartitionTimeline partitions = run.workload.getPartitions();
+    long startMicros = partitions.findLastChange(timeMicros);
+    return partitions.isPartial(timeMicros)
+        && (reported.startMicros() > startMicros
+            || reported.endMicros() > startMicros + REBIND_MICROS);
+  }
+
+  /** A frozen process cannot drop a link, so its time starts again when it resumes. */
   private void checkOneSided(int device, Link link, long fromMicros, long toMicros) {
     if (toMicros - fromMicros <= Limits.ISOLATION_MICROS) {
       return;
     }
     for (Interval unpaused :
-        run.getTimeline(device).findIntervals(toMicros, state -> !state.isPaused())) {
+        run.getTimeline(device).findIntervals(toMicros, state -> !state.isFrozen())) {
       long start = Math.max(fromMicros, unpaused.startMicros());
       if (unpaused.endMicros() - start > Limits.ISOLATION_MICROS) {
         run.getFindings()

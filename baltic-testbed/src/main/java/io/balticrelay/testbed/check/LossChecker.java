@@ -42,6 +42,8 @@ final class LossChecker {
     Finding finding;
     if (witness.getTotalMicros() < Limits.CATCH_UP_MICROS) {
       finding = Finding.NO_REACHABLE_HOLDER;
+    } else if (!run.reportsBehind(device, session.channel(), endMicros)) {
+      finding = Finding.LOST;
     } else if (capacity.isSaturated(device, session)) {
       finding = Finding.SATURATED_FOLLOWER;
     } else {
@@ -56,7 +58,7 @@ final class LossChecker {
             backlogs.describeMissing(session, session.missingAtEnd(), savedByMicros, witness));
   }
 
-  /** Warns of the posts of a session that were saved in time and that it did not deliver. */
+  /** Counts the posts of a session that were saved in time and that it did not deliver. */
   void countUndelivered(int device, Session session) {
     Interval interval = session.interval();
     ChannelMessages messages = run.workload.getMessages(session.channel());

@@ -4,11 +4,13 @@ import io.balticrelay.testbed.check.DeviceRecord.OwnPost;
 import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceTimeline;
+import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class MergedRecord {
   final Workload workload;
   final ShardSummary summary;
+  final Set<Integer> faultyDevices;
   final List<Outage> outages = new ArrayList<>();
 
   private final DeviceTimeline[] timelines;
   private final List<@Nullable OwnPost[]> postsByChannel = new ArrayList<>();
   private final List<List<Integer>> followersByChannel = new ArrayList<>();
 
-  MergedRecord(Workload workload, List<ShardSummary> shards) {
+  MergedRecord(Workload workload, List<ShardSummary> shards, Set<Integer> faultyDevices) {
+    this.faultyDevices = faultyDevices;
     this.workload = workload;
     summary = ShardSummary.createEmpty(workload, List.of());
     timelines = new DeviceTimeline[workload.getDevices().size()];
@@ -32,6 +36,7 @@ final class MergedRecord {
       followersByChannel.add(new ArrayList<>());
     }
     shards.forEach(this::addShard);
+    summary.findings.ignoreDevices(faultyDevices);
     List<String> missingIds =
         workload.getDevices().stream()
             .filter(device -> timelines[device.index()] == null)
@@ -116,6 +121,20 @@ final class MergedRecord {
     return getPostIndex(channel, index) < 0
         ? workload.getMessages(channel).getTimeMicros(index)
         : Micros.NEVER;
+  }
+
+  /** Returns the times in which a device reported {@code caughtUp} for a channel. */
+  List<Interval> findClaims(int device, int channel) {
+    return getDevices().get(device).claims().stream()
+        .filter(claim -> claim.channel() == channel)
+        .map(DeviceRecord.Claim::interval)
+        .toList();
+  }
+
+  /** Returns whether {@code caughtUp} was false throughout the 30 s before {@code timeMicros}. */
+  boolean reportsBehind(int device, int channel, long timeMicros) {
+    return findClaims(device, channel).stream()
+        .noneMatch(new Interval(timeMicros - Limits.CLAIM_MICROS, timeMicros)::overlaps);
   }
 
   private int getPostIndex(int channel, int index) {

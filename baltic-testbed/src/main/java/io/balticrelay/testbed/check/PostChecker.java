@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.check;
 
+import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.DeviceTimeline;
 import io.balticrelay.testbed.workload.Event;
@@ -22,6 +23,7 @@ final class PostChecker {
     for (DeviceRecord device : run.getDevices()) {
       device.skips().forEach(skip -> checkSkip(run, device.device(), skip));
       device.refetches().forEach(refetch -> checkRefetch(run, device.device(), refetch));
+      device.inversions().forEach(inversion -> checkInversion(run, device.device(), inversion));
     }
     List<Interval> saves = new ArrayList<>();
     for (Event event : run.workload.getEvents()) {
@@ -79,6 +81,34 @@ final class PostChecker {
               refetch.channel(),
               run.workload.describeMessage(refetch.channel(), refetch.index())
                   + " was not in its holder's store after a kill");
+    }
+  }
+
+  /** What an author posts after it has recovered a message of a lost disk follows that message. */
+  private static void checkInversion(
+      MergedRecord run, int device, DeviceRecord.Inversion inversion) {
+    DeviceRecord.MessageEvent delivery = inversion.delivery();
+    ChannelMessages messages = run.workload.getMessages(delivery.channel());
+    int author = messages.getAuthor(delivery.index());
+    long postMicros = messages.getTimeMicros(inversion.laterIndex());
+    if (run.getDevices().get(author).recoveries().stream()
+        .anyMatch(
+            recovery ->
+                recovery.channel() == delivery.channel()
+                    && recovery.index() == delivery.index()
+                    && recovery.timeMicros() < postMicros
+                    && run.getTimeline(author).findDiskLossTime(recovery.timeMicros())
+                        > postMicros)) {
+      run.getFindings()
+          .add(
+              Finding.ORDER,
+              delivery.timeMicros(),
+              device,
+              delivery.channel(),
+              run.workload.describeMessage(delivery.channel(), delivery.index())
+                  + " arrived after "
+                  + run.workload.describeMessage(delivery.channel(), inversion.laterIndex())
+                  + ", which was posted after its recovery");
     }
   }
 

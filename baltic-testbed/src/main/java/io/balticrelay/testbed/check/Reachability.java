@@ -27,6 +27,15 @@ record Reachability(
     return seconds.stream().mapToLong(second -> startMicros + second * Micros.SECOND);
   }
 
+  /** Returns the time by which the message has been reachable for {@code totalMicros}, or NEVER. */
+  long findTimeOfTotal(long totalMicros) {
+    return streamTimes()
+        .skip(totalMicros / Micros.SECOND - 1)
+        .map(time -> time + Micros.SECOND)
+        .findFirst()
+        .orElse(Micros.NEVER);
+  }
+
   /** Returns the seconds before {@code endMicros}. */
   Reachability truncateAt(long endMicros) {
     int secondCount = (int) ((endMicros - startMicros) / Micros.SECOND);

@@ -3,17 +3,21 @@ package io.balticrelay.testbed.check;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.Interval;
+import io.balticrelay.testbed.workload.PartitionTimeline;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Divides the active members into regions, within which any two have a route. A region is a
- * membership component, or all components of a partition group that can reach a contact in it.
+ * membership component, or all components of a partition group that can reach a contact in it. In a
+ * partial partition, a component that reaches the contacts of several groups joins their regions.
  */
 final class Routes {
   private final MergedRecord run;
@@ -26,6 +30,8 @@ final class Routes {
 
   private final Map<Integer, Integer> largestRegionByGroup = new HashMap<>();
   private int largestRegion;
+  private int largestRegionSize;
+  private boolean isPartial;
 
   Routes(MergedRecord run, Components components) {
     this.run = run;
@@ -48,17 +54,32 @@ final class Routes {
 
   /** Recomputes the regions from the current components. */
   void updateRegions(long timeMicros, int[] activeDevices, DeviceState[] states, int[] groups) {
+    isPartial = run.workload.getPartitions().isPartial(timeMicros);
     movedContacts.updateKnowledge(timeMicros, activeDevices, components);
     assignRegions(timeMicros, activeDevices, states, groups);
     movedContacts.visitInformedMembers(
         (contact, device) -> {
           if (states[contact].isActive()
               && states[device].isActive()
-              && groups[contact] == groups[device]) {
+              && !PartitionTimeline.areGroupsSeparated(
+                  groups[contact], groups[device], isPartial)) {
             mergeRegions(regionByDevice[contact], regionByDevice[device]);
           }
         });
+    mergeSites(activeDevices, states, groups);
     findLargestRegions(activeDevices, groups);
+  }
+
+  /** Members on one LAN can reach one another without a contact. */
+  private void mergeSites(int[] activeDevices, DeviceState[] states, int[] groups) {
+    for (int device : activeDevices) {
+      for (int other : run.workload.getSiteDevices(device)) {
+        if (states[other].isActive()
+            && !PartitionTimeline.areGroupsSeparated(groups[device], groups[other], isPartial)) {
+          mergeRegions(regionByDevice[device], regionByDevice[other]);
+        }
+      }
+    }
   }
 
   private void mergeRegions(int first, int second) {
@@ -75,19 +96,23 @@ final class Routes {
     run.workload.getPublicDevices().stream()
         .filter(contact -> isAtKnownAddress(contact, states))
         .forEach(contact -> groupsWithContact.set(groups[contact.index()]));
-    BitSet componentsWithContact = new BitSet();
     for (int device : activeDevices) {
-      int component = components.findComponent(device, Findings.NO_CHANNEL);
-      if (groupsWithContact.get(groups[device])
-          && !componentsWithContact.get(component)
-          && knowsContact(device, timeMicros, states, groups)) {
-        componentsWithContact.set(component);
-      }
+      regionByDevice[device] = components.findComponent(device, Findings.NO_CHANNEL);
     }
-    for (int device : activeDevices) {
-      int component = components.findComponent(device, Findings.NO_CHANNEL);
-      regionByDevice[device] =
-          componentsWithContact.get(component) ? -1 - groups[device] : component;
+    for (int group : groupsWithContact.stream().toArray()) {
+      Set<Integer> regionsWithContact = new HashSet<>();
+      for (int device : activeDevices) {
+        if (!PartitionTimeline.areGroupsSeparated(groups[device], group, isPartial)
+            && !regionsWithContact.contains(regionByDevice[device])
+            && knowsContact(device, group, timeMicros, states, groups)) {
+          regionsWithContact.add(regionByDevice[device]);
+        }
+      }
+      for (int device : activeDevices) {
+        if (regionsWithContact.contains(regionByDevice[device])) {
+          regionByDevice[device] = -1 - group;
+        }
+      }
     }
   }
 
@@ -100,7 +125,7 @@ final class Routes {
   private void findLargestRegions(int[] activeDevices, int[] groups) {
     Map<Integer, int[]> sizes = new HashMap<>();
     largestRegionByGroup.clear();
-    int largestSize = 0;
+    largestRegionSize = 0;
     for (int device : activeDevices) {
       int region = regionByDevice[device];
       int size = ++sizes.computeIfAbsent(region, unused -> new int[1])[0];
@@ -108,11 +133,15 @@ final class Routes {
       if (leading != region && size > Objects.requireNonNull(sizes.get(leading))[0]) {
         largestRegionByGroup.put(groups[device], region);
       }
-      if (size > largestSize) {
-        largestSize = size;
+      if (size > largestRegionSize) {
+        largestRegionSize = size;
         largestRegion = region;
       }
     }
+  }
+
+  int getLargestRegionSize() {
+    return largestRegionSize;
   }
 
   int getRegion(int device) {
@@ -125,17 +154,18 @@ final class Routes {
 
   boolean isInLargestRegionOfGroup(int device, int group) {
     return isInLargestRegion(device)
-        || Objects.equals(largestRegionByGroup.get(group), regionByDevice[device]);
+        || (!isPartial && Objects.equals(largestRegionByGroup.get(group), regionByDevice[device]));
   }
 
   /** A member that has had a link is expected to know every contact; others know the configured. */
-  private boolean knowsContact(int device, long timeMicros, DeviceState[] states, int[] groups) {
-    return isAtKnownAddress(run.workload.getDevices().get(device), states)
+  private boolean knowsContact(
+      int device, int group, long timeMicros, DeviceState[] states, int[] groups) {
+    return (groups[device] == group
+            && isAtKnownAddress(run.workload.getDevices().get(device), states))
         || informedIntervals.get(device).stream()
             .anyMatch(interval -> interval.contains(timeMicros))
         || run.workload.getContacts(device).stream()
             .anyMatch(
-                contact ->
-                    isAtKnownAddress(contact, states) && groups[contact.index()] == groups[device]);
+                contact -> isAtKnownAddress(contact, states) && groups[contact.index()] == group);
   }
 }

@@ -1,9 +1,12 @@
 package io.balticrelay.testbed.check;
 
 import io.balticrelay.testbed.workload.DeviceState;
+import io.balticrelay.testbed.workload.DeviceTimeline;
 import io.balticrelay.testbed.workload.Interval;
+import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import java.util.List;
+import java.util.Set;
 
 /** Merges the shards' summaries and checks the promises against them. */
 public final class RunChecker {
@@ -15,11 +18,17 @@ public final class RunChecker {
    * @throws IllegalArgumentException unless the summaries have each device of the workload once
    */
   public static RunResult checkRun(Workload workload, List<ShardSummary> summaries) {
-    MergedRecord run = new MergedRecord(workload, summaries);
+    return checkRun(workload, summaries, Set.of());
+  }
+
+  /** Checks a run with {@code faultyDevices}, which are promised nothing and count as no holder. */
+  public static RunResult checkRun(
+      Workload workload, List<ShardSummary> summaries, Set<Integer> faultyDevices) {
+    MergedRecord run = new MergedRecord(workload, summaries, faultyDevices);
     IsolationChecker isolation = new IsolationChecker(run);
     isolation.checkRun();
     Backlogs backlogs = new Backlogs(run);
-    checkSessions(run, backlogs, new HolderAvailability(run, isolation));
+    checkSessions(run, backlogs, isolation);
     return new RunResult(
         workload,
         run.getFindings(),
@@ -35,12 +44,18 @@ public final class RunChecker {
   }
 
   private static void checkSessions(
-      MergedRecord run, Backlogs backlogs, HolderAvailability availability) {
+      MergedRecord run, Backlogs backlogs, IsolationChecker isolation) {
+    HolderAvailability availability = new HolderAvailability(run, isolation);
+    ClaimChecker claimChecker = new ClaimChecker(run, backlogs, availability);
+    ProgressChecker progressChecker = new ProgressChecker(run, backlogs, isolation);
     CapacityModel capacity = new CapacityModel(run, backlogs, availability);
     DeadlineChecker deadlineChecker = new DeadlineChecker(run, backlogs, availability, capacity);
     LossChecker lossChecker = new LossChecker(run, backlogs, availability, capacity);
     for (DeviceRecord device : run.getDevices()) {
+      claimChecker.checkPeers(device);
       for (DeviceRecord.Session session : device.sessions()) {
+        claimChecker.checkSession(device.device(), session);
+        progressChecker.checkSession(device, session);
         lossChecker.countUndelivered(device.device(), session);
         if (session.interval().getLengthMicros() >= Limits.CATCH_UP_MICROS) {
           deadlineChecker.checkSession(device.device(), session);
@@ -60,6 +75,29 @@ public final class RunChecker {
             .sum();
     long linkCount = device.links().stream().filter(link -> link.upMicros() >= 0).count();
     return new RunResult.Load(
-        device.device(), activeMicros, linkCount, device.traffic(), device.counters());
+        device.device(),
+        activeMicros,
+        computeUplinkCapacity(run, device.device()),
+        linkCount,
+        device.traffic(),
+        device.counters());
+  }
+
+  /**
+   * Returns the bytes that a device's share of its uplink could carry while the device was active.
+   */
+  private static double computeUplinkCapacity(MergedRecord run, int device) {
+    DeviceTimeline timeline = run.getTimeline(device);
+    long endMicros = run.workload.getDurationMicros();
+    double byteCount = 0;
+    for (long time = 0; time < endMicros; time = timeline.findNextChange(time)) {
+      DeviceState state = timeline.getState(time);
+      if (state.isActive()) {
+        byteCount +=
+            state.link().getUpBytesPerSecond()
+                * Micros.toSeconds(Math.min(endMicros, timeline.findNextChange(time)) - time);
+      }
+    }
+    return byteCount / run.workload.getSiteDevices(device).size();
   }
 }

@@ -34,20 +34,23 @@ public record RunResult(
   }
 
   /**
-   * One return. The last four times count from its start, and are NEVER if they did not occur.
+   * One return. The last five times count from its start, and are NEVER if they did not occur.
    *
    * @param absenceMicros since the end of the device's last session; NEVER with an empty store
+   * @param onlineMicros until the device left or the run ended
    * @param transferBoundMicros the missing payload bytes divided by the downlink
    */
   public record CatchUp(
       int device,
       long startMicros,
       long absenceMicros,
+      long onlineMicros,
       long missingBytes,
       long transferBoundMicros,
       long processStartMicros,
       long firstLinkMicros,
       long firstMessageMicros,
+      long recentReadyMicros,
       long durationMicros) {
     public boolean isFinished() {
       return durationMicros != Micros.NEVER;
@@ -70,5 +73,10 @@ public record RunResult(
 
   /** One device's work. */
   public record Load(
-      int device, long activeMicros, long linkCount, Traffic traffic, Map<String, Long> counters) {}
+      int device,
+      long activeMicros,
+      double uplinkCapacityBytes,
+      long linkCount,
+      Traffic traffic,
+      Map<String, Long> counters) {}
 }

@@ -11,11 +11,17 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Records one {@link DeviceRecord.Session} and its live latencies. */
 final class SessionRecorder {
   /** If more backlog posts than this were unsaved at the start, catch-up is reported too long. */
   private static final int LAST_POST_COUNT = 32;
+
+  /** More than the report needs, because some may have been unsaved at the start. */
+  private static final int RECENT_CANDIDATE_COUNT = Limits.RECENT_MESSAGE_COUNT + LAST_POST_COUNT;
 
   private final RecorderContext context;
   private final int channel;
@@ -25,6 +31,8 @@ final class SessionRecorder {
   private final Deque<Delivery> lastBacklogPosts = new ArrayDeque<>(0);
   private final Deque<Delivery> overdueDeliveries = new ArrayDeque<>(0);
   private final BitSet latePosts = new BitSet(0);
+  private final Deque<Interval> lags = new ArrayDeque<>(0);
+  private final Map<Integer, Long> readTimesByRecentIndex = new TreeMap<>();
   private long remainingBacklogCount;
   private long fetchedBytes;
   private long firstMessageMicros = Micros.NEVER;
@@ -46,6 +54,11 @@ final class SessionRecorder {
     remainingBacklogCount =
         delivered.streamMissing(messages.countBefore(start)).filter(this::isBacklog).count();
     caughtUpMicros = remainingBacklogCount == 0 ? start : start + Limits.CATCH_UP_MICROS;
+    IntStream.iterate(messages.countBefore(start) - 1, index -> index >= 0, index -> index - 1)
+        .filter(this::isBacklog)
+        .limit(RECENT_CANDIDATE_COUNT)
+        .filter(index -> !delivered.contains(index))
+        .forEach(index -> readTimesByRecentIndex.put(index, Micros.NEVER));
   }
 
   boolean isCaughtUpSince(long timeMicros) {
@@ -55,6 +68,11 @@ final class SessionRecorder {
   void recordClaim(long nowMicros) {
     claimMicros = Math.min(claimMicros, nowMicros);
     caughtUpMicros = Math.min(caughtUpMicros, nowMicros);
+  }
+
+  /** Records that the app can read a message, in the stream or in a page of the history. */
+  void recordRead(long nowMicros, int index) {
+    readTimesByRecentIndex.replace(index, Micros.NEVER, nowMicros);
   }
 
   void recordDeadline() {
@@ -67,7 +85,12 @@ final class SessionRecorder {
       recordBacklog(nowMicros, index, isFetched);
     }
     long postMicros = messages.getTimeMicros(index);
+    if (index >= messages.getHistoryCount()
+        && nowMicros - postMicros > Limits.LATE_DELIVERY_MICROS) {
+      recordLag(nowMicros, index);
+    }
     if (postMicros < interval.startMicros()) {
+      recordRead(nowMicros, index);
       return;
     }
     if (nowMicros - postMicros > Limits.LATE_DELIVERY_MICROS) {
@@ -91,6 +114,10 @@ final class SessionRecorder {
         overdue,
         List.copyOf(overdueDeliveries),
         latePosts,
+        List.copyOf(lags),
+        readTimesByRecentIndex.entrySet().stream()
+            .map(entry -> new Delivery(entry.getKey(), entry.getValue()))
+            .toList(),
         delivered.findMissing(interval.endMicros()));
   }
 
@@ -99,13 +126,26 @@ final class SessionRecorder {
     if (index < messages.getHistoryCount()) {
       return true;
     }
-    long postMicros = messages.getTimeMicros(index);
-    return postMicros < interval.startMicros()
-        && context
-                .workload()
-                .getTimeline(messages.getAuthor(index))
-                .findTime(postMicros, DeviceState::isActive)
-            < interval.startMicros();
+    return messages.getTimeMicros(index) < interval.startMicros()
+        && findSendTime(index) < interval.startMicros();
+  }
+
+  /** Returns the first time at which a post could leave its author. */
+  private long findSendTime(int index) {
+    return context
+        .workload()
+        .getTimeline(messages.getAuthor(index))
+        .findTime(messages.getTimeMicros(index), DeviceState::isActive);
+  }
+
+  private void recordLag(long nowMicros, int index) {
+    long startMicros = findSendTime(index);
+    if (startMicros < nowMicros - Limits.LATE_DELIVERY_MICROS) {
+      while (!lags.isEmpty() && lags.getLast().endMicros() >= startMicros) {
+        startMicros = Math.min(startMicros, lags.removeLast().startMicros());
+      }
+      lags.addLast(new Interval(startMicros, nowMicros));
+    }
   }
 
   private void recordBacklog(long nowMicros, int index, boolean isFetched) {
@@ -122,7 +162,7 @@ final class SessionRecorder {
       }
       lastBacklogPosts.addLast(new Delivery(index, nowMicros));
     }
-    if (nowMicros - interval.startMicros() >= Limits.CATCH_UP_MICROS) {
+    if (nowMicros - interval.startMicros() >= Limits.CLAIM_MICROS) {
       recordOverdue(nowMicros, index);
     }
     if (--remainingBacklogCount == 0) {

@@ -16,6 +16,9 @@ final class StreamRecorder {
    */
   private static final long REFETCH_MICROS = 2 * Micros.SECOND;
 
+  final ClaimRecorder claims;
+  final ForkRecorder forks;
+
   private final RecorderContext context;
   private final int channel;
   private final ChannelMessages messages;
@@ -45,6 +48,8 @@ final class StreamRecorder {
   StreamRecorder(RecorderContext context, int channel) {
     this.context = context;
     this.channel = channel;
+    claims = new ClaimRecorder(context, channel);
+    forks = new ForkRecorder(context, channel);
     messages = context.workload().getMessages(channel);
     pendingIntervals =
         new ArrayDeque<>(
@@ -109,6 +114,7 @@ final class StreamRecorder {
       return;
     }
     delivered.add(nowMicros, index, sequence);
+    forks.recordDelivery(nowMicros, index, diskGeneration);
     boolean isFetched =
         offset > storedCount && (author != context.device() || isFromEarlierDisk(index));
     if (isFetched && nowMicros >= 0) {
@@ -125,10 +131,18 @@ final class StreamRecorder {
     }
   }
 
-  void recordClaim(long nowMicros) {
+  void recordClaim(long nowMicros, boolean isCaughtUp) {
+    advanceTime(nowMicros);
+    claims.recordChange(nowMicros, isCaughtUp);
+    if (session != null && isCaughtUp) {
+      session.recordClaim(nowMicros);
+    }
+  }
+
+  void recordPreview(long nowMicros, long postId) {
     advanceTime(nowMicros);
     if (session != null) {
-      session.recordClaim(nowMicros);
+      session.recordRead(nowMicros, messages.findIndex(postId));
     }
   }
 
@@ -224,6 +238,7 @@ final class StreamRecorder {
       diskGeneration = generation;
       earlierSkips.addAll(delivered.getSkips());
       delivered = new DeliveredSet(context, channel, 0);
+      forks.resetStream();
       lastOffset = 0;
       lastPostId = 0;
       isOpen = false;

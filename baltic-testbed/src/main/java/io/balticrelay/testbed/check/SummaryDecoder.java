@@ -55,6 +55,9 @@ final class SummaryDecoder {
         readList(this::readSession),
         readList(this::readMessageEvent),
         readList(this::readMessageEvent),
+        readList(() -> new DeviceRecord.Inversion(readMessageEvent(), readIndex())),
+        readList(this::readMessageEvent),
+        readList(() -> new DeviceRecord.Claim(readInt(), readInterval())),
         readList(
             () ->
                 new DeviceRecord.Link(readInt(), readTime(), readTime(), readList(this::readInt))),
@@ -84,6 +87,8 @@ final class SummaryDecoder {
         readMissing(),
         readList(this::readDelivery),
         readBits(),
+        readList(this::readInterval),
+        readList(this::readDelivery),
         readMissing());
   }
 
@@ -93,6 +98,10 @@ final class SummaryDecoder {
 
   private DeviceRecord.Missing readMissing() {
     return new DeviceRecord.Missing(readInt(), readInt(), readNumber(), readBits());
+  }
+
+  private Interval readInterval() {
+    return new Interval(readTime(), readTime());
   }
 
   private BitSet readBits() {

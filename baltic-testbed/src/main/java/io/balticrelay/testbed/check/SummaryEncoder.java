@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.check;
 
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Writes a {@link ShardSummary}. Times and indexes are differences, which compress well. */
 final class SummaryEncoder {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final long TIME_UNIT_MICROS = 1_000;
 
   private final WireWriter writer;
@@ -58,6 +59,19 @@ final class SummaryEncoder {
     writeList(device.skips(), this::writeMessageEvent);
     writeList(device.refetches(), this::writeMessageEvent);
     writeList(
+        device.inversions(),
+        inversion -> {
+          writeMessageEvent(inversion.delivery());
+          writeIndex(inversion.laterIndex());
+        });
+    writeList(device.recoveries(), this::writeMessageEvent);
+    writeList(
+        device.claims(),
+        claim -> {
+          writeNumber(claim.channel());
+          writeInterval(claim.interval());
+        });
+    writeList(
         device.links(),
         link -> {
           writeNumber(link.peer());
@@ -89,12 +103,19 @@ final class SummaryEncoder {
     writeMissing(session.overdue());
     writeList(session.overdueDeliveries(), this::writeDelivery);
     writeBits(session.latePosts());
+    writeList(session.lags(), this::writeInterval);
+    writeList(session.recentMessages(), this::writeDelivery);
     writeMissing(session.missingAtEnd());
   }
 
   private void writeDelivery(DeviceRecord.Delivery delivery) {
     writeIndex(delivery.index());
     writeTime(delivery.timeMicros());
+  }
+
+  private void writeInterval(Interval interval) {
+    writeTime(interval.startMicros());
+    writeTime(interval.endMicros());
   }
 
   private void writeMissing(DeviceRecord.Missing missing) {

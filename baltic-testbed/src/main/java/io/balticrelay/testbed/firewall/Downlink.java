@@ -65,6 +65,10 @@ final class Downlink {
     updateTimer();
   }
 
+  void setQueueMillis(double queueMillis) {
+    queue.setQueueMillis(queueMillis);
+  }
+
   void clear() {
     packetsInTransit.forEach(timed -> timed.packet().release());
     packetsInTransit.clear();
@@ -113,7 +117,7 @@ final class Downlink {
       departureMicros = queuedPackets.element().timeMicros();
     } else if (!packetsInTransit.isEmpty()) {
       TimedPacket next = packetsInTransit.element();
-      departureMicros = next.timeMicros() + (long) (next.ipBytes() * queue.getMicrosPerByte());
+      departureMicros = next.timeMicros() + queue.getTransmissionMicros(next.ipBytes());
     } else {
       return;
     }

@@ -31,6 +31,7 @@ public final class Firewall {
   volatile int mtuBytes = DEFAULT_MTU_BYTES;
   volatile @Nullable TicketGate gate;
   volatile @Nullable EventLoop eventLoop;
+  volatile boolean isSuspended;
   private volatile boolean isSilent;
   private volatile Predicate<InetSocketAddress> isPartitioned = address -> false;
 
@@ -87,6 +88,11 @@ public final class Firewall {
   /** Drops all packets in both directions, or stops doing so. */
   public void setSilent(boolean isSilent) {
     this.isSilent = isSilent;
+  }
+
+  /** Drops all inbound packets, or stops doing so. */
+  public void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
   }
 
   /** Drops the packets to and from each remote address that {@code isBlocked} matches. */

@@ -81,6 +81,7 @@ final class FirewallHandler extends ChannelDuplexHandler {
     int ipBytes = getIpBytes(packet, packet.recipient());
     long nowMicros = System.nanoTime() / 1000;
     uplink.setBytesPerSecond(link.getUpBytesPerSecond());
+    uplink.setQueueMillis(link.queueMillis());
     long departureMicros = uplink.enqueuePacket(nowMicros, ipBytes);
     if (departureMicros == LinkQueue.DROPPED) {
       packet.release();
@@ -188,7 +189,8 @@ final class FirewallHandler extends ChannelDuplexHandler {
 
   private void receiveThroughNat(DatagramPacket datagram, int portIndex) {
     nat.setRebindCount(firewall.rebindCount.get());
-    if (!firewall.isReachable(datagram.sender())
+    if (firewall.isSuspended
+        || !firewall.isReachable(datagram.sender())
         || !nat.acceptsInbound(datagram.sender(), portIndex, System.nanoTime())) {
       datagram.release();
     } else if (PacketBundler.isBundle(datagram.content())) {
@@ -206,6 +208,7 @@ final class FirewallHandler extends ChannelDuplexHandler {
       return;
     }
     AccessLink link = firewall.link;
+    downlink.setQueueMillis(link.queueMillis());
     downlink.offerPacket(
         packet,
         getIpBytes(packet, packet.sender()),

@@ -4,7 +4,9 @@ import io.balticrelay.testbed.fleet.child.AddressSet;
 import io.balticrelay.testbed.fleet.child.Command;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Device;
+import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -27,12 +29,13 @@ final class DeviceRunner {
   private final long executedUntilMicros;
   private final Set<Integer> channels;
   private AccessLink link;
-  private @Nullable AddressSet reachable;
+  private @Nullable AddressSet blocked;
   private boolean isActivated;
   private boolean isRunning;
   private boolean isConnected = true;
   private boolean isSilent;
   private boolean isPaused;
+  private boolean isSuspended;
 
   /**
    * Creates the runner in the device's initial state.
@@ -64,15 +67,18 @@ final class DeviceRunner {
     isActivated = true;
     if (isRunning) {
       startNode();
+      if (isSuspended) {
+        sendCommand(Command.Action.SUSPEND);
+      }
       if (isPaused) {
         host.setPaused(device.index(), true);
       }
     }
   }
 
-  void setPartition(@Nullable AddressSet reachable) {
-    this.reachable = reachable;
-    sendCommand(new Command.SetPartition(reachable));
+  void setPartition(@Nullable AddressSet blocked) {
+    this.blocked = blocked;
+    sendCommand(new Command.SetPartition(blocked));
   }
 
   void executeEvent(Event.DeviceEvent event) throws IOException, InterruptedException {
@@ -90,6 +96,10 @@ final class DeviceRunner {
       }
     } else if (event instanceof Event.Pause || event instanceof Event.Resume) {
       isPaused = event instanceof Event.Pause;
+      if (!isPaused && !isSuspended) {
+        // Sent first, so that the request waits for the process.
+        sendCommand(Command.Action.REPORT_FIRST_STATUS);
+      }
       if (isActivated) {
         host.setPaused(device.index(), isPaused);
       }
@@ -119,7 +129,12 @@ final class DeviceRunner {
         isSilent = true;
         sendCommand(Command.Action.DROP_NETWORK);
       }
+      case SUSPEND -> {
+        isSuspended = true;
+        sendCommand(Command.Action.SUSPEND);
+      }
       case KILL -> {
+        isSuspended = false;
         isRunning = false;
         isPaused = false;
         if (isActivated) {
@@ -133,7 +148,8 @@ final class DeviceRunner {
     isConnected = true;
     isSilent = false;
     if (isRunning) {
-      sendCommand(Command.Action.GO_ONLINE);
+      sendCommand(isSuspended ? Command.Action.WAKE : Command.Action.GO_ONLINE);
+      isSuspended = false;
       return;
     }
     isRunning = true;
@@ -161,8 +177,8 @@ final class DeviceRunner {
   private void startNode() throws IOException {
     int index = device.index();
     List<Integer> contacts = workload.getContacts(index).stream().map(Device::index).toList();
-    boolean isEverPaused =
-        workload.getEvents(index).stream().anyMatch(Event.Pause.class::isInstance);
+    boolean isEverFrozen =
+        workload.getTimeline(index).findTime(0, DeviceState::isFrozen) != Micros.NEVER;
     host.startNode(
         index,
         new Command.Start(
@@ -172,10 +188,11 @@ final class DeviceRunner {
             device.natType(),
             layout.getBlocks(contacts).stream().map(block -> block.firstAddress()).toList(),
             link,
+            workload.getPayloadKind(),
             isConnected,
             isSilent,
-            /* sharesThreads= */ !isEverPaused,
-            reachable,
+            /* sharesThreads= */ !isEverFrozen,
+            blocked,
             channels.stream().map(this::createFollowCommand).toList(),
             client.getUnsavedPosts()));
   }

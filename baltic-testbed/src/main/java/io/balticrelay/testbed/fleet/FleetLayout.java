@@ -5,6 +5,7 @@ import io.balticrelay.testbed.fleet.child.AddressSet;
 import io.balticrelay.testbed.fleet.child.PortBlock;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.PartitionTimeline;
 import io.balticrelay.testbed.workload.Workload;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -86,12 +87,15 @@ final class FleetLayout {
         : new PortBlock(new InetSocketAddress(block.firstAddress().getPort()), block.portCount());
   }
 
-  /** Returns the addresses of the devices in {@code group} of a partition. */
-  AddressSet computeGroupAddresses(int[] groupByDevice, int group) {
+  /** Returns the addresses of the devices that a partition separates from {@code group}. */
+  AddressSet computeBlockedAddresses(int[] groupByDevice, int group, boolean isPartial) {
     return AddressSet.fromBlocks(
         getBlocks(
             blocksByDevice.keySet().stream()
-                .filter(device -> groupByDevice[device] == group)
+                .filter(
+                    device ->
+                        PartitionTimeline.areGroupsSeparated(
+                            groupByDevice[device], group, isPartial))
                 .toList()));
   }
 

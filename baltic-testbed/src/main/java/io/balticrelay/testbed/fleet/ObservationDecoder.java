@@ -59,6 +59,8 @@ final class ObservationDecoder {
             observer.onPostSaved(time, reader.readLong(), readIndexes(reader, this::readDevice));
         case CAUGHT_UP_CHANGED ->
             observer.onCaughtUpChanged(time, readChannel(reader), reader.readBoolean());
+        case FIRST_STATUS ->
+            observer.onFirstStatus(time, readChannel(reader), reader.readBoolean());
         case LINK_UP ->
             observer.onLinkUp(time, readDevice(reader), readIndexes(reader, this::readChannel));
         case LINK_DOWN -> observer.onLinkDown(time, readDevice(reader));

@@ -25,6 +25,12 @@ public class PartialObserver implements DeviceObserver {
   public void onCaughtUpChanged(long nowMicros, int channel, boolean isCaughtUp) {}
 
   @Override
+  public void onFirstStatus(long nowMicros, int channel, boolean isCaughtUp) {}
+
+  @Override
+  public void onPreviewed(long nowMicros, int channel, long postId) {}
+
+  @Override
   public void onLinkUp(long nowMicros, int peer, int[] channels) {}
 
   @Override

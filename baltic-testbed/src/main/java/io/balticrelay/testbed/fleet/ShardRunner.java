@@ -120,7 +120,8 @@ final class ShardRunner {
       clock.sleepUntil(event.timeMicros());
       recording.checkFailure();
       if (event instanceof Event.DeviceEvent deviceEvent) {
-        submitTask(deviceEvent.device(), runner -> recordLateness(event));
+        findLocalDevices(deviceEvent)
+            .forEach(device -> submitTask(device, runner -> recordLateness(event)));
       }
       issueEvent(event);
     }
@@ -128,7 +129,13 @@ final class ShardRunner {
 
   private boolean isLocal(Event event) {
     return !(event instanceof Event.DeviceEvent deviceEvent)
-        || devices.containsKey(deviceEvent.device());
+        || !findLocalDevices(deviceEvent).isEmpty();
+  }
+
+  private List<Integer> findLocalDevices(Event.DeviceEvent event) {
+    return plan.workload().findAffectedDevices(event).stream()
+        .filter(devices::containsKey)
+        .toList();
   }
 
   /** Spreads the starts over the first half of what is left of the warm-up, contacts first. */
@@ -152,16 +159,19 @@ final class ShardRunner {
 
   private void issueEvent(Event event) {
     if (event instanceof Event.DeviceEvent deviceEvent) {
-      submitTask(deviceEvent.device(), runner -> runner.executeEvent(deviceEvent));
+      findLocalDevices(deviceEvent)
+          .forEach(device -> submitTask(device, runner -> runner.executeEvent(deviceEvent)));
     } else if (event instanceof Event.Partition partition) {
       int[] groupByDevice = partition.getGroupByDevice(plan.workload().getDevices().size());
       Map<Integer, AddressSet> addressesByGroup = new HashMap<>();
       for (int device : devices.keySet()) {
-        AddressSet reachable =
+        AddressSet blocked =
             addressesByGroup.computeIfAbsent(
                 groupByDevice[device],
-                group -> plan.layout().computeGroupAddresses(groupByDevice, group));
-        submitTask(device, runner -> runner.setPartition(reachable));
+                group ->
+                    plan.layout()
+                        .computeBlockedAddresses(groupByDevice, group, partition.isPartial()));
+        submitTask(device, runner -> runner.setPartition(blocked));
       }
     } else {
       devices.keySet().forEach(device -> submitTask(device, runner -> runner.setPartition(null)));

@@ -70,6 +70,16 @@ final class TraceWriter implements DeviceObserver {
   }
 
   @Override
+  public void onFirstStatus(long nowMicros, int channel, boolean isCaughtUp) {
+    writeLine(nowMicros, "first_status", channel, isCaughtUp);
+  }
+
+  @Override
+  public void onPreviewed(long nowMicros, int channel, long postId) {
+    writeLine(nowMicros, "previewed", channel, postId);
+  }
+
+  @Override
   public void onLinkUp(long nowMicros, int peer, int[] channels) {
     writeLine(nowMicros, "link_up", peer, Arrays.toString(channels));
   }

@@ -33,6 +33,14 @@ final class CatchUpSection {
     node.set(
         "catch_up_excess_s",
         Measures.formatWithCurve(collectValues(catchUps, CatchUp::getExcessMicros), SECONDS));
+    node.set(
+        "recent_ready_s",
+        Measures.formatWithCurve(collectValues(catchUps, CatchUp::recentReadyMicros), SECONDS));
+    node.put(
+        "recent_ready_unfinished_count",
+        catchUps.stream()
+            .filter(catchUp -> !catchUp.isFinished() && catchUp.recentReadyMicros() == Micros.NEVER)
+            .count());
     node.put(
         "catch_up_unfinished_count",
         catchUps.stream().filter(catchUp -> !catchUp.isFinished()).count());
@@ -52,8 +60,10 @@ final class CatchUpSection {
         catchUp -> classifyAbsence(catchUp) + "/" + natName.apply(catchUp));
     ArrayNode slowest = node.putArray("slowest_catch_ups");
     catchUps.stream()
-        .filter(CatchUp::isFinished)
-        .sorted(Comparator.comparingLong(CatchUp::getExcessMicros).reversed())
+        .sorted(
+            Comparator.comparingLong(CatchUp::getExcessMicros)
+                .thenComparingLong(CatchUp::onlineMicros)
+                .reversed())
         .limit(SLOWEST_COUNT)
         .forEach(
             catchUp ->
@@ -62,6 +72,8 @@ final class CatchUpSection {
                     .put("device", result.workload().getDevices().get(catchUp.device()).id())
                     .put("nat", natName.apply(catchUp))
                     .put("t", toSeconds(catchUp.startMicros()))
+                    .put("finished", catchUp.isFinished())
+                    .put("online_s", toSeconds(catchUp.onlineMicros()))
                     .put("missing_bytes", catchUp.missingBytes())
                     .put("first_link_s", toSeconds(catchUp.firstLinkMicros()))
                     .put("first_message_s", toSeconds(catchUp.firstMessageMicros()))

@@ -28,7 +28,13 @@ final class LoadSection {
 
   private LoadSection() {}
 
-  static void putRatios(ObjectNode node, List<Load> loads) {
+  static void putRatios(ObjectNode node, RunResult result) {
+    List<Load> loads = result.loads();
+    node.put(
+        "uplink_utilization", computeUplinkUtilization(result, result.workload().getDevices()));
+    node.put(
+        "public_uplink_utilization",
+        computeUplinkUtilization(result, result.workload().getPublicDevices()));
     node.put(
         "payload_copies",
         divideTotals(
@@ -102,6 +108,21 @@ final class LoadSection {
       Load busiest = Collections.max(loads, Comparator.comparingLong(getValue));
       counter.put("max_device", result.workload().getDevices().get(busiest.device()).id());
     }
+  }
+
+  /**
+   * Returns the bytes that {@code devices} sent, as a share of what their capped uplinks could
+   * carry while they were active.
+   */
+  private static double computeUplinkUtilization(RunResult result, List<Device> devices) {
+    List<Load> loads =
+        devices.stream()
+            .map(device -> result.loads().get(device.index()))
+            .filter(load -> Double.isFinite(load.uplinkCapacityBytes()))
+            .toList();
+    return computeRatio(
+        (double) loads.stream().mapToLong(load -> load.traffic().sentBytes).sum(),
+        loads.stream().mapToDouble(Load::uplinkCapacityBytes).sum());
   }
 
   private static String getRole(Device device) {

@@ -29,7 +29,7 @@ final class Page {
         .appendElement("meta")
         .attr("name", "viewport")
         .attr("content", "width=device-width");
-    document.head().appendElement("style").text(readStyle());
+    document.head().appendElement("style").text(readResource("report.css"));
     addElement("h1").text(title);
   }
 
@@ -49,10 +49,14 @@ final class Page {
     appendTable(addElement("div"), header, rows);
   }
 
-  /** Adds a collapsed table of JSON objects that have the same fields, unless there are none. */
+  /**
+   * Adds a table of JSON objects that have the same fields, unless there are none. It is collapsed,
+   * unless the first is not {@code finished}.
+   */
   void addRecords(String title, List<? extends JsonNode> records) {
     if (!records.isEmpty()) {
       Element details = addElement("details");
+      details.attr("open", !records.get(0).path("finished").asBoolean(true));
       details.appendElement("summary").text(title);
       appendTable(
           details.appendElement("div"),
@@ -61,6 +65,14 @@ final class Page {
               .map(record -> record.valueStream().map(value -> value.asText("")).toList())
               .toList());
     }
+  }
+
+  /** Adds the meaning of each key of a report. */
+  void addGlossary() {
+    addElement("h2").text("Keys");
+    addTable(
+        List.of("Key", "Meaning"),
+        readResource("keys.txt").lines().map(line -> List.of(line.split(": ", 2))).toList());
   }
 
   void writeHtml(Path file) throws IOException {
@@ -77,8 +89,8 @@ final class Page {
     }
   }
 
-  private static String readStyle() {
-    try (InputStream input = Objects.requireNonNull(Page.class.getResourceAsStream("report.css"))) {
+  private static String readResource(String name) {
+    try (InputStream input = Objects.requireNonNull(Page.class.getResourceAsStream(name))) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A run's report, as JSON, as a page and as a few lines of text. */
 public final class Report {
@@ -18,14 +19,29 @@ public final class Report {
       List.of(
           "catch_up_excess_s",
           "catch_up_s",
+          "recent_ready_s",
           "live_delivery_ms",
           "healthy_live_delivery_ms",
           "save_ms",
           "isolation_s");
 
   static final List<String> RATIOS =
-      List.of("payload_copies", "wire_bytes_per_payload_byte", "live_wire_bytes_per_payload_byte");
-  static final List<String> FINDING_GROUPS = List.of("violations", "exemptions", "warnings");
+      List.of(
+          "payload_copies",
+          "wire_bytes_per_payload_byte",
+          "live_wire_bytes_per_payload_byte",
+          "uplink_utilization",
+          "public_uplink_utilization");
+  static final List<String> FINDING_GROUPS = List.of("violations", "exemptions");
+
+  /** The counts of the samples that the distributions lack. */
+  static final List<String> CENSORED_COUNTS =
+      List.of(
+          "catch_up_unfinished_count",
+          "recent_ready_unfinished_count",
+          "unsaved_post_count",
+          "interrupted_save_count",
+          "undelivered_live_message_count");
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -80,8 +96,9 @@ public final class Report {
               measure.get("p99"),
               measure.get("max")));
     }
-    RATIOS.forEach(
-        key -> text.append(String.format(Locale.ROOT, "%-34s %10s%n", key, json.get(key))));
+    Stream.concat(RATIOS.stream(), CENSORED_COUNTS.stream())
+        .forEach(
+            key -> text.append(String.format(Locale.ROOT, "%-34s %10s%n", key, json.get(key))));
     FINDING_GROUPS.forEach(
         group ->
             text.append(group).append(": ").append(formatCounts(json.path(group))).append('\n'));

@@ -48,7 +48,7 @@ final class ReportJson {
     putFindings(node);
     int phaseCount = workload.getPhases().size();
     putMeasures(node, 0, phaseCount);
-    LoadSection.putRatios(node, result.loads());
+    LoadSection.putRatios(node, result);
     ArrayNode phases = node.putArray("phases");
     for (int index = 0; index < phaseCount; index++) {
       Phase phase = workload.getPhases().get(index);
@@ -69,8 +69,13 @@ final class ReportJson {
 
   private void putFindings(ObjectNode node) {
     for (Finding finding : Finding.values()) {
-      node.withObjectProperty(formatEnum(finding.getCategory()) + "s")
-          .put(finding.getKey(), result.findings().getCount(finding));
+      long count = result.findings().getCount(finding);
+      if (finding.getCategory() == Finding.Category.CENSORED_SAMPLE) {
+        node.put(finding.getKey() + "_count", count);
+      } else {
+        node.withObjectProperty(formatEnum(finding.getCategory()) + "s")
+            .put(finding.getKey(), count);
+      }
     }
   }
 

@@ -27,25 +27,33 @@ final class ReportPage {
     writer.addLiveTraffic();
     writer.addTimeline();
     writer.addLoad();
+    writer.page.addGlossary();
     writer.page.writeHtml(file);
   }
 
   private void addSummary() {
+    long unfinishedCount = report.path("catch_up_unfinished_count").asLong();
+    String cleanClass = unfinishedCount == 0 ? "passed" : "incomplete";
     page.addElement("p")
-        .addClass(Report.countViolations(report) == 0 ? "passed" : "failed")
-        .text("Promise violations: " + Report.formatCounts(report.path("violations")));
+        .addClass(Report.countViolations(report) == 0 ? cleanClass : "failed")
+        .text(
+            "Promise violations: "
+                + Report.formatCounts(report.path("violations"))
+                + (unfinishedCount == 0
+                    ? ""
+                    : ". Returns that never finished: "
+                        + unfinishedCount
+                        + ". They head the slowest returns, and are in no percentile."));
     page.addElement("p")
         .text(
             "Exemptions: "
                 + Report.formatCounts(report.path("exemptions"))
-                + ". Warnings: "
-                + Report.formatCounts(report.path("warnings"))
-                + ".");
+                + ". The last section explains each key.");
     addDistributions(
         "Measure", Report.MAIN_MEASURES.stream().map(key -> Map.entry(key, report.path(key))));
-    page.addTable(
-        Report.RATIOS,
-        List.of(Report.RATIOS.stream().map(key -> report.path(key).asText()).toList()));
+    for (List<String> keys : List.of(Report.RATIOS, Report.CENSORED_COUNTS)) {
+      page.addTable(keys, List.of(keys.stream().map(key -> report.path(key).asText()).toList()));
+    }
     if (report.path("phases").size() > 1) {
       page.addTable(
           prependCell("p99 by phase", Report.MAIN_MEASURES.stream()),

@@ -41,7 +41,7 @@ public final class Convergence {
     for (Device device : simulation.getWorkload().getDevices()) {
       List<DeviceState> states = simulation.getWorkload().computeStates(device.index());
       DeviceState state = states.get(states.size() - 1);
-      if (state.isActive()) {
+      if (state.isActive() && !simulation.getFaultyDevices().contains(device.index())) {
         convergence.checkConnections(device);
         state.channels().forEach(channel -> convergence.checkChannel(device, channel));
       }
@@ -57,7 +57,7 @@ public final class Convergence {
     if (membership.getState() != Membership.State.CONNECTED) {
       problems.add(device.id() + " is " + membership.getState());
     }
-    if (membership.getCounters().getOrDefault("peers_rejected", 0L) > 0) {
+    if (!simulation.getFaultyDevices().containsAll(simulated.adapter.rejectedDevices)) {
       problems.add(device.id() + " has rejected an honest peer");
     }
     if (!device.isPublic() && auxiliaryCount > MAX_SIGNALING_COUNT) {

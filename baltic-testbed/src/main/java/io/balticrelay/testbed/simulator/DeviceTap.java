@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Counts, traces and intercepts one device's traffic. */
@@ -23,6 +24,7 @@ final class DeviceTap implements TrafficTap {
   private final Map<LaneKey, Long> releaseTimes = new HashMap<>();
   private @Nullable DeviceTrace trace;
   private @Nullable FrameInterceptor interceptor;
+  private UnaryOperator<Frame> rewriter = UnaryOperator.identity();
   private long livePayloadCount;
   private long brokeredSecond;
   private int brokeredCount;
@@ -40,6 +42,10 @@ final class DeviceTap implements TrafficTap {
 
   void setInterceptor(FrameInterceptor interceptor) {
     this.interceptor = interceptor;
+  }
+
+  void setRewriter(UnaryOperator<Frame> rewriter) {
+    this.rewriter = rewriter;
   }
 
   /** Returns the payloads received on the live lane since the previous call. */
@@ -68,7 +74,8 @@ final class DeviceTap implements TrafficTap {
   }
 
   @Override
-  public Frame onSend(@Nullable MemberId peer, Frame frame, int encodedBytes) {
+  public Frame onSend(@Nullable MemberId peer, Frame original, int encodedBytes) {
+    Frame frame = rewriter.apply(original);
     if (context.getTimeMicros() >= 0) {
       statistics.addFrame(frame, encodedBytes);
       if (frame instanceof Offer offer && !offer.offerer().id().equals(context.getMemberId())) {
@@ -81,7 +88,7 @@ final class DeviceTap implements TrafficTap {
     if (!context.options().usesCodec()) {
       return frame;
     }
-    ByteBuffer bytes = ByteBuffer.allocate(encodedBytes);
+    ByteBuffer bytes = ByteBuffer.allocate(FrameCodec.getEncodedSize(frame));
     FrameCodec.encodeFrame(frame, bytes);
     return FrameCodec.decodeFrame(bytes.flip());
   }

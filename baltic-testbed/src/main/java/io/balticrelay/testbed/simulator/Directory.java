@@ -3,10 +3,13 @@ package io.balticrelay.testbed.simulator;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.testbed.history.HistoryHeaders;
 import io.balticrelay.testbed.simulator.disk.Archive;
 import io.balticrelay.testbed.simulator.disk.ChannelArchive;
 import io.balticrelay.testbed.simulator.disk.SimulatedAuthenticator;
 import io.balticrelay.testbed.simulator.disk.StoredMessage;
+import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Workload;
@@ -32,11 +35,12 @@ public final class Directory {
       credentials.add(SimulatedAuthenticator.createCredential(random));
       deviceIndexes.put(getMemberId(device.index()), device.index());
     }
+    HistoryHeaders headers = new HistoryHeaders(workload, VirtualProcess.EPOCH_MILLIS);
     for (String name : workload.getChannelNames()) {
       int channel = channelIds.size();
       channelIds.add(ChannelId.fromName(name));
       channelIndexes.put(getChannelId(channel), channel);
-      archiveChannel(channel);
+      archiveChannel(channel, headers);
     }
   }
 
@@ -88,16 +92,17 @@ public final class Directory {
     return channel >= 0 ? workload.getChannelNames().get(channel) : null;
   }
 
-  private void archiveChannel(int channel) {
+  private void archiveChannel(int channel, HistoryHeaders headers) {
     ChannelMessages messages = workload.getMessages(channel);
     ChannelArchive channelArchive = archive.getChannel(getChannelId(channel));
     for (int index = 0; index < messages.getCount(); index++) {
       channelArchive.registerAuthor(getCredential(messages.getAuthor(index)));
     }
     for (int index = 0; index < messages.getHistoryCount(); index++) {
+      Post post = archive.createPost(messages.getPostId(index), messages.getSize(index));
       channelArchive.addHistory(
           getMemberId(messages.getAuthor(index)),
-          archive.createPost(messages.getPostId(index), messages.getSize(index)));
+          new Post(post.id(), headers.createHeader(channel, index), post.payload()));
     }
   }
 }

@@ -7,9 +7,14 @@ import io.balticrelay.protocol.messaging.Messaging;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Passes a node's events to the checker, with indexes in place of identifiers. */
 final class ObserverAdapter implements Membership.Listener, Messaging.Listener {
+  /** The devices that any process of this one has rejected. */
+  final Set<Integer> rejectedDevices = new TreeSet<>();
+
   private final DeviceContext context;
   private final DeviceTap tap;
 
@@ -63,6 +68,7 @@ final class ObserverAdapter implements Membership.Listener, Messaging.Listener {
   @Override
   public void onPeerRejected(MemberId peer, String reason) {
     tap.traceLine(() -> "rejects " + peer + ": " + reason);
+    rejectedDevices.add(context.directory().findDevice(peer));
   }
 
   @Override

@@ -86,9 +86,7 @@ public final class Scenario {
         seconds,
         (workload, timeMicros) -> {
           DeviceState state = workload.getState(device);
-          if (state.isRunning()
-              && !state.isPaused()
-              && state.channels().contains(getChannel(channel))) {
+          if (state.isExecuting() && state.channels().contains(getChannel(channel))) {
             workload.addPost(timeMicros, device, getChannel(channel), size);
           }
         });

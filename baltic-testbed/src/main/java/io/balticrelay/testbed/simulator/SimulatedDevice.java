@@ -37,9 +37,10 @@ public final class SimulatedDevice {
   private static final int MAX_CLOCK_ORIGIN_MILLIS = 1_000_000_000;
 
   final DeviceTap tap;
+  final ObserverAdapter adapter;
   private final DeviceContext context;
   private final DeviceStorage storage;
-  private final ObserverAdapter adapter;
+
   private final Random random;
   private final List<InetSocketAddress> contacts = new ArrayList<>();
   private final Set<Integer> followedChannels;
@@ -173,7 +174,8 @@ public final class SimulatedDevice {
       getProcess().pauseProcess();
     } else if (event instanceof Event.Resume) {
       getProcess().resumeProcess();
-    } else if (event instanceof Event.Rebind) {
+      reportFirstStatus();
+    } else if (event instanceof Event.Rebind && event.device() == context.device().index()) {
       context.host().changeExternalAddress();
     } else if (event instanceof Event.Follow follow && followedChannels.add(follow.channel())) {
       callNode(node -> followChannel(node, follow.channel()));
@@ -187,6 +189,10 @@ public final class SimulatedDevice {
     switch (mode) {
       case GRACEFUL -> callNode(node -> node.getMembership().disconnect());
       case SILENT -> context.host().setReachable(false);
+      case SUSPEND -> {
+        context.host().setReachable(false);
+        getProcess().suspendProcess();
+      }
       case KILL -> killProcess();
     }
   }
@@ -196,8 +202,27 @@ public final class SimulatedDevice {
     if (online.startsProcess()) {
       storage.replaceDisk(online.disk());
       startProcess(context.options().processStartMicros());
+    } else if (getProcess().isSuspended()) {
+      getProcess().wakeProcess();
+      reportFirstStatus();
     } else {
       callNode(node -> node.getMembership().connect());
+    }
+  }
+
+  /** Reads the status before any timer or packet, as an app thread can after a freeze. */
+  private void reportFirstStatus() {
+    if (instance != null && !getProcess().isFrozen()) {
+      for (int channel : followedChannels) {
+        context
+            .observer()
+            .onFirstStatus(
+                context.getTimeMicros(),
+                channel,
+                getMessaging()
+                    .getChannelStatus(context.directory().getChannelId(channel))
+                    .isCaughtUp());
+      }
     }
   }
 
@@ -239,6 +264,7 @@ public final class SimulatedDevice {
     instance = new Instance(node, store, transport);
     earlyCalls.forEach(call -> call.accept(node));
     earlyCalls.clear();
+    reportFirstStatus();
     scheduleSample();
   }
 
@@ -246,6 +272,7 @@ public final class SimulatedDevice {
     reportTotals();
     getProcess().killProcess();
     context.host().bindTransport(null);
+    context.host().closeSockets();
     storage.closeStreams();
     storage.getDisk().discardUnsyncedWrites(random);
     earlyCalls.clear();
@@ -257,7 +284,7 @@ public final class SimulatedDevice {
   private void callNode(Consumer<ProtocolNode> call) {
     if (instance == null) {
       earlyCalls.add(call);
-    } else if (getProcess().isPaused()) {
+    } else if (getProcess().isFrozen()) {
       getProcess().schedule(0, () -> call.accept(getInstance().node()));
     } else {
       call.accept(instance.node());

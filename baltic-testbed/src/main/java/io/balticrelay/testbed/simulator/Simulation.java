@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator;
 
+import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.check.RunChecker;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.check.ShardRecorder;
@@ -15,9 +16,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +41,7 @@ public final class Simulation implements AutoCloseable {
   private final ArrayDeque<Event> networkEvents = new ArrayDeque<>();
 
   private final List<DeviceTrace> traces = new ArrayList<>();
+  private final Set<Integer> faultyDevices = new HashSet<>();
   private Consumer<String> traceOutput = line -> {};
 
   public Simulation(Workload workload, SimulationOptions options) {
@@ -48,8 +53,17 @@ public final class Simulation implements AutoCloseable {
     directory = new Directory(workload, random);
     for (int first = 0; first < deviceCount; first += engine.getPartitionSize()) {
       int end = Math.min(deviceCount, first + engine.getPartitionSize());
-      addPartition(IntStream.range(first, end).boxed().toList(), options, random);
+      recorders.add(
+          new ShardRecorder(
+              workload,
+              IntStream.range(first, end)
+                  .boxed()
+                  .filter(index -> findGatewayDevice(index) == index)
+                  .flatMap(index -> workload.getSiteDevices(index).stream())
+                  .toList()));
+      frameStatistics.add(new FrameStatistics());
     }
+    addDevices(options, random);
     for (Device device : workload.getDevices()) {
       SimulatedDevice simulated = getDevice(device.index());
       simulated.setContacts(
@@ -92,6 +106,19 @@ public final class Simulation implements AutoCloseable {
     traceOutput = output;
   }
 
+  /**
+   * Makes a device faulty: {@code rewriter} replaces each frame that it sends, and the checker
+   * promises it nothing.
+   */
+  public void setFrameRewriter(int device, UnaryOperator<Frame> rewriter) {
+    faultyDevices.add(device);
+    getDevice(device).tap.setRewriter(rewriter);
+  }
+
+  Set<Integer> getFaultyDevices() {
+    return faultyDevices;
+  }
+
   public void setInterceptor(FrameInterceptor interceptor) {
     devices.forEach(device -> device.tap.setInterceptor(interceptor));
   }
@@ -118,7 +145,7 @@ public final class Simulation implements AutoCloseable {
     runUntil(workload.getDurationMicros());
     devices.forEach(SimulatedDevice::reportTotals);
     return RunChecker.checkRun(
-        workload, recorders.stream().map(ShardRecorder::finishSummary).toList());
+        workload, recorders.stream().map(ShardRecorder::finishSummary).toList(), faultyDevices);
   }
 
   public FrameStatistics getFrameStatistics() {
@@ -132,26 +159,45 @@ public final class Simulation implements AutoCloseable {
     engine.close();
   }
 
-  private void addPartition(List<Integer> indexes, SimulationOptions options, Random random) {
-    ShardRecorder recorder = new ShardRecorder(workload, indexes);
-    FrameStatistics statistics = new FrameStatistics();
-    recorders.add(recorder);
-    frameStatistics.add(statistics);
-    for (int index : indexes) {
-      Device device = workload.getDevices().get(index);
-      EventLoop loop = engine.createLoop(device.id());
-      Host host = network.addHost(loop, device.natType(), device.link(), random.nextLong());
+  /** The devices of a site share the event loop, and so the recorder, of the first of them. */
+  private void addDevices(SimulationOptions options, Random random) {
+    List<EventLoop> loops = new ArrayList<>();
+    for (Device device : workload.getDevices()) {
+      loops.add(
+          engine.createLoop(
+              device.network().site() == null
+                  ? device.id()
+                  : "of site " + device.network().site()));
+      int gateway = findGatewayDevice(device.index());
+      int partition = gateway / engine.getPartitionSize();
+      Host host =
+          network.addHost(
+              loops.get(gateway),
+              device.natType(),
+              device.link(),
+              device.network(),
+              random.nextLong());
       DeviceContext context =
-          new DeviceContext(device, directory, options, loop, host, recorder.getObserver(index));
-      devices.add(new SimulatedDevice(context, statistics, random.nextLong()));
+          new DeviceContext(
+              device,
+              directory,
+              options,
+              loops.get(gateway),
+              host,
+              recorders.get(partition).getObserver(device.index()));
+      devices.add(new SimulatedDevice(context, frameStatistics.get(partition), random.nextLong()));
     }
+  }
+
+  private int findGatewayDevice(int device) {
+    return workload.getSiteDevices(device).get(0);
   }
 
   private void applyNetworkEvent(Event event) {
     if (event instanceof Event.LinkChange change) {
       getDevice(change.device()).getHost().setLink(change.link());
     } else if (event instanceof Event.Partition partition) {
-      network.setPartition(partition.getGroupByDevice(devices.size()));
+      network.setPartition(partition);
     } else {
       network.setPartition(null);
     }

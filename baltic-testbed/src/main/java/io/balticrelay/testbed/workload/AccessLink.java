@@ -1,8 +1,17 @@
 package io.balticrelay.testbed.workload;
 
-/** A device's access link. A capacity without a cap is {@link #NO_CAP}. */
+/**
+ * A device's access link. A capacity without a cap is {@link #NO_CAP}.
+ *
+ * @param queueMillis the longest wait in each direction's queue; 0 is a policer
+ */
 public record AccessLink(
-    double downMbitPerSecond, double upMbitPerSecond, double delayMillis, double lossPercent) {
+    double downMbitPerSecond,
+    double upMbitPerSecond,
+    double delayMillis,
+    double lossPercent,
+    double queueMillis) {
+  public static final double DEFAULT_QUEUE_MILLIS = 100;
   public static final double NO_CAP = Double.POSITIVE_INFINITY;
   public static final AccessLink IDEAL = new AccessLink(NO_CAP, NO_CAP, 0, 0);
 
@@ -20,6 +29,16 @@ public record AccessLink(
         lossPercent >= 0 && lossPercent <= 100,
         "loss_percent must be from 0 to 100, got %s",
         lossPercent);
+    Checks.requireValid(
+        queueMillis >= 0 && queueMillis <= 30_000,
+        "queue_ms must be from 0 to 30000, got %s",
+        queueMillis);
+  }
+
+  /** Creates a link with the default queue. */
+  public AccessLink(
+      double downMbitPerSecond, double upMbitPerSecond, double delayMillis, double lossPercent) {
+    this(downMbitPerSecond, upMbitPerSecond, delayMillis, lossPercent, DEFAULT_QUEUE_MILLIS);
   }
 
   public double getDownBytesPerSecond() {

@@ -20,8 +20,48 @@ public record Device(
     List<Integer> channels,
     AccessLink link,
     boolean isOnline,
-    long syncedUntilMicros) {
+    long syncedUntilMicros,
+    LocalNetwork network) {
   public static final long EMPTY_STORE = Long.MIN_VALUE;
+
+  /** Creates a device that is alone on a network without restrictions. */
+  public Device(
+      int index,
+      String id,
+      DeviceClass deviceClass,
+      NatType natType,
+      List<Integer> channels,
+      AccessLink link,
+      boolean isOnline,
+      long syncedUntilMicros) {
+    this(
+        index,
+        id,
+        deviceClass,
+        natType,
+        channels,
+        link,
+        isOnline,
+        syncedUntilMicros,
+        LocalNetwork.DEFAULT);
+  }
+
+  /** Returns this device behind the NAT and the access link of {@code gateway}. */
+  Device withGateway(Device gateway) {
+    return new Device(
+        index,
+        id,
+        deviceClass,
+        gateway.natType,
+        channels,
+        gateway.link,
+        isOnline,
+        syncedUntilMicros,
+        new LocalNetwork(
+            gateway.network.natMappingLimit(),
+            network.isUdpBlocked() || gateway.network.isUdpBlocked(),
+            network.site()));
+  }
 
   public boolean isPublic() {
     return natType == NatType.PUBLIC;

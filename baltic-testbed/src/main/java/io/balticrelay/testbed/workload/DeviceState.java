@@ -14,6 +14,7 @@ public record DeviceState(
     boolean isRunning,
     boolean isOnline,
     boolean isPaused,
+    boolean isSuspended,
     int diskGeneration,
     List<Integer> channels,
     AccessLink link) {
@@ -22,6 +23,7 @@ public record DeviceState(
         Long.MIN_VALUE,
         device.isOnline(),
         device.isOnline(),
+        false,
         false,
         0,
         device.channels(),
@@ -33,22 +35,53 @@ public record DeviceState(
     return isOnline && !isPaused;
   }
 
+  /** Returns whether the process exists and executes nothing. */
+  public boolean isFrozen() {
+    return isPaused || isSuspended;
+  }
+
+  /** Returns whether the app can make calls. */
+  public boolean isExecuting() {
+    return isRunning && !isFrozen();
+  }
+
   /** Returns the state after {@code event}, or this object if the event changes no state. */
   DeviceState applyEvent(Event.DeviceEvent event) {
     long time = event.timeMicros();
     if (event instanceof Event.Offline offline) {
       boolean survives = offline.mode() != Event.OfflineMode.KILL;
       return new DeviceState(
-          time, survives, false, isPaused && survives, diskGeneration, channels, link);
+          time,
+          survives,
+          false,
+          isPaused && survives,
+          offline.mode() == Event.OfflineMode.SUSPEND,
+          diskGeneration,
+          channels,
+          link);
     } else if (event instanceof Event.Online online) {
       int generation = diskGeneration + (online.disk() == Event.Disk.INTACT ? 0 : 1);
-      return new DeviceState(time, true, true, isPaused, generation, channels, link);
+      return new DeviceState(time, true, true, isPaused, false, generation, channels, link);
     } else if (event instanceof Event.Pause || event instanceof Event.Resume) {
       return new DeviceState(
-          time, isRunning, isOnline, event instanceof Event.Pause, diskGeneration, channels, link);
+          time,
+          isRunning,
+          isOnline,
+          event instanceof Event.Pause,
+          isSuspended,
+          diskGeneration,
+          channels,
+          link);
     } else if (event instanceof Event.LinkChange change) {
       return new DeviceState(
-          time, isRunning, isOnline, isPaused, diskGeneration, channels, change.link());
+          time,
+          isRunning,
+          isOnline,
+          isPaused,
+          isSuspended,
+          diskGeneration,
+          channels,
+          change.link());
     } else if (event instanceof Event.Follow follow) {
       return setFollowed(time, follow.channel(), true);
     } else if (event instanceof Event.Unfollow unfollow) {
@@ -64,6 +97,13 @@ public record DeviceState(
       followed.add(channel);
     }
     return new DeviceState(
-        time, isRunning, isOnline, isPaused, diskGeneration, List.copyOf(followed), link);
+        time,
+        isRunning,
+        isOnline,
+        isPaused,
+        isSuspended,
+        diskGeneration,
+        List.copyOf(followed),
+        link);
   }
 }

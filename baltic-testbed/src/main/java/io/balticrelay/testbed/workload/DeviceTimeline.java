@@ -112,6 +112,7 @@ public final class DeviceTimeline {
             next.isRunning(),
             next.isOnline(),
             next.isPaused(),
+            next.isSuspended(),
             next.diskGeneration(),
             next.channels(),
             next.link()));

@@ -19,7 +19,7 @@ public sealed interface Event {
     int device();
   }
 
-  /** The app posts {@code Payloads.create(postId, size)} under the id {@code postId}. */
+  /** The app posts {@code size} seeded bytes under the id {@code postId}. */
   record Post(long timeMicros, int device, int channel, int size, long postId)
       implements DeviceEvent {}
 
@@ -30,9 +30,12 @@ public sealed interface Event {
    * The device returns.
    *
    * @param startsProcess whether its process was not running
+   * @param priorityChannel the channel on the screen, or {@link #BUSIEST_CHANNEL}
    */
-  record Online(long timeMicros, int device, Disk disk, boolean startsProcess)
-      implements DeviceEvent {}
+  record Online(long timeMicros, int device, Disk disk, boolean startsProcess, int priorityChannel)
+      implements DeviceEvent {
+    public static final int BUSIEST_CHANNEL = -1;
+  }
 
   /** The device's store is copied, as by a backup. */
   record Snapshot(long timeMicros, int device) implements DeviceEvent {}
@@ -55,8 +58,17 @@ public sealed interface Event {
   /** The access link changes. {@code link} includes the fields that stay the same. */
   record LinkChange(long timeMicros, int device, AccessLink link) implements DeviceEvent {}
 
-  /** Replaces the last partition. Unlisted devices form one more group. */
-  record Partition(long timeMicros, List<List<Integer>> groups) implements Event {
+  /**
+   * Replaces the last partition.
+   *
+   * @param isPartial whether unlisted devices reach everybody, instead of forming one more group
+   */
+  record Partition(long timeMicros, List<List<Integer>> groups, boolean isPartial)
+      implements Event {
+    public Partition(long timeMicros, List<List<Integer>> groups) {
+      this(timeMicros, groups, false);
+    }
+
     /** Returns each device's group number, which is 0 for unlisted devices. */
     public int[] getGroupByDevice(int deviceCount) {
       int[] groupByDevice = new int[deviceCount];
@@ -79,7 +91,9 @@ public sealed interface Event {
     /** The network vanishes and the app keeps running. */
     SILENT,
     /** The process dies, and unsynced writes may be lost. */
-    KILL
+    KILL,
+    /** The process freezes, its monotonic clock stops and its packets are lost. */
+    SUSPEND
   }
 
   /** The store with which a device returns. */

@@ -44,6 +44,11 @@ record JsonFields(JsonNode node) {
     return node.has(name);
   }
 
+  /** Returns whether the field is present and not null. */
+  boolean hasValue(String name) {
+    return node.hasNonNull(name);
+  }
+
   JsonNode getField(String name) {
     requireValid(node.has(name), "missing field %s", name);
     return node.get(name);
@@ -97,17 +102,18 @@ record JsonFields(JsonNode node) {
         name + " must be one of " + names + ", got " + getField(name));
   }
 
-  /** Reads the four link fields. An absent one keeps its value in {@code base}; null resets it. */
+  /** Reads the link fields. An absent one keeps its value in {@code base}; null resets it. */
   AccessLink getLink(AccessLink base) {
     return new AccessLink(
         getLinkField("down_mbit_s", base, AccessLink::downMbitPerSecond),
         getLinkField("up_mbit_s", base, AccessLink::upMbitPerSecond),
         getLinkField("delay_ms", base, AccessLink::delayMillis),
-        getLinkField("loss_percent", base, AccessLink::lossPercent));
+        getLinkField("loss_percent", base, AccessLink::lossPercent),
+        getLinkField("queue_ms", base, AccessLink::queueMillis));
   }
 
   private double getLinkField(String name, AccessLink base, Function<AccessLink, Double> getter) {
-    return node.hasNonNull(name)
+    return hasValue(name)
         ? getNumber(name)
         : getter.apply(hasField(name) ? AccessLink.IDEAL : base);
   }

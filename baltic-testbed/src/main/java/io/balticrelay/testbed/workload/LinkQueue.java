@@ -1,17 +1,20 @@
 package io.balticrelay.testbed.workload;
 
-/** One direction of an access link: a first-in, first-out queue with tail drop. */
+/**
+ * One direction of an access link: a first-in, first-out queue with tail drop, or a policer, which
+ * delays nothing and drops what exceeds its rate and burst.
+ */
 public final class LinkQueue {
   public static final long DROPPED = Long.MIN_VALUE;
-
-  private static final long MAX_DELAY_MICROS = 100_000;
 
   /** A slow link still queues this much. */
   private static final int MIN_CAPACITY_BYTES = 8 * 1500;
 
+  private static final int POLICER_BURST_BYTES = 32_000;
+
   private double microsPerByte;
+  private double maxDelayMicros = AccessLink.DEFAULT_QUEUE_MILLIS * 1_000;
   private double busyUntilMicros = Double.NEGATIVE_INFINITY;
-  private long byteCount;
 
   public void setBytesPerSecond(double bytesPerSecond) {
     microsPerByte = 1e6 / bytesPerSecond;
@@ -21,22 +24,36 @@ public final class LinkQueue {
     return microsPerByte;
   }
 
+  /** Sets the longest wait; 0 selects the policer. */
+  public void setQueueMillis(double queueMillis) {
+    maxDelayMicros = queueMillis * 1_000;
+  }
+
+  /** Returns the time that {@code ipBytes} take through the empty queue. */
+  public long getTransmissionMicros(int ipBytes) {
+    return isPolicer() ? 0 : (long) (ipBytes * microsPerByte);
+  }
+
   /** Returns the time at which {@code ipBytes} will have left the queue, or {@link #DROPPED}. */
   public long enqueuePacket(long nowMicros, int ipBytes) {
     double startMicros = Math.max((double) nowMicros, busyUntilMicros);
-    if (startMicros - nowMicros > Math.max(MAX_DELAY_MICROS, MIN_CAPACITY_BYTES * microsPerByte)) {
+    double limitMicros =
+        isPolicer()
+            ? (POLICER_BURST_BYTES - ipBytes) * microsPerByte
+            : Math.max(maxDelayMicros, MIN_CAPACITY_BYTES * microsPerByte);
+    if (startMicros - nowMicros > limitMicros) {
       return DROPPED;
     }
-    byteCount += ipBytes;
+
     busyUntilMicros = startMicros + ipBytes * microsPerByte;
-    return (long) Math.ceil(busyUntilMicros);
+    return isPolicer() ? nowMicros : (long) Math.ceil(busyUntilMicros);
   }
 
   public boolean isIdle(long nowMicros) {
     return busyUntilMicros + 1 < nowMicros;
   }
 
-  public long getByteCount() {
-    return byteCount;
+  private boolean isPolicer() {
+    return maxDelayMicros == 0;
   }
 }

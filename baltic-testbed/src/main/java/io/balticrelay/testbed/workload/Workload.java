@@ -3,9 +3,11 @@ package io.balticrelay.testbed.workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,12 @@ public final class Workload {
   private static final int CONTACT_COUNT = 8;
 
   /** The fields of the {@code workload} record. {@code phases} starts at time 0. */
-  public record Header(String name, long seed, long durationMicros, List<Phase> phases) {}
+  public record Header(
+      String name, long seed, long durationMicros, List<Phase> phases, PayloadKind payloadKind) {
+    public Header(String name, long seed, long durationMicros, List<Phase> phases) {
+      this(name, seed, durationMicros, phases, PayloadKind.RANDOM);
+    }
+  }
 
   private final Header header;
   private final List<Device> devices;
@@ -29,6 +36,7 @@ public final class Workload {
   private final Map<Integer, List<History>> historiesByChannel = new HashMap<>();
   private final Map<Integer, List<Event.Post>> postsByChannel = new HashMap<>();
   private final Map<Integer, List<Event.DeviceEvent>> eventsByDevice = new HashMap<>();
+  private final Map<String, List<Integer>> devicesBySite = new HashMap<>();
   private final AtomicReferenceArray<@Nullable ChannelMessages> messagesByChannel;
 
   Workload(
@@ -45,10 +53,18 @@ public final class Workload {
     postIds = new PostIds(header.seed());
     publicDevices = devices.stream().filter(Device::isPublic).toList();
     messagesByChannel = new AtomicReferenceArray<>(channelNames.size());
+    for (Device device : devices) {
+      String site = device.network().site();
+      if (site != null) {
+        devicesBySite.computeIfAbsent(site, unused -> new ArrayList<>()).add(device.index());
+      }
+    }
     histories.forEach(history -> addToGroup(historiesByChannel, history.channel(), history));
     for (Event event : events) {
       if (event instanceof Event.DeviceEvent deviceEvent) {
-        addToGroup(eventsByDevice, deviceEvent.device(), deviceEvent);
+        for (int device : findAffectedDevices(deviceEvent)) {
+          addToGroup(eventsByDevice, device, deviceEvent);
+        }
       }
       if (event instanceof Event.Post post) {
         addToGroup(postsByChannel, post.channel(), post);
@@ -83,6 +99,43 @@ public final class Workload {
     return devices;
   }
 
+  /** Returns this workload with other payloads. */
+  public Workload withPayloadKind(PayloadKind kind) {
+    return new Workload(
+        new Header(getName(), getSeed(), getDurationMicros(), getPhases(), kind),
+        devices,
+        channelNames,
+        histories,
+        events);
+  }
+
+  public PayloadKind getPayloadKind() {
+    return header.payloadKind();
+  }
+
+  /**
+   * Returns the devices that share the LAN of {@code device}, itself included, in ascending order.
+   */
+  public List<Integer> getSiteDevices(int device) {
+    return Collections.unmodifiableList(
+        devicesBySite.getOrDefault(devices.get(device).network().site(), List.of(device)));
+  }
+
+  /** Returns the device of {@code event}, or its whole site for a link change or a rebind. */
+  public List<Integer> findAffectedDevices(Event.DeviceEvent event) {
+    return event instanceof Event.LinkChange || event instanceof Event.Rebind
+        ? getSiteDevices(event.device())
+        : List.of(event.device());
+  }
+
+  /** Returns the channel on the screen at a return, or nothing if the device follows none. */
+  public Optional<Integer> findPriorityChannel(Event.Online online) {
+    return online.priorityChannel() != Event.Online.BUSIEST_CHANNEL
+        ? Optional.of(online.priorityChannel())
+        : getTimeline(online.device()).getState(online.timeMicros()).channels().stream()
+            .max(Comparator.comparingInt(channel -> getMessages(channel).getCount()));
+  }
+
   public List<Device> getPublicDevices() {
     return publicDevices;
   }
@@ -101,7 +154,10 @@ public final class Workload {
     return events;
   }
 
-  /** Returns one device's events in execution order, without partitions. */
+  /**
+   * Returns one device's events in execution order, with its site's link changes and rebinds, and
+   * without partitions.
+   */
   public List<Event.DeviceEvent> getEvents(int device) {
     return Collections.unmodifiableList(eventsByDevice.getOrDefault(device, List.of()));
   }

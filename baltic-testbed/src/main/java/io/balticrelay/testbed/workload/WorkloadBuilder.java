@@ -30,6 +30,7 @@ public final class WorkloadBuilder {
   private final List<DeviceState> states = new ArrayList<>();
   private final Map<String, Integer> deviceIndexes = new HashMap<>();
   private final Map<String, Integer> channelIndexes = new LinkedHashMap<>();
+  private final Map<String, Device> gatewaysBySite = new HashMap<>();
   private final List<Integer> messageCounts = new ArrayList<>();
   private final List<History> histories = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
@@ -112,8 +113,16 @@ public final class WorkloadBuilder {
         deviceIndexes.putIfAbsent(device.id(), device.index()) == null,
         "duplicate device id \"%s\"",
         device.id());
-    devices.add(device);
-    states.add(DeviceState.createInitial(device));
+    String site = device.network().site();
+    Device attached =
+        site == null
+            ? device
+            : device.withGateway(gatewaysBySite.computeIfAbsent(site, unused -> device));
+    requireValid(
+        !attached.isPublic() || !attached.network().isUdpBlocked(),
+        "udp_blocked needs a nat other than public, which accepts unsolicited packets");
+    devices.add(attached);
+    states.add(DeviceState.createInitial(attached));
     return this;
   }
 
@@ -150,7 +159,15 @@ public final class WorkloadBuilder {
 
   /** Adds a return, which starts the process if it is not running. */
   public WorkloadBuilder addOnline(long timeMicros, int device, Event.Disk disk) {
-    return addEvent(new Event.Online(timeMicros, device, disk, !states.get(device).isRunning()));
+    return addOnline(timeMicros, device, disk, Event.Online.BUSIEST_CHANNEL);
+  }
+
+  /** Adds a return with {@code priorityChannel} on the screen. */
+  public WorkloadBuilder addOnline(
+      long timeMicros, int device, Event.Disk disk, int priorityChannel) {
+    return addEvent(
+        new Event.Online(
+            timeMicros, device, disk, !states.get(device).isRunning(), priorityChannel));
   }
 
   /** Adds an event. {@link #addPost} and {@link #addOnline} compute the fields of those types. */
@@ -166,6 +183,9 @@ public final class WorkloadBuilder {
       DeviceState state = states.get(deviceEvent.device());
       checkEvent(deviceEvent, state, devices.get(deviceEvent.device()).id());
       states.set(deviceEvent.device(), state.applyEvent(deviceEvent));
+      if (event instanceof Event.LinkChange change) {
+        changeSiteLink(change);
+      }
     } else if (event instanceof Event.Partition partition) {
       Set<Integer> listed = new HashSet<>();
       partition.groups().stream()
@@ -190,6 +210,16 @@ public final class WorkloadBuilder {
         header, devices, new ArrayList<>(channelIndexes.keySet()), histories, events);
   }
 
+  private void changeSiteLink(Event.LinkChange change) {
+    String site = devices.get(change.device()).network().site();
+    if (site != null) {
+      devices.stream()
+          .filter(device -> site.equals(device.network().site()))
+          .forEach(
+              device -> states.set(device.index(), getState(device.index()).applyEvent(change)));
+    }
+  }
+
   private void checkEvent(Event.DeviceEvent event, DeviceState state, String id) {
     if (event instanceof Event.Post
         || event instanceof Event.Follow
@@ -197,6 +227,7 @@ public final class WorkloadBuilder {
         || event instanceof Event.Pause) {
       requireValid(state.isRunning(), "device \"%s\" has no running process", id);
       requireValid(!state.isPaused(), "device \"%s\" is paused", id);
+      requireValid(!state.isSuspended(), "device \"%s\" is suspended", id);
     }
     if (event instanceof Event.Post post) {
       requireValid(
@@ -213,6 +244,11 @@ public final class WorkloadBuilder {
           id);
     } else if (event instanceof Event.Online online) {
       requireValid(!state.isOnline(), "device \"%s\" is already online", id);
+      requireValid(
+          online.priorityChannel() == Event.Online.BUSIEST_CHANNEL
+              || state.channels().contains(online.priorityChannel()),
+          "device \"%s\" does not follow priority_channel",
+          id);
       requireValid(
           online.disk() == Event.Disk.INTACT || !state.isRunning(),
           "disk needs a kill of device \"%s\" first",

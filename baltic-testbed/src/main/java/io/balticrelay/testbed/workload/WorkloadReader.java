@@ -114,7 +114,13 @@ public final class WorkloadReader {
                 .toList()
             : Phase.SINGLE;
     return new Workload.Header(
-        fields.getText("name"), fields.getLong("seed"), fields.getMicros("duration_s"), phases);
+        fields.getText("name"),
+        fields.getLong("seed"),
+        fields.getMicros("duration_s"),
+        phases,
+        fields.hasValue("payload")
+            ? fields.getEnum("payload", PayloadKind.values())
+            : PayloadKind.RANDOM);
   }
 
   private static void readRecord(JsonFields fields, WorkloadBuilder builder) {
@@ -153,7 +159,19 @@ public final class WorkloadReader {
         fields.getBoolean("online"),
         fields.getField("synced_until_s").isNull()
             ? Device.EMPTY_STORE
-            : fields.getMicros("synced_until_s"));
+            : fields.getMicros("synced_until_s"),
+        new LocalNetwork(
+            fields.hasValue("nat_mapping_limit")
+                ? fields.getInt("nat_mapping_limit")
+                : LocalNetwork.DEFAULT.natMappingLimit(),
+            fields.hasValue("udp_blocked") && fields.getBoolean("udp_blocked"),
+            fields.hasValue("site") ? readSite(fields) : null));
+  }
+
+  private static String readSite(JsonFields fields) {
+    return fields.getField("site").isIntegralNumber()
+        ? fields.getField("site").asText()
+        : fields.getText("site");
   }
 
   private static History readHistory(JsonFields fields, WorkloadBuilder builder) {
@@ -181,7 +199,8 @@ public final class WorkloadReader {
               .map(id -> builder.resolveDevice(JsonFields.toText(id, "a device id")))
               .toList());
     }
-    return new Event.Partition(fields.getMicros("t"), groups);
+    return new Event.Partition(
+        fields.getMicros("t"), groups, fields.hasValue("partial") && fields.getBoolean("partial"));
   }
 
   private static void readDeviceEvent(String type, JsonFields fields, WorkloadBuilder builder) {
@@ -194,9 +213,12 @@ public final class WorkloadReader {
           builder.addOnline(
               time,
               device,
-              fields.node().hasNonNull("disk")
+              fields.hasValue("disk")
                   ? fields.getEnum("disk", Event.Disk.values())
-                  : Event.Disk.INTACT);
+                  : Event.Disk.INTACT,
+              fields.hasValue("priority_channel")
+                  ? builder.resolveChannel(fields.getText("priority_channel"))
+                  : Event.Online.BUSIEST_CHANNEL);
       case "offline" ->
           builder.addEvent(
               new Event.Offline(time, device, fields.getEnum("mode", Event.OfflineMode.values())));

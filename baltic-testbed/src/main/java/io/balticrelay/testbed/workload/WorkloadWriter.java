@@ -56,6 +56,9 @@ public final class WorkloadWriter {
             .put("name", workload.getName())
             .put("seed", workload.getSeed())
             .put("duration_s", toSeconds(workload.getDurationMicros()));
+    if (workload.getPayloadKind() != PayloadKind.RANDOM) {
+      node.put("payload", JsonFields.formatEnum(workload.getPayloadKind()));
+    }
     if (!workload.getPhases().equals(Phase.SINGLE)) {
       ArrayNode phases = node.putArray("phases");
       for (Phase phase : workload.getPhases()) {
@@ -74,6 +77,14 @@ public final class WorkloadWriter {
     ArrayNode channels = node.putArray("channels");
     device.channels().forEach(channel -> channels.add(getChannelName(channel)));
     putLink(node, device.link());
+    LocalNetwork network = device.network();
+    if (network.natMappingLimit() != LocalNetwork.DEFAULT.natMappingLimit()) {
+      node.put("nat_mapping_limit", network.natMappingLimit());
+    }
+    if (network.isUdpBlocked()) {
+      node.put("udp_blocked", true);
+    }
+    node.put("site", network.site());
     node.properties().removeIf(field -> field.getValue().isNull());
     long syncedUntil = device.syncedUntilMicros();
     return node.put("online", device.isOnline())
@@ -103,8 +114,13 @@ public final class WorkloadWriter {
       node.put("channel", getChannelName(post.channel())).put("size", post.size());
     } else if (event instanceof Event.Offline offline) {
       node.put("mode", JsonFields.formatEnum(offline.mode()));
-    } else if (event instanceof Event.Online online && online.disk() != Event.Disk.INTACT) {
-      node.put("disk", JsonFields.formatEnum(online.disk()));
+    } else if (event instanceof Event.Online online) {
+      if (online.disk() != Event.Disk.INTACT) {
+        node.put("disk", JsonFields.formatEnum(online.disk()));
+      }
+      if (online.priorityChannel() != Event.Online.BUSIEST_CHANNEL) {
+        node.put("priority_channel", getChannelName(online.priorityChannel()));
+      }
     } else if (event instanceof Event.Follow follow) {
       node.put("channel", getChannelName(follow.channel()));
     } else if (event instanceof Event.Unfollow unfollow) {
@@ -112,6 +128,9 @@ public final class WorkloadWriter {
     } else if (event instanceof Event.LinkChange change) {
       putLink(node, change.link());
     } else if (event instanceof Event.Partition partition) {
+      if (partition.isPartial()) {
+        node.put("partial", true);
+      }
       ArrayNode groups = node.putArray("groups");
       for (List<Integer> group : partition.groups()) {
         ArrayNode ids = groups.addArray();
@@ -125,7 +144,12 @@ public final class WorkloadWriter {
     node.put("down_mbit_s", toDecimal(link.downMbitPerSecond()))
         .put("up_mbit_s", toDecimal(link.upMbitPerSecond()))
         .put("delay_ms", toDecimal(link.delayMillis()))
-        .put("loss_percent", toDecimal(link.lossPercent()));
+        .put("loss_percent", toDecimal(link.lossPercent()))
+        .put(
+            "queue_ms",
+            link.queueMillis() == AccessLink.DEFAULT_QUEUE_MILLIS
+                ? null
+                : toDecimal(link.queueMillis()));
   }
 
   private static ObjectNode createRecord(String type) {

@@ -12,8 +12,10 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.WorkloadBuilder;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,25 @@ class CompletenessCheckTest {
     assertThat(report.at("/live_delivery_ms/p50").asDouble()).isEqualTo(200);
     assertThat(report.at("/save_ms/max").asDouble()).isEqualTo(100);
     assertThat(report.at("/isolation_s/max").asDouble()).isEqualTo(1);
+  }
+
+  @Test
+  void measuresWhenTheNewest50MessagesAreReadable() {
+    Workload workload = addPostAndReturn(ScriptedRun.createBuilder()).build();
+    ScriptedRun run = new ScriptedRun(workload);
+    run.deliveryRule = (device, index, time) -> device == 5 && index < 100 ? toMicros(40) : time;
+    IntConsumer addPreview =
+        index ->
+            run.addStep(
+                23,
+                5,
+                observer ->
+                    observer.onPreviewed(
+                        toMicros(23), CHANNEL, workload.getMessages(CHANNEL).getPostId(index)));
+    IntStream.range(52, 100).forEach(addPreview);
+    assertThat(run.createReport().at("/recent_ready_s/max").asDouble()).isEqualTo(20);
+    addPreview.accept(51);
+    assertThat(run.createReport().at("/recent_ready_s/max").asDouble()).isEqualTo(3);
   }
 
   @Test
@@ -92,9 +113,7 @@ class CompletenessCheckTest {
     ScriptedRun run =
         createRunWithPhoneDeliveriesAt(ScriptedRun.createBuilder(AccessLink.IDEAL, SLOW_LINK), 90);
     run.addStep(30, 5, observer -> observer.onCaughtUpChanged(toMicros(30), CHANNEL, true));
-    JsonNode report = run.createReport();
-    assertFindings(report, "incomplete_after_60_s");
-    assertThat(report.at("/warnings/premature_caught_up").asLong()).isEqualTo(1);
+    assertFindings(run.createReport(), "incomplete_after_60_s", "false_caught_up");
   }
 
   @Test
@@ -105,7 +124,7 @@ class CompletenessCheckTest {
     JsonNode report = run.createReport();
     assertFindings(report);
     assertThat(report.at("/catch_up_s/max").asDouble()).isEqualTo(2);
-    assertThat(report.at("/warnings/unsaved_post").asLong()).isEqualTo(1);
+    assertThat(report.at("/unsaved_post_count").asLong()).isEqualTo(1);
   }
 
   @Test
@@ -120,6 +139,8 @@ class CompletenessCheckTest {
     assertFindings(report);
     assertThat(report.at("/catch_up_unfinished_count").asLong()).isEqualTo(1);
     assertThat(report.at("/catch_up_s/count").asLong()).isZero();
+    assertThat(report.at("/slowest_catch_ups/0/device").asText()).isEqualTo("d5");
+    assertThat(report.at("/slowest_catch_ups/0/finished").asBoolean(true)).isFalse();
   }
 
   @Test
@@ -191,9 +212,25 @@ class CompletenessCheckTest {
     ScriptedRun run = new ScriptedRun(builder.build());
 
     run.deliveryRule = (device, index, time) -> device == 4 ? Micros.NEVER : time;
-    JsonNode report = run.createReport();
-    assertFindings(report);
-    assertThat(report.at("/warnings/saturated_follower").asLong()).isEqualTo(1);
+    assertFindings(run.createReport(), "saturated_follower");
+
+    run.addStep(190, 4, observer -> observer.onCaughtUpChanged(toMicros(190), CHANNEL, true));
+    assertFindings(run.createReport(), "lost");
+  }
+
+  /**
+   * The link carries 180 kB in 60 s. 80% of what 1.5 times the live bytes leave is 101 kB at 35.8
+   * kB.
+   */
+  @ParameterizedTest
+  @CsvSource({"35000, incomplete_after_60_s", "36000, downlink_capacity"})
+  void deductsLiveTrafficFromTheDownlink(int liveBytes, String expected) {
+    WorkloadBuilder builder =
+        addPostAndReturn(
+            ScriptedRun.createBuilder(AccessLink.IDEAL, new AccessLink(0.024, 1, 0, 0)));
+    ScriptedRun run = new ScriptedRun(builder.addPost(toMicros(30), 2, CHANNEL, liveBytes).build());
+    run.deliveryRule = (device, index, time) -> device == 5 ? toMicros(90) : time;
+    assertFindings(run.createReport(), expected);
   }
 
   @Test

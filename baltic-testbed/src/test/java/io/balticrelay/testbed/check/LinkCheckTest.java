@@ -141,4 +141,21 @@ class LinkCheckTest {
         .map(key -> sample.path(key).asDouble())
         .containsExactly(2.0, 1.5, 0.0);
   }
+
+  @Test
+  void expectsRelayedLinksAcrossAPartialPartition() {
+    builder.addEvent(
+        new Event.Partition(toMicros(10), List.of(List.of(1, 2), List.of(3, 4)), true));
+    builder.addEvent(new Event.Unfollow(toMicros(10), 0, ScriptedRun.CHANNEL));
+    for (int relaySeconds : List.of(39, 41)) {
+      ScriptedRun run = new ScriptedRun(builder.build());
+      run.sharesChannel = (device, peer) -> device != 0 && peer != 0;
+      run.linkRule =
+          (device, peer, seconds, isPossible) ->
+              isPossible
+                  || (Math.max(device, peer) < 5 && (seconds < 25 || seconds >= relaySeconds));
+      assertThat(run.createReport().at("/violations/isolated_over_30_s").asInt())
+          .isEqualTo(relaySeconds > 40 ? 2 : 0);
+    }
+  }
 }

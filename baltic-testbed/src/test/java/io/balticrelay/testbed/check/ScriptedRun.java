@@ -11,12 +11,15 @@ import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.DeviceTimeline;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.History;
+import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.WorkloadBuilder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -24,7 +27,9 @@ import java.util.stream.IntStream;
 
 /**
  * Plays a workload as a perfect system would, for tests to break: a full mesh of links, posts saved
- * after 0.1 s, and each message delivered 0.2 s after its post or 2 s into a later session.
+ * after 0.1 s, and each message delivered 0.2 s after its post or 2 s into a later session. A
+ * device reports {@code caughtUp} while it has a link and lacks no message that is over 1 s old. It
+ * does not refill a lost disk.
  */
 public final class ScriptedRun {
   public static final int CHANNEL = 0;
@@ -46,6 +51,10 @@ public final class ScriptedRun {
   public LinkRule linkRule = (device, peer, seconds, isPossible) -> isPossible;
   public BiPredicate<Integer, Integer> sharesChannel = (device, peer) -> true;
   public IntPredicate isSaved = index -> true;
+
+  /** The devices whose {@code caughtUp} only the test reports. */
+  public Set<Integer> manualClaimDevices = Set.of();
+
   public List<Outage> outages = List.of();
 
   private final Workload workload;
@@ -136,17 +145,40 @@ public final class ScriptedRun {
 
   private List<Step> planSteps(int device) {
     List<Step> steps = new ArrayList<>();
-    planDeliveries(device, steps);
+    List<Interval> incomplete = planDeliveries(device, steps);
     planPosts(device, steps);
+    BitSet linkedSeconds = new BitSet();
     IntStream.range(0, workload.getDevices().size())
         .filter(peer -> peer != device)
-        .forEach(peer -> planLink(device, peer, steps));
+        .forEach(peer -> planLink(device, peer, steps, linkedSeconds));
+    if (!manualClaimDevices.contains(device)) {
+      planClaims(device, incomplete, linkedSeconds, steps);
+    }
     extraSteps.stream().filter(step -> step.device() == device).forEach(steps::add);
     steps.sort(Comparator.comparingLong(Step::timeMicros));
     return steps;
   }
 
-  private void planDeliveries(int device, List<Step> steps) {
+  private void planClaims(
+      int device, List<Interval> incomplete, BitSet linkedSeconds, List<Step> steps) {
+    boolean wasCaughtUp = false;
+    for (int second = 0; second < 200; second++) {
+      long time = toMicros(second);
+      boolean isCaughtUp =
+          linkedSeconds.get(second)
+              && getTimeline(device).getState(time).diskGeneration() == 0
+              && incomplete.stream().noneMatch(interval -> interval.contains(time));
+      if (isCaughtUp != wasCaughtUp) {
+        steps.add(
+            new Step(
+                time, device, observer -> observer.onCaughtUpChanged(time, CHANNEL, isCaughtUp)));
+      }
+      wasCaughtUp = isCaughtUp;
+    }
+  }
+
+  /** Returns the times in which a message is over 1 s old and undelivered. */
+  private List<Interval> planDeliveries(int device, List<Step> steps) {
     List<long[]> deliveries = new ArrayList<>();
     int initialCount = workload.getInitialMessageCount(device, CHANNEL);
     for (int index = initialCount; index < messages.getCount(); index++) {
@@ -159,6 +191,13 @@ public final class ScriptedRun {
         deliveries.add(new long[] {time, index});
       }
     }
+    List<Interval> incomplete =
+        deliveries.stream()
+            .map(
+                delivery ->
+                    new Interval(
+                        messages.getTimeMicros((int) delivery[1]) + Micros.SECOND, delivery[0]))
+            .toList();
     deliveries.removeIf(delivery -> delivery[0] == Micros.NEVER);
     deliveries.sort(Comparator.comparingLong(delivery -> delivery[0]));
     for (int position = 0; position < deliveries.size(); position++) {
@@ -179,6 +218,7 @@ public final class ScriptedRun {
                       messages.getPostId(index),
                       messages.getSize(index))));
     }
+    return incomplete;
   }
 
   private void planPosts(int device, List<Step> steps) {
@@ -193,7 +233,7 @@ public final class ScriptedRun {
   }
 
   /** A link follows the devices' state after one second. */
-  private void planLink(int device, int peer, List<Step> steps) {
+  private void planLink(int device, int peer, List<Step> steps, BitSet linkedSeconds) {
     int[] channels = sharesChannel.test(device, peer) ? new int[] {CHANNEL} : new int[0];
     boolean isUp = false;
     for (int second = -1; second < 200; second++) {
@@ -212,6 +252,9 @@ public final class ScriptedRun {
                 isUp
                     ? observer -> observer.onLinkUp(time, peer, channels)
                     : observer -> observer.onLinkDown(time, peer)));
+      }
+      if (isUp && second >= 0) {
+        linkedSeconds.set(second);
       }
     }
   }

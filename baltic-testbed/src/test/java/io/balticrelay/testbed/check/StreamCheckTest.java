@@ -4,6 +4,7 @@ import static io.balticrelay.testbed.check.ReportAssertions.assertFindings;
 import static io.balticrelay.testbed.check.ScriptedRun.CHANNEL;
 import static io.balticrelay.testbed.check.ScriptedRun.SIZE;
 import static io.balticrelay.testbed.check.ScriptedRun.toMicros;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.Event;
@@ -13,6 +14,8 @@ import io.balticrelay.testbed.workload.WorkloadBuilder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Device 2 reads device 1's posts 100 to 102, which have the sequence numbers 101 to 103. */
 class StreamCheckTest {
@@ -211,5 +214,35 @@ class StreamCheckTest {
         observer ->
             observer.onPostSaved(toMicros(161), messages.getPostId(102), new int[] {1, 3, 3, 4}));
     assertFindings(run.createReport(), "lost");
+  }
+
+  /** The author loses its disk after posts 100 and 101, and posts 102 at 160 s. */
+  @ParameterizedTest
+  @CsvSource({"155, 1", "165, 0"})
+  void ordersAPostAfterTheLostMessagesThatItsAuthorHadRecovered(
+      int recoverySeconds, int expectedCount) {
+    restartDevice(1, Event.Disk.EMPTY);
+    startRun();
+    run.deliveryRule = (device, index, time) -> device == 1 || device == 2 ? Micros.NEVER : time;
+    run.addStep(
+        recoverySeconds,
+        1,
+        observer -> {
+          observer.onStreamOpened(toMicros(recoverySeconds), CHANNEL, 0, 0, 0);
+          IntStream.range(0, 102)
+              .forEach(
+                  index ->
+                      observer.onDelivered(
+                          toMicros(recoverySeconds),
+                          CHANNEL,
+                          index + 1L,
+                          1,
+                          index + 1L,
+                          messages.getPostId(index),
+                          SIZE));
+        });
+    deliverMessage(101, 102, 101);
+    deliverMessage(102, 100, 101);
+    assertThat(run.createReport().at("/violations/order").asInt()).isEqualTo(expectedCount);
   }
 }

@@ -67,7 +67,7 @@ class FleetLayoutTest {
   void partitionGroupHoldsExactlyThePortsOfItsDevices() throws IOException {
     FleetLayout layout = createLayout(10_000);
     int[] groupByDevice = ALL_DEVICES.stream().mapToInt(device -> device % 2).toArray();
-    AddressSet group = layout.computeGroupAddresses(groupByDevice, 1);
+    AddressSet group = layout.computeBlockedAddresses(groupByDevice, 0, false);
     for (int device : ALL_DEVICES) {
       for (InetSocketAddress address : listAddresses(layout.getBlocks(List.of(device)))) {
         assertThat(group.contains(address)).isEqualTo(device % 2 == 1);

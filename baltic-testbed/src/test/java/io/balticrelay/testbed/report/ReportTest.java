@@ -64,7 +64,10 @@ class ReportTest {
             "corrupt",
             "isolated_over_30_s",
             "half_done",
-            "unticketed_link");
+            "unticketed_link",
+            "false_caught_up",
+            "caught_up_overdue",
+            "saving_stalled");
   }
 
   @Test

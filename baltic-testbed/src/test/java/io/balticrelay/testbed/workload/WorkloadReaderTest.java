@@ -3,10 +3,12 @@ package io.balticrelay.testbed.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.balticrelay.protocol.overlay.NatType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +52,7 @@ class WorkloadReaderTest {
         .hasSize(13)
         .contains(
             new Event.Post(1_500_000, 0, 0, 65_536, workload.getMessages(0).getPostId(3)),
-            new Event.Online(4_000_000, 0, Event.Disk.SNAPSHOT, true),
+            new Event.Online(4_000_000, 0, Event.Disk.SNAPSHOT, true, Event.Online.BUSIEST_CHANNEL),
             new Event.LinkChange(9_000_000, 0, new AccessLink(100, AccessLink.NO_CAP, 300, 0)));
     assertThat(workload.getInitialMessageCount(0, 0)).isEqualTo(3);
     assertThat(workload.getInitialMessageCount(1, 0)).isZero();
@@ -124,5 +126,35 @@ class WorkloadReaderTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> WorkloadReader.readWorkload(file))
         .withMessageContaining("damaged gzip data");
+  }
+
+  @Test
+  void readsAndWritesTheOptionalNetworkFields() throws IOException {
+    Workload workload =
+        readText(
+            """
+ {"type":"workload","version":1,"name":"n","seed":1,"duration_s":60,"payload":"text"}
+ {"type":"device","id":"a","class":"phone","nat":"symmetric","channels":["x","y"],"online":true,"synced_until_s":0,"site":"s","queue_ms":0,"nat_mapping_limit":128}
+ {"type":"device","id":"b","class":"phone","nat":"cone","channels":["x"],"online":true,"synced_until_s":0,"site":"s","udp_blocked":true}
+ {"type":"offline","t":1,"device":"a","mode":"suspend"}
+ {"type":"online","t":2,"device":"a","priority_channel":"y"}
+ {"type":"link","t":3,"device":"a","queue_ms":2000}
+ {"type":"partition","t":4,"groups":[["a"],["b"]],"partial":true}
+ """);
+    assertThat(workload.getDevices().get(1).natType()).isEqualTo(NatType.SYMMETRIC);
+    assertThat(workload.getDevices().get(1).network()).isEqualTo(new LocalNetwork(128, true, "s"));
+    assertThat(workload.computeStates(1))
+        .map(state -> state.link().queueMillis())
+        .containsExactly(0.0, 2000.0);
+    assertThat(workload.getEvents())
+        .contains(
+            new Event.Online(2_000_000, 0, Event.Disk.INTACT, false, 1),
+            new Event.Partition(4_000_000, List.of(List.of(0), List.of(1)), true));
+
+    WorkloadWriter.writeWorkload(workload, directory.resolve("copy"));
+    Workload copy = WorkloadReader.readWorkload(directory.resolve("copy"));
+    assertThat(copy.getPayloadKind()).isEqualTo(PayloadKind.TEXT);
+    assertThat(copy.getDevices()).isEqualTo(workload.getDevices());
+    assertThat(copy.getEvents()).isEqualTo(workload.getEvents());
   }
 }

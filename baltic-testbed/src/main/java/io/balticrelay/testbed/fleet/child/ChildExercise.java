@@ -3,6 +3,7 @@ package io.balticrelay.testbed.fleet.child;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.firewall.Firewall;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.PayloadKind;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,6 +27,7 @@ public final class ChildExercise {
             NatType.CONE,
             List.of(contact),
             AccessLink.IDEAL,
+            PayloadKind.RANDOM,
             true,
             false,
             false,
@@ -33,7 +35,7 @@ public final class ChildExercise {
             List.of(new Command.Follow(0, channel, 0)),
             List.of());
     ObservationOutput output = new ObservationOutput(new RunClock(RunClock.readEpochMicros()));
-    client = new DeviceClient(start, null, new DeviceReporter(output, 0));
+    client = new DeviceClient(start, null, new DeviceReporter(output, 0, start.payloadKind()));
     client.executeCommand(new Command.Post(0, 1, 1));
   }
 

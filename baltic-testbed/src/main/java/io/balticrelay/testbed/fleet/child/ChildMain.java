@@ -70,7 +70,10 @@ public final class ChildMain {
   private void executeCommand(int device, Command command) throws IOException {
     if (command instanceof Command.Start start) {
       NodeRuntime runtime = start.sharesThreads() ? sharedRuntime : null;
-      clients.put(device, new DeviceClient(start, runtime, new DeviceReporter(output, device)));
+      clients.put(
+          device,
+          new DeviceClient(
+              start, runtime, new DeviceReporter(output, device, start.payloadKind())));
     } else {
       DeviceClient client =
           command == Command.Action.ABORT ? clients.remove(device) : clients.get(device);

@@ -2,6 +2,7 @@ package io.balticrelay.testbed.fleet.child;
 
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.PayloadKind;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +17,7 @@ public sealed interface Command {
    * @param isConnected false if the application has disconnected
    * @param isSilent whether the device's network has vanished
    * @param sharesThreads whether the node runs on the process's shared threads
-   * @param reachable the addresses on the device's side of a partition, or null without one
+   * @param blocked the addresses beyond a partition, or null without one
    * @param unsavedPosts the earlier posts whose {@code saved} the client has not seen
    */
   record Start(
@@ -26,10 +27,11 @@ public sealed interface Command {
       NatType natType,
       List<InetSocketAddress> contacts,
       AccessLink link,
+      PayloadKind payloadKind,
       boolean isConnected,
       boolean isSilent,
       boolean sharesThreads,
-      @Nullable AddressSet reachable,
+      @Nullable AddressSet blocked,
       List<Follow> channels,
       List<Post> unsavedPosts)
       implements Command {}
@@ -47,7 +49,7 @@ public sealed interface Command {
   record SetLink(AccessLink link) implements Command {}
 
   /** Starts a partition, or with null ends it. */
-  record SetPartition(@Nullable AddressSet reachable) implements Command {}
+  record SetPartition(@Nullable AddressSet blocked) implements Command {}
 
   /** The commands without arguments. The last three replace signals in a shared process. */
   enum Action implements Command {
@@ -55,6 +57,9 @@ public sealed interface Command {
     DROP_NETWORK,
     GO_ONLINE,
     REBIND,
+    SUSPEND,
+    WAKE,
+    REPORT_FIRST_STATUS,
     PAUSE,
     RESUME,
     ABORT

@@ -2,6 +2,7 @@ package io.balticrelay.testbed.fleet.child;
 
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.PayloadKind;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -46,7 +47,7 @@ public final class CommandCodec {
       writeLink(change.link(), output);
     } else if (command instanceof Command.SetPartition partition) {
       output.writeByte(SET_PARTITION);
-      writeReachable(partition.reachable(), output);
+      writeBlocked(partition.blocked(), output);
     } else {
       output.writeByte(ACTION);
       output.writeUTF(((Command.Action) command).name());
@@ -61,7 +62,7 @@ public final class CommandCodec {
       case FOLLOW -> new Command.Follow(input.readInt(), input.readUTF(), input.readLong());
       case UNFOLLOW -> new Command.Unfollow(input.readInt());
       case SET_LINK -> new Command.SetLink(readLink(input));
-      case SET_PARTITION -> new Command.SetPartition(readReachable(input));
+      case SET_PARTITION -> new Command.SetPartition(readBlocked(input));
       case ACTION -> Command.Action.valueOf(input.readUTF());
       default -> throw new IOException("unknown command type " + type);
     };
@@ -78,10 +79,11 @@ public final class CommandCodec {
     output.writeInt(start.mtuBytes());
     output.writeUTF(start.natType().name());
     writeLink(start.link(), output);
+    output.writeUTF(start.payloadKind().name());
     output.writeBoolean(start.isConnected());
     output.writeBoolean(start.isSilent());
     output.writeBoolean(start.sharesThreads());
-    writeReachable(start.reachable(), output);
+    writeBlocked(start.blocked(), output);
     writeCommands(start.channels(), output);
     writeCommands(start.unsavedPosts(), output);
   }
@@ -98,10 +100,11 @@ public final class CommandCodec {
         NatType.valueOf(input.readUTF()),
         contacts,
         readLink(input),
+        PayloadKind.valueOf(input.readUTF()),
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
-        readReachable(input),
+        readBlocked(input),
         readCommands(Command.Follow.class, input),
         readCommands(Command.Post.class, input));
   }
@@ -138,22 +141,27 @@ public final class CommandCodec {
     output.writeDouble(link.upMbitPerSecond());
     output.writeDouble(link.delayMillis());
     output.writeDouble(link.lossPercent());
+    output.writeDouble(link.queueMillis());
   }
 
   private static AccessLink readLink(DataInput input) throws IOException {
     return new AccessLink(
-        input.readDouble(), input.readDouble(), input.readDouble(), input.readDouble());
+        input.readDouble(),
+        input.readDouble(),
+        input.readDouble(),
+        input.readDouble(),
+        input.readDouble());
   }
 
-  private static void writeReachable(@Nullable AddressSet reachable, DataOutput output)
+  private static void writeBlocked(@Nullable AddressSet blocked, DataOutput output)
       throws IOException {
-    output.writeBoolean(reachable != null);
-    if (reachable != null) {
-      reachable.writeTo(output);
+    output.writeBoolean(blocked != null);
+    if (blocked != null) {
+      blocked.writeTo(output);
     }
   }
 
-  private static @Nullable AddressSet readReachable(DataInput input) throws IOException {
+  private static @Nullable AddressSet readBlocked(DataInput input) throws IOException {
     return input.readBoolean() ? AddressSet.readFrom(input) : null;
   }
 }

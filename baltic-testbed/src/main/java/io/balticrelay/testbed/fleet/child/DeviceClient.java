@@ -17,7 +17,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.firewall.Firewall;
 import io.balticrelay.testbed.firewall.NatBehavior;
 import io.balticrelay.testbed.firewall.TicketAuditor;
-import io.balticrelay.testbed.workload.Payloads;
+import io.balticrelay.testbed.workload.PayloadKind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +34,18 @@ import org.jspecify.annotations.Nullable;
  * the public library. Commands run one at a time.
  */
 final class DeviceClient {
+  private static final long WAKE_DRAIN_MILLIS = 5;
+
   private final DeviceReporter reporter;
   private final Firewall firewall;
   private final NodeSampler sampler;
   private final BalticNode node;
+  private final PayloadKind payloadKind;
   private final Map<Integer, String> channelNames = new HashMap<>();
 
   private volatile CompletableFuture<Void> pauseEnd = CompletableFuture.completedFuture(null);
+
+  private volatile CompletableFuture<Void> suspensionEnd = CompletableFuture.completedFuture(null);
 
   /** Starts the node, on {@code runtime} or else on threads of its own. */
   DeviceClient(Command.Start start, @Nullable NodeRuntime runtime, DeviceReporter reporter)
@@ -47,6 +53,7 @@ final class DeviceClient {
     // First, as in `node run`, because the builder starts loading the libraries.
     NodeBuilder builder = BalticNode.builder(start.dataDirectory());
     this.reporter = reporter;
+    payloadKind = start.payloadKind();
     InetSocketAddress address = start.ports().firstAddress();
     firewall =
         new Firewall(
@@ -56,7 +63,7 @@ final class DeviceClient {
     firewall.setMtuBytes(start.mtuBytes());
     firewall.setLink(start.link());
     firewall.setSilent(start.isSilent());
-    setPartition(start.reachable());
+    setPartition(start.blocked());
     sampler = new NodeSampler(firewall, reporter);
     MemberId self = DeviceIdentity.loadIdentity(start.dataDirectory()).getMemberId();
     LongConsumer ticketGate = firewall.requireTickets();
@@ -91,6 +98,7 @@ final class DeviceClient {
   }
 
   private void resumeApplication(Command.Start start, NodeStatus status) {
+    reporter.reportFirstStatus(status);
     start.channels().forEach(follow -> openStream(follow, status));
     // A kill may have prevented an unfollow from reaching the disk.
     for (String name : status.channels().keySet()) {
@@ -118,7 +126,7 @@ final class DeviceClient {
     } else if (command instanceof Command.SetLink change) {
       firewall.setLink(change.link());
     } else if (command instanceof Command.SetPartition partition) {
-      setPartition(partition.reachable());
+      setPartition(partition.blocked());
     } else {
       executeAction((Command.Action) command);
     }
@@ -133,25 +141,29 @@ final class DeviceClient {
         connectNode();
       }
       case REBIND -> firewall.changeExternalAddress();
-      case PAUSE -> {
-        CompletableFuture<Void> end = new CompletableFuture<>();
-        pauseEnd = end;
-        firewall.getEventLoop().execute(end::join);
+      case PAUSE -> pauseEnd = blockEventLoop();
+      case SUSPEND -> {
+        firewall.setSuspended(true);
+        suspensionEnd = blockEventLoop();
       }
+      case WAKE -> wakeNode();
+      case REPORT_FIRST_STATUS ->
+          Failures.handleResult(node.getStatus(), reporter::reportFirstStatus);
       case RESUME -> pauseEnd.complete(null);
       case ABORT -> {
         reporter.stopReporting();
         firewall.setSilent(true);
         pauseEnd.complete(null);
+        suspensionEnd.complete(null);
         node.abort();
         reporter.reportAborted();
       }
     }
   }
 
-  /** Requests a sample, unless the node is paused. Any thread may call this. */
+  /** Requests a sample, unless the node is frozen. Any thread may call this. */
   void requestSample() {
-    if (pauseEnd.isDone()) {
+    if (pauseEnd.isDone() && suspensionEnd.isDone()) {
       Failures.handleResult(node.getStatus(), sampler::reportSample);
     }
   }
@@ -162,13 +174,38 @@ final class DeviceClient {
     sampler.reportCounter(ProcessUsage.RSS_COUNTER, ProcessUsage.readPeakRssKilobytes());
   }
 
+  /** Returns a future whose completion lets the event loop continue. */
+  private CompletableFuture<Void> blockEventLoop() {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    firewall.getEventLoop().execute(end::join);
+    return end;
+  }
+
+  /** The app makes no call but the status, so the node must notice the suspension by itself. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task cannot fail.
+  private void wakeNode() {
+    executeAction(Command.Action.REPORT_FIRST_STATUS);
+    // The packets that the kernel has buffered during the suspension are read and dropped first.
+    firewall
+        .getEventLoop()
+        .execute(
+            () ->
+                firewall
+                    .getEventLoop()
+                    .schedule(
+                        () -> firewall.setSuspended(!suspensionEnd.isDone()),
+                        WAKE_DRAIN_MILLIS,
+                        TimeUnit.MILLISECONDS));
+    suspensionEnd.complete(null);
+  }
+
   /** After a silent period, this is the operating system's notice of a network change. */
   private void connectNode() {
     Failures.handleResult(node.connect(), unused -> {});
   }
 
-  private void setPartition(@Nullable AddressSet reachable) {
-    firewall.setPartition(address -> reachable != null && !reachable.contains(address));
+  private void setPartition(@Nullable AddressSet blocked) {
+    firewall.setPartition(address -> blocked != null && blocked.contains(address));
   }
 
   private void openStream(Command.Follow follow, NodeStatus status) {
@@ -179,7 +216,8 @@ final class DeviceClient {
   private void submitPost(Command.Post post) {
     String name = Objects.requireNonNull(channelNames.get(post.channel()));
     PostReceipt receipt =
-        node.postMessage(name, Payloads.createPayload(post.postId(), post.size()), post.postId());
+        node.postMessage(
+            name, payloadKind.createPayload(post.postId(), post.size()), post.postId());
     reportWhenSaved(
         post,
         receipt

@@ -1,10 +1,11 @@
 package io.balticrelay.testbed.fleet.child;
 
 import io.balticrelay.node.Message;
+import io.balticrelay.node.NodeStatus;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.testbed.workload.Payloads;
+import io.balticrelay.testbed.workload.PayloadKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,9 +16,11 @@ final class DeviceReporter {
 
   private final ObservationOutput output;
   private final int device;
+  private final PayloadKind payloadKind;
   private boolean isAborted;
 
-  DeviceReporter(ObservationOutput output, int device) {
+  DeviceReporter(ObservationOutput output, int device, PayloadKind payloadKind) {
+    this.payloadKind = payloadKind;
     this.output = output;
     this.device = device;
   }
@@ -45,7 +48,7 @@ final class DeviceReporter {
       boolean[] isIntact = new boolean[batch.size()];
       for (int index = 0; index < isIntact.length; index++) {
         Message message = batch.get(index);
-        isIntact[index] = Payloads.matchesPayload(message.id().postId(), message.payload());
+        isIntact[index] = payloadKind.matchesPayload(message.id().postId(), message.payload());
       }
       reportEvent(
           ObservationType.DELIVERED,
@@ -81,8 +84,21 @@ final class DeviceReporter {
   }
 
   void reportCaughtUp(ChannelId channel, boolean isCaughtUp) {
+    reportClaim(ObservationType.CAUGHT_UP_CHANGED, channel, isCaughtUp);
+  }
+
+  void reportFirstStatus(NodeStatus status) {
+    status
+        .channels()
+        .forEach(
+            (name, progress) ->
+                reportClaim(
+                    ObservationType.FIRST_STATUS, ChannelId.fromName(name), progress.isCaughtUp()));
+  }
+
+  private void reportClaim(ObservationType type, ChannelId channel, boolean isCaughtUp) {
     reportEvent(
-        ObservationType.CAUGHT_UP_CHANGED,
+        type,
         writer -> {
           channel.writeTo(writer);
           writer.writeBoolean(isCaughtUp);

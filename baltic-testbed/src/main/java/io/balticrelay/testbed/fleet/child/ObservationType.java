@@ -8,6 +8,7 @@ public enum ObservationType {
   POST_STORED,
   POST_SAVED,
   CAUGHT_UP_CHANGED,
+  FIRST_STATUS,
   LINK_UP,
   LINK_DOWN,
   SAMPLE,

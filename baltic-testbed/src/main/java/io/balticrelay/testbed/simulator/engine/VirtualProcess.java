@@ -5,16 +5,21 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a device's program: its timers, and whether it is running, paused or dead. */
+/**
+ * One run of a device's program: its timers, and whether it is running, paused, suspended or dead.
+ */
 public final class VirtualProcess implements Scheduler {
   /** The wall-clock time of virtual time 0. */
   public static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
   private final EventLoop loop;
-  private final long clockOriginMicros;
+
   private final List<Event> deferredEvents = new ArrayList<>();
   private boolean isAlive = true;
   private boolean isPaused;
+  private boolean isSuspended;
+  private long suspensionStartMicros;
+  private long clockOriginMicros;
 
   /** Creates a process whose monotonic clock now shows {@code initialTimeMillis}. */
   public VirtualProcess(EventLoop loop, long initialTimeMillis) {
@@ -29,7 +34,7 @@ public final class VirtualProcess implements Scheduler {
 
   @Override
   public long getTimeMillis() {
-    return (loop.getTimeMicros() - clockOriginMicros) / 1000;
+    return getClockMicros() / 1000;
   }
 
   @Override
@@ -38,7 +43,7 @@ public final class VirtualProcess implements Scheduler {
   }
 
   public Timer scheduleMicros(long delayMicros, Runnable task) {
-    TimerEvent timer = new TimerEvent(task);
+    TimerEvent timer = new TimerEvent(task, getClockMicros() + delayMicros);
     loop.schedule(loop.getTimeMicros() + delayMicros, timer);
     return timer;
   }
@@ -49,18 +54,35 @@ public final class VirtualProcess implements Scheduler {
   }
 
   /**
-   * Returns whether {@code event} may run now. While the process is paused, the event is kept and
-   * scheduled again by {@link #resumeProcess}.
+   * Returns whether {@code event} may run now. While the process is frozen, the event is kept, and
+   * scheduled again afterwards.
    */
   public boolean admitEvent(Event event) {
-    if (isAlive && isPaused) {
+    if (isAlive && isFrozen()) {
       deferredEvents.add(event);
     }
-    return isAlive && !isPaused;
+    return isAlive && !isFrozen();
   }
 
-  public boolean isPaused() {
-    return isPaused;
+  /** Returns whether the process is paused or suspended. */
+  public boolean isFrozen() {
+    return isPaused || isSuspended;
+  }
+
+  public boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /** Freezes the process and stops its monotonic clock. */
+  public void suspendProcess() {
+    isSuspended = true;
+    suspensionStartMicros = loop.getTimeMicros();
+  }
+
+  public void wakeProcess() {
+    isSuspended = false;
+    clockOriginMicros += loop.getTimeMicros() - suspensionStartMicros;
+    scheduleDeferredEvents();
   }
 
   public void pauseProcess() {
@@ -69,6 +91,14 @@ public final class VirtualProcess implements Scheduler {
 
   public void resumeProcess() {
     isPaused = false;
+    scheduleDeferredEvents();
+  }
+
+  private long getClockMicros() {
+    return (isSuspended ? suspensionStartMicros : loop.getTimeMicros()) - clockOriginMicros;
+  }
+
+  private void scheduleDeferredEvents() {
     for (Event event : deferredEvents) {
       loop.schedule(loop.getTimeMicros(), event);
     }
@@ -82,9 +112,11 @@ public final class VirtualProcess implements Scheduler {
   }
 
   private final class TimerEvent extends Event implements Timer {
+    private final long dueClockMicros;
     private @Nullable Runnable task;
 
-    TimerEvent(Runnable task) {
+    TimerEvent(Runnable task, long dueClockMicros) {
+      this.dueClockMicros = dueClockMicros;
       this.task = task;
     }
 
@@ -96,7 +128,12 @@ public final class VirtualProcess implements Scheduler {
     @Override
     protected void run() {
       if (task != null && admitEvent(this)) {
-        task.run();
+        long remainingMicros = dueClockMicros - getClockMicros();
+        if (remainingMicros > 0) {
+          loop.schedule(loop.getTimeMicros() + remainingMicros, this);
+        } else {
+          task.run();
+        }
       }
     }
   }

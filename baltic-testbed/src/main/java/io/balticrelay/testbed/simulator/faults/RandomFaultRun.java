@@ -32,12 +32,21 @@ public final class RandomFaultRun {
 
   private static final long MAX_IDLE_FRAMES_PER_SECOND = 30;
 
+  /** A faulty member stays so for long enough after the other faults to stall a deadline. */
+  private static final long FAULTY_MEMBER_END_MICROS = 130 * Micros.SECOND;
+
   private final long seed;
+  private final FaultSet faultSet;
   private final Workload workload;
 
   public RandomFaultRun(long seed) {
+    this(seed, FaultSet.BASIC);
+  }
+
+  public RandomFaultRun(long seed, FaultSet faultSet) {
+    this.faultSet = faultSet;
     this.seed = seed;
-    this.workload = RandomWorkload.generateWorkload(seed);
+    this.workload = RandomWorkload.generateWorkload(seed, faultSet);
   }
 
   public Workload getWorkload() {
@@ -53,6 +62,18 @@ public final class RandomFaultRun {
   public List<String> findProblems(List<Integer> tracedDevices, Consumer<String> output) {
     try (Simulation simulation = new Simulation(workload, OPTIONS)) {
       simulation.startTrace(tracedDevices, output);
+      if (faultSet == FaultSet.EXTENDED) {
+        int device = workload.getDevices().size() - 1;
+        output.accept(
+            "d"
+                + device
+                + " has the faults "
+                + FaultyMember.injectFaults(
+                    simulation,
+                    device,
+                    FAULTY_MEMBER_END_MICROS,
+                    new Random(new SplittableRandom(seed).split().nextLong())));
+      }
       injectDiskFaults(simulation, output);
       simulation.runUntil(workload.getDurationMicros() - IDLE_SECONDS * Micros.SECOND);
       long earlierFrameCount = simulation.getFrameStatistics().countFrames(Frame.class);

@@ -48,12 +48,13 @@ final class RandomWorkload {
     channels = IntStream.rangeClosed(0, random.nextInt(6)).mapToObj(index -> "c" + index).toList();
   }
 
-  static Workload generateWorkload(long seed) {
-    return new RandomWorkload(seed).buildWorkload();
+  /** With {@link FaultSet#EXTENDED}, the last device is meant to be faulty, and has no event. */
+  static Workload generateWorkload(long seed, FaultSet faultSet) {
+    return new RandomWorkload(seed).buildWorkload(faultSet);
   }
 
-  private Workload buildWorkload() {
-    addDevices();
+  private Workload buildWorkload(FaultSet faultSet) {
+    addDevices(faultSet);
     for (int count = 20 + random.nextInt(300); count > 0; count--) {
       // A few authors post most, so that their feeds meet the faults.
       int author = random.nextInt(1 + random.nextInt(deviceCount));
@@ -68,11 +69,15 @@ final class RandomWorkload {
         seconds += random.nextDouble(1.2);
       } while (random.nextBoolean() && seconds < FAULT_SECONDS - 5);
     }
+    if (faultSet == FaultSet.EXTENDED) {
+      addSuspensions();
+      addPartialPartitions();
+    }
     scenario.addStep(FAULT_SECONDS, this::endFaults);
     return scenario.build();
   }
 
-  private void addDevices() {
+  private void addDevices(FaultSet faultSet) {
     int publicCount = 1 + random.nextInt(3);
     double symmetricShare = pickRandom(List.of(0.0, 0.2, 0.5));
     double laptopShare = pickRandom(List.of(0.2, 0.5, 0.8));
@@ -96,13 +101,15 @@ final class RandomWorkload {
         authorsByChannel.computeIfAbsent(channel, key -> new ArrayList<>()).add(index);
       }
     }
+    if (faultSet == FaultSet.EXTENDED) {
+      scenario.addLaptop(NatType.CONE, channels.toArray(String[]::new));
+    }
     authorsByChannel.forEach(
         (channel, authors) -> scenario.addHistory(channel, authors, random.nextInt(40)));
   }
 
   private void addFault(double seconds, int device) {
-    double endSeconds =
-        Math.min(FAULT_SECONDS, seconds + random.nextDouble(pickRandom(List.of(1.0, 6.0, 45.0))));
+    double endSeconds = drawEndSeconds(seconds);
     long timeMicros = Micros.fromSeconds(seconds);
     switch (random.nextInt(12)) {
       case 0, 1, 2, 3, 4 -> {
@@ -135,12 +142,51 @@ final class RandomWorkload {
     }
   }
 
+  private void addSuspensions() {
+    for (int count = random.nextInt(1 + deviceCount / 2); count > 0; count--) {
+      int device = random.nextInt(deviceCount);
+      double seconds = random.nextDouble(FAULT_SECONDS - 5);
+      scenario.addStep(
+          seconds,
+          (workload, time) -> {
+            if (workload.getState(device).isOnline()) {
+              workload.addEvent(new Event.Offline(time, device, Event.OfflineMode.SUSPEND));
+            }
+          });
+      scenario.addStep(
+          drawEndSeconds(seconds), (workload, time) -> bringOnline(workload, time, device));
+    }
+  }
+
+  /** Separates two random groups, which both still reach the first contact. */
+  private void addPartialPartitions() {
+    for (int count = random.nextInt(3); count > 0; count--) {
+      List<List<Integer>> groups = List.of(new ArrayList<>(), new ArrayList<>());
+      IntStream.range(1, deviceCount)
+          .filter(device -> random.nextInt(5) > 0)
+          .forEach(device -> pickRandom(groups).add(device));
+      double seconds = random.nextDouble(FAULT_SECONDS - 5);
+      scenario.addEvent(new Event.Partition(Micros.fromSeconds(seconds), groups, true));
+      scenario.addEvent(
+          new Event.Heal(Micros.fromSeconds(random.nextDouble(seconds, FAULT_SECONDS))));
+    }
+  }
+
+  private double drawEndSeconds(double startSeconds) {
+    return Math.min(
+        FAULT_SECONDS, startSeconds + random.nextDouble(pickRandom(List.of(1.0, 6.0, 45.0))));
+  }
+
   private void toggleOnline(WorkloadBuilder workload, long timeMicros, int device) {
     if (workload.getState(device).isOnline()) {
       Event.OfflineMode mode =
           random.nextBoolean()
               ? Event.OfflineMode.KILL
-              : pickRandom(List.of(Event.OfflineMode.values()));
+              : pickRandom(
+                  List.of(
+                      Event.OfflineMode.GRACEFUL,
+                      Event.OfflineMode.SILENT,
+                      Event.OfflineMode.KILL));
       workload.addEvent(new Event.Offline(timeMicros, device, mode));
     } else {
       bringOnline(workload, timeMicros, device);
@@ -164,7 +210,7 @@ final class RandomWorkload {
   private static void setPaused(
       WorkloadBuilder workload, long timeMicros, int device, boolean isPaused) {
     DeviceState state = workload.getState(device);
-    if (state.isRunning() && state.isPaused() != isPaused) {
+    if (isPaused ? state.isExecuting() : state.isPaused()) {
       workload.addEvent(
           isPaused ? new Event.Pause(timeMicros, device) : new Event.Resume(timeMicros, device));
     }
@@ -180,7 +226,7 @@ final class RandomWorkload {
   private void toggleFollow(WorkloadBuilder workload, long timeMicros, int device) {
     DeviceState state = workload.getState(device);
     int channel = scenario.getChannel(pickRandom(channels));
-    if (state.isRunning() && !state.isPaused()) {
+    if (state.isExecuting()) {
       workload.addEvent(
           state.channels().contains(channel)
               ? new Event.Unfollow(timeMicros, device, channel)

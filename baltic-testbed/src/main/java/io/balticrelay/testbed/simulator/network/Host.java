@@ -2,15 +2,26 @@ package io.balticrelay.testbed.simulator.network;
 
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.simulator.engine.EventLoop;
+import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.LinkQueue;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** A device's access link and NAT, in front of the socket of its current process. */
+/** A device's network interface behind its gateway, with the sockets of its current process. */
 public final class Host {
-  private static final int FIRST_PORT = 4000;
+  /** The port of each device's main socket. */
+  public static final int LISTEN_PORT = 4000;
+
+  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  private static final int EPHEMERAL_PORT_COUNT = 28_232;
   private static final int FIRST_SYMMETRIC_PORT = 20_000;
   private static final int SYMMETRIC_PORT_COUNT = 40_000;
 
@@ -20,31 +31,123 @@ public final class Host {
   final Network network;
   final int index;
   final EventLoop loop;
-  final LinkQueue uplink = new LinkQueue();
   final SplittableRandom random;
+  final Gateway gateway;
+  final int lanIndex;
+  final boolean isUdpBlocked;
+  final InetAddress externalAddress;
+  final Map<Integer, SimulatedSocket> sockets = new HashMap<>();
+  final Map<Integer, SimulatedTcpStream.Acceptor> acceptors = new HashMap<>();
+  final Set<SimulatedTcpStream> streams = new LinkedHashSet<>();
+  long sentBytes;
+  long receivedBytes;
+  private final InetAddress interfaceAddress;
   private final NatType natType;
-  private final LinkQueue downlink = new LinkQueue();
-  private long delayMicros;
-  private double lossProbability;
-  private int rebindCount;
   private boolean isReachable = true;
   private @Nullable SimulatedTransport transport;
 
-  Host(Network network, int index, EventLoop loop, NatType natType, long seed) {
+  Host(
+      Network network,
+      int index,
+      EventLoop loop,
+      NatType natType,
+      Gateway gateway,
+      boolean isUdpBlocked,
+      long seed) {
     this.network = network;
     this.index = index;
     this.loop = loop;
     this.natType = natType;
-    this.random = new SplittableRandom(seed);
+    this.gateway = gateway;
+    this.isUdpBlocked = isUdpBlocked;
+    random = new SplittableRandom(seed);
+    lanIndex = gateway.hosts.size();
+    externalAddress =
+        gateway.nat == null || lanIndex == 0
+            ? Network.createPublicAddress(index)
+            : gateway.hosts.get(0).externalAddress;
+    interfaceAddress = gateway.nat == null ? externalAddress : Network.createLanAddress(lanIndex);
+  }
+
+  /** Binds a UDP socket to {@code port}, or with 0 to an ephemeral port. */
+  public SimulatedSocket openSocket(
+      int port, VirtualProcess process, SimulatedSocket.Receiver receiver) {
+    SimulatedSocket socket =
+        new SimulatedSocket(this, port == 0 ? drawEphemeralPort() : port, process, receiver);
+    if (sockets.putIfAbsent(socket.getLocalPort(), socket) != null) {
+      throw new IllegalStateException("port " + port + " is already bound");
+    }
+    return socket;
+  }
+
+  /** Accepts TCP connections on {@code port}, whose events all go to {@code listener}. */
+  public void listenTcp(int port, VirtualProcess process, SimulatedTcpStream.Listener listener) {
+    acceptors.put(port, new SimulatedTcpStream.Acceptor(process, listener));
+  }
+
+  public SimulatedTcpStream connectTcp(
+      InetSocketAddress address, VirtualProcess process, SimulatedTcpStream.Listener listener) {
+    return SimulatedTcpStream.connectStream(this, address, process, listener);
+  }
+
+  /** Closes all sockets and resets all streams, as the death of their process does. */
+  public void closeSockets() {
+    sockets.clear();
+    acceptors.clear();
+    List.copyOf(streams).forEach(SimulatedTcpStream::resetStream);
+  }
+
+  /**
+   * Returns the address that the device itself sees. Behind a NAT it is private, and other LANs use
+   * it too.
+   */
+  public InetAddress getInterfaceAddress() {
+    return interfaceAddress;
+  }
+
+  /** Returns whether {@code address} is in the subnet of the interface. */
+  public boolean isOnLink(InetAddress address) {
+    if (gateway.nat != null) {
+      return Network.findLanIndex(address) >= 0;
+    }
+    Host other = network.findPublicHost(address);
+    return other != null && other.gateway == gateway;
+  }
+
+  /**
+   * Returns the host, or a host of the gateway, that a packet to {@code address} goes to. NATs do
+   * not hairpin.
+   */
+  @Nullable Host findRoute(InetAddress address) {
+    if (!isReachable) {
+      return null;
+    }
+    Host other = network.findPublicHost(address);
+    if (gateway.nat == null || (other != null && other.gateway != gateway)) {
+      return other;
+    }
+    int otherIndex = Network.findLanIndex(address);
+    return otherIndex >= 0 && otherIndex < gateway.hosts.size()
+        ? gateway.hosts.get(otherIndex)
+        : null;
+  }
+
+  int drawEphemeralPort() {
+    return random
+        .ints(FIRST_EPHEMERAL_PORT, FIRST_EPHEMERAL_PORT + EPHEMERAL_PORT_COUNT)
+        .filter(port -> !sockets.containsKey(port))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  boolean isReachable() {
+    return isReachable;
   }
 
   /** Changes the access link, between two windows. */
   public void setLink(AccessLink link) {
-    uplink.setBytesPerSecond(link.getUpBytesPerSecond());
-    downlink.setBytesPerSecond(link.getDownBytesPerSecond());
-    delayMicros = Math.max(Network.MIN_DELAY_MICROS, Math.round(link.delayMillis() * 1000));
-    lossProbability = link.lossPercent() / 100;
-    network.onDelayChanged(delayMicros);
+    gateway.setLink(link);
+    network.onDelayChanged(gateway.delayMicros);
   }
 
   /** Connects or silently disconnects the access link. */
@@ -54,21 +157,21 @@ public final class Host {
 
   /** Changes every external port, so that packets to the old ones are lost. */
   public void changeExternalAddress() {
-    rebindCount++;
+    gateway.changeExternalAddress();
   }
 
   /** Returns the external address of a public host before its first rebind. */
   public InetSocketAddress getInitialAddress() {
-    return Network.createExternalAddress(index, FIRST_PORT);
+    return Network.createExternalAddress(index, LISTEN_PORT);
   }
 
-  /** Returns the IP bytes sent since the start of the simulation. */
+  /** Returns the IP bytes sent over the access link since the start of the simulation. */
   public long getSentBytes() {
-    return uplink.getByteCount();
+    return sentBytes;
   }
 
   public long getReceivedBytes() {
-    return downlink.getByteCount();
+    return receivedBytes;
   }
 
   /** Binds the socket of a new process, or with null closes the socket. */
@@ -77,7 +180,7 @@ public final class Host {
   }
 
   InetSocketAddress getLocalAddress() {
-    return isPublic() ? getInitialAddress() : Network.createPrivateAddress(FIRST_PORT);
+    return new InetSocketAddress(interfaceAddress, LISTEN_PORT);
   }
 
   boolean isPublic() {
@@ -85,7 +188,7 @@ public final class Host {
   }
 
   long getPathDelayMicros(Host other) {
-    return delayMicros + other.delayMicros;
+    return gateway.delayMicros + other.gateway.delayMicros;
   }
 
   void sendPacket(Packet packet, Endpoint target) {
@@ -96,11 +199,12 @@ public final class Host {
     packet.hasCrossedDownlink = false;
     long departureMicros =
         isReachable
-            ? uplink.enqueuePacket(loop.getTimeMicros(), packet.ipBytes)
+            ? gateway.uplink.enqueuePacket(loop.getTimeMicros(), packet.ipBytes)
             : LinkQueue.DROPPED;
     if (departureMicros == LinkQueue.DROPPED) {
       packet.onLost(this, packet.ipBytes);
     } else {
+      sentBytes += packet.ipBytes;
       loop.sendEvent(
           target.host().loop, departureMicros + getPathDelayMicros(target.host()), packet);
     }
@@ -120,13 +224,14 @@ public final class Host {
   /** Returns true if the packet is now past the downlink, and false if it is lost or queued. */
   private boolean crossDownlink(Packet packet) {
     long nowMicros = loop.getTimeMicros();
-    boolean wasIdle = downlink.isIdle(nowMicros);
+    boolean wasIdle = gateway.downlink.isIdle(nowMicros);
     boolean isRouted =
         isReachable
             && network.isConnected(packet.source, this)
             && packet.destinationPort == getExternalPort(packet.source, packet.sourcePort);
     long arrivalMicros =
-        isRouted ? downlink.enqueuePacket(nowMicros, packet.ipBytes) : LinkQueue.DROPPED;
+        isRouted ? gateway.downlink.enqueuePacket(nowMicros, packet.ipBytes) : LinkQueue.DROPPED;
+    receivedBytes += arrivalMicros == LinkQueue.DROPPED ? 0 : packet.ipBytes;
     int lostBytes = arrivalMicros == LinkQueue.DROPPED ? packet.ipBytes : drawLostBytes(packet);
     if (lostBytes > 0) {
       packet.onLost(this, lostBytes);
@@ -141,7 +246,8 @@ public final class Host {
   }
 
   private int drawLostBytes(Packet packet) {
-    double probability = 1 - (1 - lossProbability) * (1 - packet.source.lossProbability);
+    double probability =
+        1 - (1 - gateway.lossProbability) * (1 - packet.source.gateway.lossProbability);
     int lostCount = 0;
     for (int count = packet.getLossyDatagramCount(); probability > 0 && count > 0; count--) {
       lostCount += random.nextDouble() < probability ? 1 : 0;
@@ -151,9 +257,10 @@ public final class Host {
 
   private int getExternalPort(Host remoteHost, int remotePort) {
     if (natType != NatType.SYMMETRIC) {
-      return FIRST_PORT + rebindCount % (FIRST_SYMMETRIC_PORT - FIRST_PORT);
+      return LISTEN_PORT + gateway.rebindCount % (FIRST_SYMMETRIC_PORT - LISTEN_PORT);
     }
-    long mapping = ((remoteHost.index * 65_537L + remotePort) * 1021 + rebindCount) * 31 + index;
+    long mapping =
+        ((remoteHost.index * 65_537L + remotePort) * 1021 + gateway.rebindCount) * 31 + index;
     return FIRST_SYMMETRIC_PORT
         + (int) (((mapping * 0x9E3779B97F4A7C15L) >>> 33) % SYMMETRIC_PORT_COUNT);
   }

@@ -4,12 +4,19 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.simulator.engine.Engine;
 import io.balticrelay.testbed.simulator.engine.EventLoop;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.LocalNetwork;
+import io.balticrelay.testbed.workload.PartitionTimeline;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,37 +24,61 @@ import org.jspecify.annotations.Nullable;
  * thread may read it.
  */
 public final class Network {
-  /** External addresses are 100.64.0.0 plus the host's index. */
-  private static final int FIRST_HOST_ADDRESS = 0x64400000;
+  /** External addresses are 198.18.0.0 plus the host's index. */
+  private static final int FIRST_HOST_ADDRESS = 0xC6120000;
 
-  private static final int PRIVATE_HOST_ADDRESS = 0xC0A80002;
+  /** The addresses of every LAN behind a NAT start at 192.168.0.2. */
+  private static final int FIRST_LAN_ADDRESS = 0xC0A80002;
+
+  private static final int LAN_ADDRESS_COUNT = 65_533;
 
   /** The least one-way delay of an access link, which keeps the lookahead positive. */
   static final long MIN_DELAY_MICROS = 250;
 
   private final Engine engine;
   private final List<Host> hosts = new ArrayList<>();
+  private final Map<String, Gateway> gatewaysBySite = new HashMap<>();
   private long minDelayMicros = Long.MAX_VALUE;
   private int @Nullable [] groupByHost;
+  private boolean isPartitionPartial;
 
   public Network(Engine engine) {
     this.engine = engine;
   }
 
+  /** Adds a host with a gateway of its own, on a network without restrictions. */
   public Host addHost(EventLoop loop, NatType natType, AccessLink link, long seed) {
-    Host host = new Host(this, hosts.size(), loop, natType, seed);
+    return addHost(loop, natType, link, LocalNetwork.DEFAULT, seed);
+  }
+
+  /** Adds a host. All hosts of a site must have the same {@code loop}, NAT and link. */
+  public Host addHost(
+      EventLoop loop, NatType natType, AccessLink link, LocalNetwork localNetwork, long seed) {
+    Supplier<Gateway> createGateway =
+        () -> new Gateway(natType, localNetwork.natMappingLimit(), ~seed);
+    String site = localNetwork.site();
+    Gateway gateway =
+        site == null
+            ? createGateway.get()
+            : gatewaysBySite.computeIfAbsent(site, unused -> createGateway.get());
+    Host host =
+        new Host(this, hosts.size(), loop, natType, gateway, localNetwork.isUdpBlocked(), seed);
     hosts.add(host);
+    gateway.hosts.add(host);
     host.setLink(link);
     return host;
   }
 
-  /** Drops packets between hosts of different groups; with null, ends the partition. */
-  public void setPartition(int @Nullable [] groupByHost) {
-    this.groupByHost = groupByHost;
+  /** Starts {@code partition}, or with null ends the last one. */
+  public void setPartition(Event.@Nullable Partition partition) {
+    groupByHost = partition == null ? null : partition.getGroupByDevice(hosts.size());
+    isPartitionPartial = partition != null && partition.isPartial();
   }
 
   boolean isConnected(Host first, Host second) {
-    return groupByHost == null || groupByHost[first.index] == groupByHost[second.index];
+    return groupByHost == null
+        || !PartitionTimeline.areGroupsSeparated(
+            groupByHost[first.index], groupByHost[second.index], isPartitionPartial);
   }
 
   void onDelayChanged(long delayMicros) {
@@ -64,17 +95,42 @@ public final class Network {
   }
 
   static InetSocketAddress createExternalAddress(int hostIndex, int port) {
-    return createAddress(FIRST_HOST_ADDRESS + hostIndex, port);
+    return new InetSocketAddress(createPublicAddress(hostIndex), port);
   }
 
   static InetSocketAddress createPrivateAddress(int port) {
-    return createAddress(PRIVATE_HOST_ADDRESS, port);
+    return new InetSocketAddress(createLanAddress(0), port);
   }
 
-  private static InetSocketAddress createAddress(int address, int port) {
+  /** Returns the host whose own or whose gateway's public address is {@code address}, or null. */
+  @Nullable Host findPublicHost(InetAddress address) {
+    int index = toInt(address) - FIRST_HOST_ADDRESS;
+    return index >= 0 && index < hosts.size() ? hosts.get(index) : null;
+  }
+
+  /** Returns the position of a private {@code address} in a LAN, or -1. */
+  static int findLanIndex(InetAddress address) {
+    int index = toInt(address) - FIRST_LAN_ADDRESS;
+    return index >= 0 && index < LAN_ADDRESS_COUNT ? index : -1;
+  }
+
+  static InetAddress createPublicAddress(int hostIndex) {
+    return createAddress(FIRST_HOST_ADDRESS + hostIndex);
+  }
+
+  static InetAddress createLanAddress(int lanIndex) {
+    return createAddress(FIRST_LAN_ADDRESS + lanIndex);
+  }
+
+  /** The hash code of an IPv4 address is the address itself. The network has no IPv6. */
+  private static int toInt(InetAddress address) {
+    return address instanceof Inet4Address ? address.hashCode() : 0;
+  }
+
+  private static InetAddress createAddress(int address) {
     try {
       byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(address).array();
-      return new InetSocketAddress(InetAddress.getByAddress(bytes), port);
+      return InetAddress.getByAddress(bytes);
     } catch (UnknownHostException e) {
       throw new IllegalStateException("4 bytes are a valid IPv4 address", e);
     }

@@ -120,7 +120,7 @@ final class StreamSender {
 
   private int getMaxSegmentBytes() {
     double datagramMicros =
-        connection.transport.host.uplink.getMicrosPerByte() * Packet.MAX_IP_BYTES;
+        connection.transport.host.gateway.uplink.getMicrosPerByte() * Packet.MAX_IP_BYTES;
     double windowDatagrams = (congestion.getWindowBytes() - inFlightBytes) / Packet.MAX_IP_BYTES;
     double datagramCount =
         Math.min(

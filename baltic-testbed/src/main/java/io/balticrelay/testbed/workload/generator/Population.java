@@ -4,6 +4,10 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.Device;
+import io.balticrelay.testbed.workload.LocalNetwork;
+import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.WorkloadBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +37,7 @@ final class Population {
     final Set<String> channels = new TreeSet<>();
     NatType natType = NatType.CONE;
     AccessLink link;
+    LocalNetwork network = LocalNetwork.DEFAULT;
 
     /** When a phone's first session starts; negative if it is in progress at time 0. */
     double sessionStartSeconds;
@@ -43,6 +48,19 @@ final class Population {
       this.index = index;
       this.deviceClass = deviceClass;
       link = isPhone() ? PHONE_LINK : LAPTOP_LINK;
+    }
+
+    Device createDevice(WorkloadBuilder builder) {
+      return new Device(
+          index,
+          "d" + index,
+          deviceClass,
+          natType,
+          channels.stream().map(builder::resolveChannel).toList(),
+          link,
+          isOnlineAtStart(),
+          Micros.fromSeconds(syncedUntilSeconds),
+          network);
     }
 
     boolean isPhone() {

@@ -11,7 +11,8 @@ public enum Scenario {
   OVERNIGHT(660),
   HUBS(600),
   FAULTS(900),
-  PHASES(720);
+  PHASES(720),
+  FIELD(600);
 
   final double defaultSeconds;
 

@@ -79,9 +79,13 @@ final class Script {
   }
 
   void addPost(Member author, int channel) {
+    addPost(author, channel, MESSAGE_BYTES);
+  }
+
+  void addPost(Member author, int channel, int size) {
     DeviceState state = getState(author);
-    if (state.isRunning() && !state.isPaused() && state.channels().contains(channel)) {
-      builder.addPost(nowMicros, author.index, channel, MESSAGE_BYTES);
+    if (state.isExecuting() && state.channels().contains(channel)) {
+      builder.addPost(nowMicros, author.index, channel, size);
     }
   }
 

@@ -2,7 +2,6 @@ package io.balticrelay.testbed.workload.generator;
 
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
-import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Phase;
@@ -50,7 +49,11 @@ public final class WorkloadGenerator {
 
   /** Generates the {@link Scenario} {@code name}. */
   public static Workload generateWorkload(String name, GeneratorOptions options) {
-    WorkloadGenerator generator = new WorkloadGenerator(Scenario.fromName(name), options);
+    Scenario scenario = Scenario.fromName(name);
+    if (scenario == Scenario.FIELD) {
+      return new FieldWorkload(options).buildWorkload();
+    }
+    WorkloadGenerator generator = new WorkloadGenerator(scenario, options);
     generator.planScenario();
     return generator.buildWorkload();
   }
@@ -58,7 +61,7 @@ public final class WorkloadGenerator {
   private void planScenario() {
     addPhase("steady", 0);
     switch (scenario) {
-      case STEADY -> {}
+      case STEADY, FIELD -> {}
       case CHURN30 -> {
         addFault("churn30", 240, faults -> faults.startChurn(scaleTime(60)));
         addPhase("recovery", 330);
@@ -184,7 +187,7 @@ public final class WorkloadGenerator {
     Script script = new Script(builder, duration, random);
     Map<String, List<Member>> followers = new HashMap<>();
     for (Member member : population.getMembers()) {
-      builder.addDevice(createDevice(member, builder));
+      builder.addDevice(member.createDevice(builder));
       member.channels.forEach(
           name -> followers.computeIfAbsent(name, unused -> new ArrayList<>()).add(member));
       if (member.isPhone()) {
@@ -195,7 +198,10 @@ public final class WorkloadGenerator {
       String name = population.getChannelNames().get(rank);
       ChannelTraffic traffic =
           new ChannelTraffic(
-              builder.resolveChannel(name), Objects.requireNonNull(followers.get(name)), random);
+              builder.resolveChannel(name),
+              Objects.requireNonNull(followers.get(name)),
+              () -> Script.MESSAGE_BYTES,
+              random);
       if (overnightChannels.contains(name)) {
         traffic.addHistory(builder, OVERNIGHT_HOURS, Population.CHANNEL_POSTS_PER_SECOND);
       } else {
@@ -217,18 +223,6 @@ public final class WorkloadGenerator {
                 () -> step.action().accept(faults, script)));
     script.runActions();
     return builder.build();
-  }
-
-  private static Device createDevice(Member member, WorkloadBuilder builder) {
-    return new Device(
-        member.index,
-        "d" + member.index,
-        member.deviceClass,
-        member.natType,
-        member.channels.stream().map(builder::resolveChannel).toList(),
-        member.link,
-        member.isOnlineAtStart(),
-        Micros.fromSeconds(member.syncedUntilSeconds));
   }
 
   private static void scheduleSessions(Member phone, Script script, double durationSeconds) {

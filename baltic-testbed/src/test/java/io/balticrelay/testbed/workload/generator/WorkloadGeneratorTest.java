@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Micros;
@@ -13,6 +14,7 @@ import io.balticrelay.testbed.workload.WorkloadWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,5 +90,32 @@ class WorkloadGeneratorTest {
             device ->
                 !workload.getTimeline(device.index()).getState(301 * Micros.SECOND).isOnline())
         .hasSize(3);
+  }
+
+  @Test
+  void fieldHasTheStatedMix() {
+    Workload workload = WorkloadGenerator.generateWorkload("field", GeneratorOptions.of(2_000, 1));
+    List<Device> devices = workload.getDevices();
+    assertThat(devices).allMatch(device -> device.channels().size() == 5);
+    assertThat(devices)
+        .filteredOn(device -> device.link().lossPercent() == 2)
+        .hasSizeBetween(105, 160);
+    assertThat(devices)
+        .filteredOn(device -> device.link().queueMillis() == 0)
+        .hasSizeBetween(75, 125);
+    assertThat(devices)
+        .filteredOn(device -> device.network().isUdpBlocked())
+        .hasSizeBetween(40, 80);
+    assertThat(devices)
+        .filteredOn(
+            device ->
+                device.deviceClass() == DeviceClass.PHONE && device.natType() == NatType.SYMMETRIC)
+        .hasSizeBetween(510, 610);
+    ChannelMessages messages = workload.getMessages(workload.getChannelNames().indexOf("all"));
+    var sizes = IntStream.range(0, messages.getCount()).map(messages::getSize).summaryStatistics();
+    assertThat(messages.getHistoryCount()).isEqualTo(115_200);
+    assertThat(sizes.getAverage()).isBetween(950.0, 1_075.0);
+    assertThat(sizes.getMin()).isEqualTo(100);
+    assertThat(sizes.getMax()).isBetween(40_000, 60_000);
   }
 }

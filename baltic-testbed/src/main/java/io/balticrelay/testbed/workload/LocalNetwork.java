@@ -1,0 +1,23 @@
+package io.balticrelay.testbed.workload;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network in front of a device's access link.
+ *
+ * @param natMappingLimit the pairs of a socket and a destination that the NAT keeps at once
+ * @param isUdpBlocked whether only outbound TCP crosses the access link
+ * @param site the name of a LAN that the device shares with others, or null
+ */
+public record LocalNetwork(int natMappingLimit, boolean isUdpBlocked, @Nullable String site) {
+  public static final int MAX_NAT_MAPPING_LIMIT = 1_000_000;
+  public static final LocalNetwork DEFAULT = new LocalNetwork(1_024, false, null);
+
+  public LocalNetwork {
+    Checks.requireValid(
+        natMappingLimit >= 1 && natMappingLimit <= MAX_NAT_MAPPING_LIMIT,
+        "nat_mapping_limit must be from 1 to %d, got %d",
+        MAX_NAT_MAPPING_LIMIT,
+        natMappingLimit);
+  }
+}
