@@ -138,7 +138,14 @@ final class NodeEngine {
             identity.getMemberId(), settings.listeners, followedChannels, this::getPosts);
     protocol =
         eventLoop
-            .submit(() -> new ProtocolNode(membershipConfig, ports, events, events))
+            .submit(
+                () ->
+                    new ProtocolNode(
+                        membershipConfig,
+                        ports,
+                        new RevocationFile(settings.dataDirectory),
+                        events,
+                        events))
             .syncUninterruptibly()
             .getNow();
     posts =

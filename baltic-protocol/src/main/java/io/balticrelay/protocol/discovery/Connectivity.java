@@ -139,6 +139,11 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     return prober.isPublic() ? NatType.PUBLIC : nat.getNatType();
   }
 
+  /** Returns whether offers should wait: behind a symmetric NAT they would lack a relay. */
+  public boolean isNatTypePending() {
+    return nat.isAwaitingSecondObserver() && client.hasDials();
+  }
+
   private void publishNatType() {
     NatType natType = getNatType();
     if (natType != self.getDescriptor().natType()) {
@@ -264,7 +269,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     } else if (prober.acceptProbe(connection)) {
       publishNatType();
     } else if (service.hasCapacity() && !client.losesToCrossedDial(peer, false)) {
-      sessions.openSession(connection, Session.Role.SIGNALING, false, false);
+      sessions.openSession(connection, Session.Role.SIGNALING, false);
     } else {
       connection.close();
     }

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.ExpiringSet;
+import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.MembershipCounter;
@@ -379,6 +380,10 @@ public final class ContactClient implements SessionTable.Listener {
     return dialCount;
   }
 
+  boolean hasDials() {
+    return !dials.isEmpty();
+  }
+
   private int countDials(Predicate<Dial> filter) {
     int dialCount = 0;
     for (Dial dial : dials.values()) {
@@ -427,9 +432,9 @@ public final class ContactClient implements SessionTable.Listener {
       dials.remove(connection);
       connection.close();
     } else {
-      recentlyDialedPeers.add(peer, SessionTable.HEARTBEAT_MILLIS);
+      recentlyDialedPeers.add(peer, FailureDetector.MIN_INTERVAL_MILLIS);
       sessions
-          .openSession(connection, Session.Role.SIGNALING, true, false)
+          .openSession(connection, Session.Role.SIGNALING, true)
           .sendFrame(new Join(dial.purpose(), refusalCount));
     }
     return true;
@@ -464,9 +469,7 @@ public final class ContactClient implements SessionTable.Listener {
       // A contact that accepts a member sends its descriptor first.
       failDial(
           connection,
-          self.getTimeMillis() - session.getReceiveMillis() < SessionTable.HEARTBEAT_MILLIS
-              ? NetworkProblem.Cause.REFUSED_BY_CONTACT
-              : getCause(connection));
+          session.isAlive() ? NetworkProblem.Cause.REFUSED_BY_CONTACT : getCause(connection));
     }
     if (session.getRole() == Session.Role.LINK) {
       scheduleEntry();

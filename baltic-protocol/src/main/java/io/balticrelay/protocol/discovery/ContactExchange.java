@@ -3,6 +3,7 @@ package io.balticrelay.protocol.discovery;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
@@ -84,7 +85,7 @@ final class ContactExchange implements SessionTable.Listener {
   /** Schedules a query for when a returning device's first seconds have passed. */
   void onNetworkChanged() {
     queryCount = 0;
-    nextQueryMillis = self.getTimeMillis() + SessionTable.HEARTBEAT_MILLIS;
+    nextQueryMillis = self.getTimeMillis() + FailureDetector.MIN_INTERVAL_MILLIS;
   }
 
   /** Takes the addresses at which this member is a contact, which may be none. */

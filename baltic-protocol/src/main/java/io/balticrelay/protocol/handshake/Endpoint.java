@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.handshake;
 
-import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.net.InetSocketAddress;
@@ -20,16 +19,6 @@ public record Endpoint(
     @Nullable InetSocketAddress relay,
     boolean reusesConnection) {
   static final int MAX_ADDRESS_COUNT = 4;
-
-  static Endpoint of(
-      LocalMember self, @Nullable InetSocketAddress relay, boolean reusesConnection) {
-    List<InetSocketAddress> addresses = self.getPorts().transport().getLocalAddresses();
-    return new Endpoint(
-            addresses.subList(0, Math.min(addresses.size(), MAX_ADDRESS_COUNT)),
-            relay,
-            reusesConnection)
-        .withFirstAddress(self.getExternalAddress());
-  }
 
   static Endpoint readFrom(WireReader reader) {
     return new Endpoint(

@@ -1,60 +1,70 @@
 package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.overlay.CongestionLevel;
+import io.balticrelay.protocol.port.PathStatistics;
+import io.balticrelay.protocol.port.UplinkStatus;
+import java.util.Collection;
 
 /**
- * Notices that this member's own access link is overloaded. Dead peers fall silent for good; under
- * congestion, many peers fall silent and then resume.
+ * Derives the {@link CongestionLevel} of this device's access link. The transport measures the
+ * uplink's queue. The downlink's queue shows as a delay on most connections at once; a delay on a
+ * few is at their other ends.
  */
 public final class CongestionMonitor {
-  private static final int WINDOW_MILLIS = 10_000;
+  private static final int MAX_QUEUE_MILLIS = 200;
 
-  /** Starved peers fall silent and resume too, and a false alarm makes neighbors replace links. */
-  private static final int MIN_RESUMED_COUNT = 12;
+  /** One stall of the process inflates every round-trip estimate for a sample or two. */
+  private static final int CONGESTED_SAMPLE_COUNT = 3;
 
-  /** A congested member has shed most of its links, so fewer resumptions prolong the period. */
-  private static final int MIN_RENEWAL_COUNT = 6;
+  private static final int OVERLOADED_SAMPLE_COUNT = 6;
 
-  /** The inverse of the share of connections that must resume within one window. */
-  private static final int RESUMED_SHARE_DIVISOR = 10;
+  // A level outlasts the queue, which drains because the device has reacted to the level.
+  private static final int CONGESTED_HOLD_SAMPLE_COUNT = 10;
+  private static final int OVERLOADED_HOLD_SAMPLE_COUNT = 20;
 
-  private static final int HOLD_MILLIS = 60_000;
-
-  private final LocalMember self;
-  private long windowStartMillis;
-  private int resumedCount;
-  private long congestedUntilMillis;
-
-  CongestionMonitor(LocalMember self) {
-    this.self = self;
-  }
-
-  /** Records a frame that ended a long silence, on one of {@code connectionCount} connections. */
-  void recordResumption(int connectionCount) {
-    long nowMillis = self.getTimeMillis();
-    if (nowMillis - windowStartMillis > WINDOW_MILLIS) {
-      windowStartMillis = nowMillis;
-      resumedCount = 0;
-    }
-    int minCount = isCongested() ? MIN_RENEWAL_COUNT : MIN_RESUMED_COUNT;
-    if (++resumedCount >= Math.max(minCount, connectionCount / RESUMED_SHARE_DIVISOR)) {
-      recordCongestion();
-    }
-  }
-
-  /** Starts or prolongs a period of congestion. */
-  void recordCongestion() {
-    if (!isCongested()) {
-      self.incrementCounter(MembershipCounter.CONGESTION_PERIODS);
-    }
-    congestedUntilMillis = self.getTimeMillis() + HOLD_MILLIS;
-  }
+  private int queueingSampleCount;
+  private long sampleIndex;
+  private long congestedUntilIndex;
+  private long overloadedUntilIndex;
 
   public CongestionLevel getLevel() {
-    return isCongested() ? CongestionLevel.OVERLOADED : CongestionLevel.NORMAL;
+    if (sampleIndex < overloadedUntilIndex) {
+      return CongestionLevel.OVERLOADED;
+    }
+    return sampleIndex < congestedUntilIndex ? CongestionLevel.CONGESTED : CongestionLevel.NORMAL;
   }
 
   public boolean isCongested() {
-    return self.getTimeMillis() < congestedUntilMillis;
+    return getLevel() != CongestionLevel.NORMAL;
+  }
+
+  /** Takes the sample of one tick. */
+  void addSample(UplinkStatus uplink, Collection<Session> sessions) {
+    sampleIndex++;
+    boolean isQueueing = uplink.queueMillis() > MAX_QUEUE_MILLIS || areMostDelayed(sessions);
+    queueingSampleCount = isQueueing ? queueingSampleCount + 1 : 0;
+    if (queueingSampleCount >= CONGESTED_SAMPLE_COUNT || (isQueueing && isCongested())) {
+      congestedUntilIndex = sampleIndex + CONGESTED_HOLD_SAMPLE_COUNT;
+    }
+    if (queueingSampleCount >= OVERLOADED_SAMPLE_COUNT) {
+      overloadedUntilIndex = sampleIndex + OVERLOADED_HOLD_SAMPLE_COUNT;
+    }
+  }
+
+  /** A silent peer may be dead, so it is evidence only once it recovers. */
+  private static boolean areMostDelayed(Collection<Session> sessions) {
+    int aliveCount = 0;
+    int delayedCount = 0;
+    for (Session session : sessions) {
+      if (session.isAlive()) {
+        aliveCount++;
+        PathStatistics path = session.getConnection().getPathStatistics();
+        if (session.getFailureDetector().hasJustRecovered()
+            || path.roundTripMillis() - path.minRoundTripMillis() > MAX_QUEUE_MILLIS) {
+          delayedCount++;
+        }
+      }
+    }
+    return delayedCount > 1 && 3 * delayedCount > 2 * aliveCount;
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class FrameDispatcher implements Transport.Listener {
   private final SessionTable sessions;
   private final Map<Class<?>, BiConsumer<Session, Frame>> handlers = new HashMap<>();
   private @Nullable ConnectionHandler connectionHandler;
+  private Consumer<Connection> connectionObserver = connection -> {};
   private BiConsumer<Session, Frame> dataHandler = (session, frame) -> {};
 
   public FrameDispatcher(LocalMember self, SessionTable sessions) {
@@ -55,6 +57,11 @@ public final class FrameDispatcher implements Transport.Listener {
     connectionHandler = handler;
   }
 
+  /** Sets the receiver of each established connection, ahead of the {@link ConnectionHandler}. */
+  public void setConnectionObserver(Consumer<Connection> observer) {
+    connectionObserver = observer;
+  }
+
   /** Sets the handler of the live and bulk frames of links. */
   public void setDataHandler(BiConsumer<Session, Frame> handler) {
     dataHandler = handler;
@@ -62,7 +69,24 @@ public final class FrameDispatcher implements Transport.Listener {
 
   @Override
   public void onConnected(Connection connection) {
+    connectionObserver.accept(connection);
     getConnectionHandler().onConnected(connection);
+  }
+
+  @Override
+  public void onWritable(Connection connection) {
+    Session session = sessions.findByConnection(connection);
+    if (session != null) {
+      sessions.notifyListeners(listener -> listener.onWritable(session));
+    }
+  }
+
+  @Override
+  public void onPathChanged(Connection connection) {
+    Session session = sessions.findByConnection(connection);
+    if (session != null) {
+      sessions.notifyListeners(listener -> listener.onPathChanged(session));
+    }
   }
 
   @Override
@@ -81,7 +105,7 @@ public final class FrameDispatcher implements Transport.Listener {
     if (session == null) {
       return;
     }
-    sessions.renewLease(session);
+    session.getFailureDetector().recordFrame();
     if (!dispatchFrame(session, frame)) {
       sessions.closeSession(session);
     }

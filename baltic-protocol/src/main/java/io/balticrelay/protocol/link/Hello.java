@@ -3,20 +3,19 @@ package io.balticrelay.protocol.link;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
-import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
+import io.balticrelay.protocol.wire.schema.OverlaySchema;
 
 /**
  * The first frame on every connection, repeated when the sender's descriptor changes.
  *
- * @param observedAddress the receiver's address as the sender sees it; null on a relayed link
+ * @param incarnation drawn at random by each process
  */
-public record Hello(PeerDescriptor descriptor, @Nullable InetSocketAddress observedAddress)
-    implements ControlFrame {
+public record Hello(PeerDescriptor descriptor, long incarnation) implements ControlFrame {
   public static final int TYPE = 1;
 
   public static Hello readFrom(WireReader reader) {
-    return new Hello(PeerDescriptor.readFrom(reader), reader.readOptional(WireReader::readAddress));
+    OverlaySchema.Hello fields = reader.readProto(OverlaySchema.Hello.parser());
+    return new Hello(PeerDescriptor.fromProto(fields.getSender()), fields.getIncarnation());
   }
 
   @Override
@@ -26,7 +25,10 @@ public record Hello(PeerDescriptor descriptor, @Nullable InetSocketAddress obser
 
   @Override
   public void writeTo(WireWriter writer) {
-    descriptor.writeTo(writer);
-    writer.writeOptional(observedAddress, (address, target) -> target.writeAddress(address));
+    writer.writeProto(
+        OverlaySchema.Hello.newBuilder()
+            .setSender(descriptor.toProto())
+            .setIncarnation(incarnation)
+            .build());
   }
 }

@@ -1,12 +1,10 @@
 package io.balticrelay.protocol.link;
 
-import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Ports;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class LocalMember {
   private final Ports ports;
   private final long[] counts = new long[MembershipCounter.values().length];
-  private final CongestionMonitor congestion = new CongestionMonitor(this);
+  private final CongestionMonitor congestion = new CongestionMonitor();
+  private final ProcessClock clock;
+  private final long incarnation;
   private PeerDescriptor descriptor;
-  private @Nullable InetSocketAddress externalAddress;
 
   public LocalMember(Ports ports, DeviceClass deviceClass) {
     this.ports = ports;
+    this.clock = new ProcessClock(ports.scheduler());
+    this.incarnation = ports.random().nextLong();
     this.descriptor =
         new PeerDescriptor(
             ports.authenticator().getCredential().getMemberId(),
@@ -79,17 +80,21 @@ public final class LocalMember {
     return descriptor;
   }
 
-  public void setDescriptor(NatType natType, List<ChannelId> channels) {
-    descriptor = new PeerDescriptor(descriptor.id(), descriptor.deviceClass(), natType, channels);
+  void setDescriptor(PeerDescriptor descriptor) {
+    this.descriptor = descriptor;
   }
 
-  /** Records the address that a peer last saw this member's packets come from. */
-  public void setExternalAddress(InetSocketAddress address) {
-    externalAddress = address;
+  /** Returns the random number that distinguishes this process from others of the same member. */
+  public long getIncarnation() {
+    return incarnation;
   }
 
-  public @Nullable InetSocketAddress getExternalAddress() {
-    return externalAddress;
+  Hello createHello() {
+    return new Hello(descriptor, incarnation);
+  }
+
+  public ProcessClock getClock() {
+    return clock;
   }
 
   @SuppressWarnings("EnumOrdinal") // An index into counts only.

@@ -1,51 +1,57 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.link.Session;
-import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
-import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the active view. */
 final class ActiveLink implements Neighbor {
-  /** How the initiator chose the peer. */
-  enum Origin {
-    /** The peer chose this member. */
-    ACCEPTED,
-    /** A contact proposed the peer, or a search or a shuffle led to it. */
-    DISTANT,
-    /** The peer is a neighbor's neighbor, so the link closes a triangle. */
-    LOCAL,
-    /** A random walk ended at the peer. */
-    RANDOM
-  }
+  /**
+   * What the peer's last beacon said about one scope.
+   *
+   * @param root null if this member has not seen the certificate of {@code anchor}
+   */
+  record PeerRoot(
+      @Nullable MemberId root, long anchor, int distance, boolean isDiscoveryComplete) {}
 
   final Session session;
   final String brokerName;
   final long openMillis;
-  Origin origin = Origin.ACCEPTED;
+  final Map<ChannelId, PeerRoot> peerRoots = new LinkedHashMap<>(8);
+
+  /** Null if the peer opened the link. */
+  @Nullable LinkOrigin origin;
 
   /** Until then, this end does not release the link as surplus. */
   long retainedUntilMillis;
 
-  /** Until then, the link may be the only one between two former islands, and is not evicted. */
+  /** Until then, the link may be the only one between two former components, and is not evicted. */
   long pinnedUntilMillis;
 
-  /**
-   * The membership's leader according to the peer's last heartbeat, and the cost of reaching it.
-   */
-  @Nullable MemberId leader;
+  /** Whether the data plane knows the link, which requires compared revocations. */
+  boolean isAnnounced;
 
-  int leaderDistance;
+  /** The version of this member's active view that the peer has. */
+  long viewVersion;
 
-  private final SessionTable sessions;
+  // The state of HeartbeatExchange. The heartbeat interval is the lower of the two requests.
+  int ownRequestMillis = FailureDetector.MIN_INTERVAL_MILLIS;
+  int peerRequestMillis = FailureDetector.MIN_INTERVAL_MILLIS;
+  int idleTickCount;
+  long sentRootsHash;
+  boolean isHeartbeatDue = true;
+  boolean isInHeartbeatRound;
 
-  ActiveLink(SessionTable sessions, Session session, String brokerName, long openMillis) {
-    this.sessions = sessions;
+  ActiveLink(Session session, String brokerName, long openMillis) {
     this.session = session;
     this.brokerName = brokerName;
     this.openMillis = openMillis;
@@ -55,13 +61,20 @@ final class ActiveLink implements Neighbor {
     return session.getPeer();
   }
 
+  boolean isInScope(ChannelId scope) {
+    return Scopes.includesPeer(getDescriptor(), scope);
+  }
+
   @Override
   public PeerDescriptor getDescriptor() {
-    return Objects.requireNonNull(session.getDescriptor());
+    return session.requireDescriptor();
   }
 
   @Override
   public void sendFrame(Frame frame) {
+    if (!isInHeartbeatRound) {
+      idleTickCount = 0;
+    }
     session.sendFrame(frame);
   }
 
@@ -71,22 +84,47 @@ final class ActiveLink implements Neighbor {
   }
 
   @Override
+  public boolean isWritable() {
+    return session.getConnection().isWritable();
+  }
+
+  @Override
   public int getRoundTripMillis() {
     return session.getConnection().getRoundTripMillis();
   }
 
   @Override
+  public PathStatistics getPathStatistics() {
+    return session.getConnection().getPathStatistics();
+  }
+
+  @Override
   public boolean isCongested() {
-    return session.isPeerCongested() || !sessions.isResponsive(session);
+    return session.isPeerCongested() || isSuspected();
+  }
+
+  @Override
+  public boolean isSuspected() {
+    return !session.isAlive();
   }
 
   @Override
   public boolean isDormant() {
-    return sessions.isDormant(session);
+    return isSuspected();
   }
 
   @Override
   public boolean isRelayed() {
     return session.isRelayed();
+  }
+
+  @Override
+  public boolean isOnLan() {
+    return session.isOnLan();
+  }
+
+  @Override
+  public boolean isHeartbeatDue() {
+    return isHeartbeatDue;
   }
 }

@@ -1,35 +1,53 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireReader;
-import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.MembershipSchema;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A sign of life from the leader of one component of an overlay.
+ * A sign of life from the root of one component of {@code scope}, as a neighbor passes it on.
  *
- * @param scope a channel, or {@link Scopes#MEMBERSHIP}
- * @param rank drawn at random by the leader; the lowest rank leads
- * @param counter incremented by the leader at each heartbeat
+ * @param anchor the end of the root's hash chain, which identifies its certificate
+ * @param token the value whose {@code counter}-fold hash is {@code anchor}
+ * @param distance the cost of the sender's route to the root
+ * @param isDiscoveryComplete whether the sender expects no other component of the channel
+ * @param certificate omitted if the receiver has sent a beacon with the same anchor
  */
-record Beacon(ChannelId scope, MemberId leader, int rank, long counter) {
-  static Beacon readFrom(WireReader reader) {
+public record Beacon(
+    ChannelId scope,
+    long anchor,
+    int counter,
+    long token,
+    int distance,
+    boolean isDiscoveryComplete,
+    @Nullable RootCertificate certificate) {
+  /** The distance of a member that has no route. */
+  static final int MAX_DISTANCE = 127;
+
+  static Beacon fromProto(MembershipSchema.Beacon fields) {
     return new Beacon(
-        ChannelId.readFrom(reader),
-        MemberId.readFrom(reader),
-        reader.readInt(),
-        reader.readVarint());
+        new ChannelId(fields.getScope()),
+        fields.getAnchor(),
+        WireReader.requireCount("counter", fields.getCounter(), HashChain.LENGTH),
+        fields.getToken(),
+        WireReader.requireCount("distance", fields.getDistance(), MAX_DISTANCE),
+        !fields.getIsDiscovering(),
+        fields.hasCertificate() ? RootCertificate.fromProto(fields.getCertificate()) : null);
   }
 
-  void writeTo(WireWriter writer) {
-    scope.writeTo(writer);
-    leader.writeTo(writer);
-    writer.writeInt(rank);
-    writer.writeVarint(counter);
-  }
-
-  /** Returns a negative value if this leader takes precedence, and 0 if it is the same one. */
-  int comparePrecedence(Beacon other) {
-    return rank != other.rank ? Integer.compare(rank, other.rank) : leader.compareTo(other.leader);
+  MembershipSchema.Beacon toProto() {
+    MembershipSchema.Beacon.Builder fields =
+        MembershipSchema.Beacon.newBuilder()
+            .setScope(scope.value())
+            .setAnchor(anchor)
+            .setCounter(counter)
+            .setToken(token)
+            .setDistance(distance)
+            .setIsDiscovering(!isDiscoveryComplete);
+    if (certificate != null) {
+      fields.setCertificate(certificate.toProto());
+    }
+    return fields.build();
   }
 }

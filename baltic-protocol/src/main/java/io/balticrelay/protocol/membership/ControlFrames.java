@@ -1,10 +1,6 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Answer;
-import io.balticrelay.protocol.handshake.LinkOpen;
-import io.balticrelay.protocol.handshake.Offer;
-import io.balticrelay.protocol.handshake.Refusal;
-import io.balticrelay.protocol.handshake.RelayRequest;
+import io.balticrelay.protocol.discovery.DiscoveryFrames;
 import io.balticrelay.protocol.link.Hello;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.UnknownFrame;
@@ -18,25 +14,24 @@ public final class ControlFrames {
   private ControlFrames() {}
 
   public static Frame readFrame(int type, WireReader reader) {
-    return switch (type) {
-      case Hello.TYPE -> Hello.readFrom(reader);
-      case Offer.TYPE -> Offer.readFrom(reader);
-      case Answer.TYPE -> Answer.readFrom(reader);
-      case Refusal.TYPE -> Refusal.readFrom(reader);
-      case LinkOpen.TYPE -> new LinkOpen(reader.readLong());
-      case RelayRequest.TYPE -> new RelayRequest(reader.readLong());
-      case Heartbeat.TYPE -> Heartbeat.readFrom(reader);
-      case ViewUpdate.TYPE -> ViewUpdate.readFrom(reader);
-      case Disconnect.TYPE -> Disconnect.readFrom(reader);
-      case Join.TYPE -> Join.readFrom(reader);
-      case JoinReply.TYPE -> JoinReply.readFrom(reader);
-      case ForwardJoin.TYPE -> ForwardJoin.readFrom(reader);
-      case Shuffle.TYPE -> Shuffle.readFrom(reader);
-      case Search.TYPE -> Search.readFrom(reader);
-      case PathReply.TYPE -> PathReply.readFrom(reader);
-      case RevocationList.TYPE -> RevocationList.readFrom(reader);
-      case ContactMove.TYPE -> new ContactMove(ContactRecord.readFrom(reader));
-      default -> UnknownFrame.readFrom(type, reader);
-    };
+    Frame frame =
+        switch (type) {
+          case Hello.TYPE -> Hello.readFrom(reader);
+          case Heartbeat.TYPE -> Heartbeat.readFrom(reader);
+          case ViewUpdate.TYPE -> ViewUpdate.readFrom(reader);
+          case Disconnect.TYPE -> Disconnect.readFrom(reader);
+          case Walk.FORWARD_JOIN_TYPE -> Walk.readFrom(Walk.Kind.FORWARD_JOIN, reader);
+          case Walk.FORWARD_JOIN_REPLY_TYPE -> Walk.readFrom(Walk.Kind.FORWARD_JOIN_REPLY, reader);
+          case Walk.SHUFFLE_TYPE -> Walk.readFrom(Walk.Kind.SHUFFLE, reader);
+          case Walk.SHUFFLE_REPLY_TYPE -> Walk.readFrom(Walk.Kind.SHUFFLE_REPLY, reader);
+          case Search.TYPE -> Search.readFrom(reader);
+          case SearchReply.TYPE -> SearchReply.readFrom(reader);
+          case RootList.TYPE -> RootList.readFrom(reader);
+          case RevocationStep.TYPE -> RevocationStep.readFrom(reader);
+          case RevocationNotice.TYPE -> RevocationNotice.readFrom(reader);
+          case DuplicateIdentityNotice.TYPE -> DuplicateIdentityNotice.readFrom(reader);
+          default -> DiscoveryFrames.readFrame(type, reader);
+        };
+    return frame == null ? UnknownFrame.readFrom(type, reader) : frame;
   }
 }

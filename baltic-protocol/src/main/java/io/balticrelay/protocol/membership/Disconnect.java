@@ -1,9 +1,10 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.handshake.Refusal;
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.signaling.Refusal;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.MembershipSchema;
 
 /**
  * HyParView's DISCONNECT: the sender drops the link, and asks for a delay before the next offer.
@@ -12,7 +13,10 @@ record Disconnect(int retryAfterMillis) implements ControlFrame {
   static final int TYPE = 18;
 
   static Disconnect readFrom(WireReader reader) {
-    return new Disconnect(reader.readCount(Refusal.MAX_RETRY_MILLIS));
+    MembershipSchema.Disconnect fields = reader.readProto(MembershipSchema.Disconnect.parser());
+    return new Disconnect(
+        WireReader.requireCount(
+            "retry_after_millis", fields.getRetryAfterMillis(), Refusal.MAX_RETRY_MILLIS));
   }
 
   @Override
@@ -22,6 +26,7 @@ record Disconnect(int retryAfterMillis) implements ControlFrame {
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeVarint(retryAfterMillis);
+    writer.writeProto(
+        MembershipSchema.Disconnect.newBuilder().setRetryAfterMillis(retryAfterMillis).build());
   }
 }

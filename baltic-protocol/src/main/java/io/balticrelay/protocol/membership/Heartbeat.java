@@ -1,29 +1,44 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.MembershipSchema;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Renews the lease of a connection, and carries the beacons of the scopes that both ends share.
  *
- * @param leaderDistance the cost of the sender's route to the membership's leader
- * @param isCongested whether the sender's access link is overloaded, which lengthens the lease
+ * @param requestedIntervalMillis the longest heartbeat interval that the sender accepts
+ * @param isCongested whether the sender's access link is congested
  */
-record Heartbeat(List<Beacon> beacons, int leaderDistance, boolean isCongested)
+public record Heartbeat(
+    Kind kind, int requestedIntervalMillis, boolean isCongested, List<Beacon> beacons)
     implements ControlFrame {
   static final int TYPE = 16;
 
-  /** The distance of a member that has no route. */
-  static final int MAX_DISTANCE = 127;
+  /** Whether the heartbeat asks for another, or answers one. */
+  public enum Kind {
+    UNSOLICITED,
+    PROBE,
+    REPLY
+  }
 
   static Heartbeat readFrom(WireReader reader) {
+    MembershipSchema.Heartbeat fields = reader.readProto(MembershipSchema.Heartbeat.parser());
+    WireReader.requireCount(
+        "the number of beacons", fields.getBeaconsCount(), 2 * PeerDescriptor.MAX_CHANNEL_COUNT);
+    List<Beacon> beacons = new ArrayList<>();
+    fields.getBeaconsList().forEach(beacon -> beacons.add(Beacon.fromProto(beacon)));
+    Kind kind = fields.getIsReply() ? Kind.REPLY : Kind.UNSOLICITED;
     return new Heartbeat(
-        reader.readList(PeerDescriptor.MAX_CHANNEL_COUNT + 1, Beacon::readFrom),
-        reader.readCount(MAX_DISTANCE),
-        reader.readBoolean());
+        fields.getIsProbe() ? Kind.PROBE : kind,
+        Math.max(FailureDetector.MIN_INTERVAL_MILLIS, fields.getRequestedIntervalMillis()),
+        fields.getIsCongested(),
+        beacons);
   }
 
   @Override
@@ -33,8 +48,15 @@ record Heartbeat(List<Beacon> beacons, int leaderDistance, boolean isCongested)
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeList(beacons, Beacon::writeTo);
-    writer.writeVarint(leaderDistance);
-    writer.writeBoolean(isCongested);
+    MembershipSchema.Heartbeat.Builder fields =
+        MembershipSchema.Heartbeat.newBuilder()
+            .setIsProbe(kind == Kind.PROBE)
+            .setIsReply(kind == Kind.REPLY)
+            .setIsCongested(isCongested);
+    if (requestedIntervalMillis > FailureDetector.MIN_INTERVAL_MILLIS) {
+      fields.setRequestedIntervalMillis(requestedIntervalMillis);
+    }
+    beacons.forEach(beacon -> fields.addBeacons(beacon.toProto()));
+    writer.writeProto(fields.build());
   }
 }

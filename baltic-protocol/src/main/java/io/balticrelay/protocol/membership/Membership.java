@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
@@ -7,6 +8,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The application's control of the membership. Use it on the protocol thread only. */
@@ -32,6 +34,12 @@ public interface Membership {
   /** Adds a contact to the configured ones, until the process ends. */
   void addContact(InetSocketAddress address);
 
+  /** Adds an address that a member has announced on the LAN. One beyond the LAN is ignored. */
+  void addLanContact(InetSocketAddress address);
+
+  /** Returns what is known to impair this device's connections. */
+  List<NetworkProblem> getNetworkProblems();
+
   /** Returns the addresses of the configured and learned contacts. */
   List<InetSocketAddress> getKnownContacts();
 
@@ -56,6 +64,12 @@ public interface Membership {
   void completeInvite(String answerText);
 
   /**
+   * Like {@link #completeInvite(String)}. {@code onResult} takes null once the link is up, or else
+   * the cause.
+   */
+  void completeInvite(String answerText, Consumer<@Nullable String> onResult);
+
+  /**
    * Persists and spreads a revocation, and drops the member's connections.
    *
    * @throws IllegalArgumentException if the authority did not sign it
@@ -71,9 +85,7 @@ public interface Membership {
   /**
    * Returns a peer that has recently seen this device's identity in two processes at once, or null.
    */
-  default @Nullable MemberId getDuplicateIdentityReporter() {
-    return null;
-  }
+  @Nullable MemberId getDuplicateIdentityReporter();
 
   /** Whether the member is online, and whether it has a link. */
   enum State {

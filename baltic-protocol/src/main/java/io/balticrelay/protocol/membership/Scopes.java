@@ -5,15 +5,25 @@ import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The overlays that a member keeps connected: one per carried channel, and the membership. */
+/** The overlays that a member keeps connected: one for each carried channel, and the membership. */
 final class Scopes {
   /** The pseudo-channel that every member carries. */
   static final ChannelId MEMBERSHIP = new ChannelId(0);
 
+  /** The membership once more, with the opposite order of ranks and therefore another root. */
+  static final ChannelId REVERSED_MEMBERSHIP = new ChannelId(1);
+
+  /** The scopes whose roots keep a {@link ChannelDirectory}. */
+  static final List<ChannelId> DIRECTORIES = List.of(MEMBERSHIP, REVERSED_MEMBERSHIP);
+
   private Scopes() {}
 
+  static boolean isDirectory(ChannelId scope) {
+    return scope.equals(MEMBERSHIP) || scope.equals(REVERSED_MEMBERSHIP);
+  }
+
   static boolean includesPeer(PeerDescriptor member, ChannelId scope) {
-    return scope.equals(MEMBERSHIP) || member.carriesChannel(scope);
+    return isDirectory(scope) || member.carriesChannel(scope);
   }
 
   /** Returns the channels of {@code member}, and then the membership. */
@@ -24,6 +34,9 @@ final class Scopes {
   }
 
   static List<ChannelId> getSharedChannels(PeerDescriptor first, PeerDescriptor second) {
+    if (first.channels().size() > second.channels().size()) {
+      return getSharedChannels(/* first= */ second, /* second= */ first);
+    }
     List<ChannelId> shared = new ArrayList<>(first.channels());
     shared.removeIf(channel -> !second.carriesChannel(channel));
     return shared;

@@ -6,33 +6,94 @@ import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.MembershipSchema;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Travels to the membership's leader, which introduces the components of a channel to each other.
+ * Travels to the root of {@code directory}, and registers its origin at that {@link
+ * ChannelDirectory}.
  *
  * @param path the members that have sent the frame, from the origin on
+ * @param randomHopCount the leading hops that are random, to get around a member that drops
+ *     searches
+ * @param acceptsNearbyCarriers whether a member on the way may answer with carriers that it knows
+ * @param withdrawnChannels the channels for whose component the origin no longer speaks
  */
-record Search(ChannelId channel, Purpose purpose, PeerDescriptor origin, List<MemberId> path)
+record Search(
+    ChannelId directory,
+    PeerDescriptor origin,
+    List<MemberId> path,
+    int randomHopCount,
+    boolean acceptsNearbyCarriers,
+    List<Query> queries,
+    List<ChannelId> withdrawnChannels,
+    Archive archive)
     implements ControlFrame {
   static final int TYPE = 23;
+  static final int MAX_QUERY_COUNT = 32;
+  static final int MAX_RANDOM_HOP_COUNT = 3;
 
-  /** What the origin is to its channel. */
-  enum Purpose {
-    /** It has no link in the channel, so any carrier will do. */
-    ENTER,
-    /** It leads a component, and looks for the others. */
-    LEAD,
-    /** It is neither any longer. */
-    WITHDRAW
+  /**
+   * Asks for the components of {@code channel} other than that of {@code root}, and for archives.
+   *
+   * @param visitedArchiveIds the archives that the origin does not need again
+   */
+  record Query(ChannelId channel, MemberId root, List<Long> visitedArchiveIds) {
+    static final int MAX_VISITED_COUNT = 384;
+  }
+
+  /**
+   * The logs that the origin holds without carrying their channels.
+   *
+   * @param id new whenever the channels change or the origin reconnects; {@link #NO_ID} without
+   *     logs
+   * @param channels empty if the directory should have them under {@code id}
+   */
+  record Archive(long id, List<ChannelId> channels) {
+    static final long NO_ID = 0;
+    static final Archive NONE = new Archive(NO_ID, List.of());
+    static final int MAX_CHANNEL_COUNT = 16_384;
   }
 
   static Search readFrom(WireReader reader) {
+    MembershipSchema.Search fields = reader.readProto(MembershipSchema.Search.parser());
+    WireReader.requireCount("the number of queries", fields.getQueriesCount(), MAX_QUERY_COUNT);
+    List<Query> queries = new ArrayList<>();
+    for (MembershipSchema.Search.Query query : fields.getQueriesList()) {
+      queries.add(
+          new Query(
+              new ChannelId(query.getChannel()),
+              new MemberId(query.getRoot()),
+              WireReader.decodePacked(
+                  query.getVisitedArchiveIds(), Query.MAX_VISITED_COUNT, WireReader::readLong)));
+    }
     return new Search(
-        ChannelId.readFrom(reader),
-        reader.readEnum(Purpose.values()),
-        PeerDescriptor.readFrom(reader),
-        Route.readPath(reader));
+        new ChannelId(fields.getDirectory()),
+        PeerDescriptor.fromProto(fields.getOrigin()).withChannels(List.of()),
+        Paths.decodePath(fields.getPath()),
+        WireReader.requireCount("random_hop_count", fields.getRandomHopCount(), Paths.MAX_LENGTH),
+        fields.getAcceptsNearbyCarriers(),
+        queries,
+        WireReader.decodePacked(
+            fields.getWithdrawnChannels(), PeerDescriptor.MAX_CHANNEL_COUNT, ChannelId::readFrom),
+        new Archive(
+            fields.getArchiveId(),
+            WireReader.decodePacked(
+                fields.getArchivedChannels(), Archive.MAX_CHANNEL_COUNT, ChannelId::readFrom)));
+  }
+
+  /** Returns the frame for the next hop. */
+  Search withPath(List<MemberId> extendedPath, List<Query> unansweredQueries) {
+    return new Search(
+        directory,
+        origin,
+        extendedPath,
+        randomHopCount,
+        acceptsNearbyCarriers,
+        unansweredQueries,
+        withdrawnChannels,
+        archive);
   }
 
   @Override
@@ -42,9 +103,25 @@ record Search(ChannelId channel, Purpose purpose, PeerDescriptor origin, List<Me
 
   @Override
   public void writeTo(WireWriter writer) {
-    channel.writeTo(writer);
-    writer.writeEnum(purpose);
-    origin.writeTo(writer);
-    writer.writeList(path, MemberId::writeTo);
+    MembershipSchema.Search.Builder fields =
+        MembershipSchema.Search.newBuilder()
+            .setDirectory(directory.value())
+            .setOrigin(origin.toProto())
+            .setPath(Paths.encodePath(path))
+            .setRandomHopCount(randomHopCount)
+            .setAcceptsNearbyCarriers(acceptsNearbyCarriers)
+            .setWithdrawnChannels(WireWriter.encodePacked(withdrawnChannels, ChannelId::writeTo))
+            .setArchiveId(archive.id())
+            .setArchivedChannels(WireWriter.encodePacked(archive.channels(), ChannelId::writeTo));
+    for (Query query : queries) {
+      fields.addQueries(
+          MembershipSchema.Search.Query.newBuilder()
+              .setChannel(query.channel().value())
+              .setRoot(query.root().value())
+              .setVisitedArchiveIds(
+                  WireWriter.encodePacked(
+                      query.visitedArchiveIds(), (id, target) -> target.writeLong(id))));
+    }
+    writer.writeProto(fields.build());
   }
 }

@@ -3,33 +3,33 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
-import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.MembershipSchema;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Changes to the sender's active view, which tell the receiver whom the sender can broker. */
 record ViewUpdate(List<PeerDescriptor> added, List<MemberId> removed) implements ControlFrame {
   static final int TYPE = 17;
-
-  /** Keeps a frame of the largest descriptors below {@link Frame#MAX_BYTES}. */
-  static final int MAX_ADDED_COUNT = 24;
-
   static final int MAX_REMOVED_COUNT = 8192;
 
+  /** Keeps a frame of the largest descriptors below {@link Frame#MAX_BYTES}. */
+  private static final int MAX_ADDED_COUNT = 22;
+
   static ViewUpdate readFrom(WireReader reader) {
+    MembershipSchema.ViewUpdate fields = reader.readProto(MembershipSchema.ViewUpdate.parser());
+    WireReader.requireCount("the number of added members", fields.getAddedCount(), MAX_ADDED_COUNT);
+    List<PeerDescriptor> added = new ArrayList<>();
+    fields.getAddedList().forEach(member -> added.add(PeerDescriptor.fromProto(member)));
     return new ViewUpdate(
-        reader.readList(MAX_ADDED_COUNT, PeerDescriptor::readFrom),
-        reader.readList(MAX_REMOVED_COUNT, MemberId::readFrom));
+        added, WireReader.decodePacked(fields.getRemoved(), MAX_REMOVED_COUNT, MemberId::readFrom));
   }
 
-  /** Returns the frames that carry the given changes: none if there are no changes. */
+  /** Returns at least one frame, and as many as the changes need. */
   static List<ViewUpdate> splitUpdate(List<PeerDescriptor> added, List<MemberId> removed) {
     List<ViewUpdate> frames = new ArrayList<>();
-    for (int start = 0;
-        start < added.size() || (start == 0 && !removed.isEmpty());
-        start += MAX_ADDED_COUNT) {
+    for (int start = 0; start == 0 || start < added.size(); start += MAX_ADDED_COUNT) {
       frames.add(
           new ViewUpdate(
               added.subList(start, Math.min(added.size(), start + MAX_ADDED_COUNT)),
@@ -45,7 +45,10 @@ record ViewUpdate(List<PeerDescriptor> added, List<MemberId> removed) implements
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeList(added, PeerDescriptor::writeTo);
-    writer.writeList(removed, MemberId::writeTo);
+    MembershipSchema.ViewUpdate.Builder fields =
+        MembershipSchema.ViewUpdate.newBuilder()
+            .setRemoved(WireWriter.encodePacked(removed, MemberId::writeTo));
+    added.forEach(member -> fields.addAdded(member.toProto()));
+    writer.writeProto(fields.build());
   }
 }

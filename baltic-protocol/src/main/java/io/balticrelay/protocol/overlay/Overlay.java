@@ -29,12 +29,6 @@ public interface Overlay {
   void requestLink(ChannelId channel);
 
   /**
-   * Asks, for the next few seconds, for links to as many public carriers of {@code channel} as fill
-   * a downlink. Only a member behind a symmetric NAT needs this.
-   */
-  void requestPublicSources(ChannelId channel);
-
-  /**
    * Reports that the access link is too slow for the carried channels. For the next minute the
    * membership keeps few links, and tolerates long silences on them.
    */

@@ -132,10 +132,6 @@ public final class FetchScheduler {
     if (download.channel.getSyncState() != SyncState.BEHIND || hasLanSource(download)) {
       return;
     }
-    if (context.getOverlay().getDescriptor().isSymmetric()
-        && dueBytes > 4 * BACKLOG_BYTES_PER_SOURCE) {
-      context.getOverlay().requestPublicSources(download.channel.getId());
-    }
     int peerCount = download.channel.countPeers();
     long sourceBytes =
         BACKLOG_BYTES_PER_SOURCE

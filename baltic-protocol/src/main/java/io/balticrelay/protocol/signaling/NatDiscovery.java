@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NatDiscovery implements SessionTable.Listener {
 
+  private static final int SECOND_OBSERVER_MILLIS = 100;
+
   /** The reports of one session, in both directions. */
   private static final class Reports {
     @Nullable InetSocketAddress sentAddress;
@@ -48,6 +50,7 @@ public final class NatDiscovery implements SessionTable.Listener {
   private boolean isConfirmed;
 
   private boolean isUdpBlocked;
+  private long secondObserverDeadlineMillis;
 
   /** Creates a discovery that runs {@code changeListener} when the NAT type may have changed. */
   public NatDiscovery(
@@ -74,6 +77,11 @@ public final class NatDiscovery implements SessionTable.Listener {
   /** Returns CONE or SYMMETRIC. Without UDP a member needs relays, like a symmetric one. */
   public NatType getNatType() {
     return isSymmetric || isUdpBlocked ? NatType.SYMMETRIC : NatType.CONE;
+  }
+
+  /** Returns whether CONE is an assumption that a second observer may refute within moments. */
+  public boolean isAwaitingSecondObserver() {
+    return !isSymmetric && !isConfirmed && self.getTimeMillis() < secondObserverDeadlineMillis;
   }
 
   /** Returns whether all the latest connections beyond the LAN have used TCP. */
@@ -147,6 +155,9 @@ public final class NatDiscovery implements SessionTable.Listener {
             && self.getPorts().transport().getLocalAddresses().contains(address);
     reports.receivedAddress = isInside ? null : address;
     if (address != null && !isInside) {
+      if (mappedAddresses.isEmpty()) {
+        secondObserverDeadlineMillis = self.getTimeMillis() + SECOND_OBSERVER_MILLIS;
+      }
       mappedAddresses.removeIf(other -> PathSelector.isIpv4(other) == PathSelector.isIpv4(address));
       mappedAddresses.add(0, address);
     }

@@ -481,10 +481,7 @@ public final class TicketExchange implements SessionTable.Listener {
       if (connection.getPeer().equals(handshake.getPeerId())) {
         removeHandshake(handshake);
         Session.Role role = handshake.isTransit() ? Session.Role.TRANSIT : Session.Role.LINK;
-        completeHandshake(
-            handshake,
-            sessions.openSession(
-                connection, role, handshake.isOfferer, connection.getPath().isRelayed()));
+        completeHandshake(handshake, sessions.openSession(connection, role, handshake.isOfferer));
       } else {
         failHandshake(handshake, null);
       }

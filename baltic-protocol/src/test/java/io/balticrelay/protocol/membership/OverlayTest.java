@@ -9,11 +9,11 @@ import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.signaling.Offer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.FakeRevocationStore;
 import io.balticrelay.protocol.FakeSignatures;
 import io.balticrelay.protocol.FakeState;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -34,7 +35,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A device that runs only the membership, with a disk that holds only its state. */
-final class TestMember implements Authenticator, MessageStore, Neighbor.Listener {
+final class TestMember
+    implements Authenticator, Membership.Listener, MessageStore, Neighbor.Listener {
   static final byte[] AUTHORITY_SIGNATURE = new byte[Credential.SIGNATURE_BYTES];
 
   final MemberId id;
@@ -46,28 +48,39 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   Ports ports;
   boolean isRunning;
   int partition;
+  int resumeEventCount;
+  final FakeRevocationStore revocations = new FakeRevocationStore();
+  final List<MemberId> duplicatedMembers = new ArrayList<>();
+
+  /** The data plane's events, such as "up ID". */
+  final List<String> events = new ArrayList<>();
+
+  /** The wall clock minus the monotonic clock. */
+  long wallOffsetMillis;
+
+  /** Until then the process handles no timer and no frame. */
+  long pausedUntilMillis;
 
   /** Added to the port that peers see, as after a rebind that the connections survive. */
   int portOffset;
 
   private final TestNetwork network;
   private final Credential credential;
-  private final Map<String, byte[]> state = new HashMap<>();
+  final Map<String, byte[]> state = new HashMap<>();
   private final List<ChannelId> channels;
   private MembershipConfig config;
 
   TestMember(
       TestNetwork network,
       int index,
+      Credential credential,
       NatType natType,
       DeviceClass deviceClass,
       List<InetSocketAddress> contacts,
       String... channelNames) {
     this.network = network;
     this.natType = natType;
-    byte[] publicKey = new byte[Credential.PUBLIC_KEY_BYTES];
-    network.random.nextBytes(publicKey);
-    credential = new Credential(publicKey, AUTHORITY_SIGNATURE);
+    this.credential = credential;
     id = credential.getMemberId();
     address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1000 + index);
     channels = Arrays.stream(channelNames).map(ChannelId::fromName).toList();
@@ -98,7 +111,7 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
         new Scheduler() {
           @Override
           public long getWallTimeMillis() {
-            return getTimeMillis();
+            return getTimeMillis() + wallOffsetMillis;
           }
 
           @Override
@@ -112,13 +125,13 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
                 delayMillis,
                 () -> {
                   if (isRunning && transport.equals(process)) {
-                    task.run();
+                    runUnlessPaused(task);
                   }
                 });
           }
         };
     ports = new Ports(scheduler, transport, this, this, new Random(network.random.nextLong()));
-    membership = new MembershipService(config, ports, new Membership.Listener() {});
+    membership = new MembershipService(config, ports, revocations, this);
     membership.start(this);
     membership.setCarriedChannels(channels);
     membership.connect();
@@ -184,6 +197,7 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   @Override
   public void onNeighborUp(Neighbor neighbor) {
     neighbors.add(neighbor);
+    events.add("up " + neighbor.getDescriptor().id());
   }
 
   @Override
@@ -197,7 +211,33 @@ final class TestMember implements Authenticator, MessageStore, Neighbor.Listener
   public void onNeighborChanged(Neighbor neighbor) {}
 
   @Override
-  public void onFrame(Neighbor neighbor, Frame frame) {}
+  public void onFrame(Neighbor neighbor, Frame frame) {
+    events.add("frame " + neighbor.getDescriptor().id());
+  }
+
+  @Override
+  public void onResumed() {
+    resumeEventCount++;
+  }
+
+  @Override
+  public void onMemberRevoked(MemberId member) {
+    events.add("revoked " + member);
+  }
+
+  @Override
+  public void onDuplicateIdentity(MemberId member, MemberId reporter) {
+    duplicatedMembers.add(member);
+  }
+
+  /** Runs {@code task} now, or when the pause ends. */
+  void runUnlessPaused(Runnable task) {
+    if (network.getTimeMillis() < pausedUntilMillis) {
+      network.schedule(pausedUntilMillis - network.getTimeMillis(), task);
+    } else {
+      task.run();
+    }
+  }
 
   @Override
   public VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post) {

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
@@ -57,13 +58,21 @@ final class TestNetwork {
 
   /** Adds an online member that is configured with all earlier public ones. */
   TestMember addMember(NatType natType, DeviceClass deviceClass, String... channels) {
+    byte[] publicKey = new byte[Credential.PUBLIC_KEY_BYTES];
+    random.nextBytes(publicKey);
+    return addMember(
+        new Credential(publicKey, TestMember.AUTHORITY_SIGNATURE), natType, deviceClass, channels);
+  }
+
+  TestMember addMember(
+      Credential credential, NatType natType, DeviceClass deviceClass, String... channels) {
     List<InetSocketAddress> contacts =
         members.stream()
             .filter(member -> member.natType == NatType.PUBLIC)
             .map(member -> member.address)
             .toList();
     TestMember member =
-        new TestMember(this, members.size(), natType, deviceClass, contacts, channels);
+        new TestMember(this, members.size(), credential, natType, deviceClass, contacts, channels);
     members.add(member);
     member.start();
     return member;

@@ -12,6 +12,7 @@ import io.balticrelay.protocol.wire.Lane;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -69,16 +70,31 @@ final class TestTransport implements Transport {
     TestMember peer =
         network.members.stream()
             .filter(member -> member.id.equals(ticket.peer()))
-            .findAny()
+            .max(
+                Comparator.comparing(
+                    member -> member.transport.awaitedConnections.containsKey(ticket.nonce())))
             .orElseThrow();
-    network.schedule(
-        2 * TestNetwork.DELAY_MILLIS,
-        () -> {
-          TestConnection acceptor = peer.transport.awaitedConnections.remove(ticket.nonce());
-          if (acceptor != null && hasPath(peer, ticket)) {
-            connection.establish(acceptor);
-          }
-        });
+    connection.pathRacer =
+        candidates ->
+            network.schedule(
+                2 * TestNetwork.DELAY_MILLIS,
+                () -> {
+                  Candidate path =
+                      candidates.stream()
+                          .filter(candidate -> isWorking(candidate, peer, ticket.nonce()))
+                          .min(Comparator.comparing(Candidate::kind))
+                          .orElse(null);
+                  TestConnection acceptor =
+                      path == null
+                          ? null
+                          : peer.transport.awaitedConnections.remove(ticket.nonce());
+                  if (acceptor != null) {
+                    connection.relay = path.isRelayed() ? path : null;
+                    acceptor.relay = connection.relay;
+                    connection.establish(acceptor);
+                  }
+                });
+    connection.addCandidates(ticket.candidates());
     return connection;
   }
 
@@ -92,11 +108,9 @@ final class TestTransport implements Transport {
     relayedNonces.clear();
   }
 
-  private boolean hasPath(TestMember peer, Ticket ticket) {
-    for (Candidate candidate : ticket.candidates()) {
-      if (candidate.isRelayed()) {
-        return findMember(candidate.address()).transport.relayedNonces.contains(ticket.nonce());
-      }
+  private boolean isWorking(Candidate candidate, TestMember peer, long nonce) {
+    if (candidate.isRelayed()) {
+      return findMember(candidate.address()).transport.relayedNonces.contains(nonce);
     }
     return owner.natType == NatType.PUBLIC
         || peer.natType == NatType.PUBLIC
@@ -117,6 +131,18 @@ final class TestTransport implements Transport {
   private final class TestConnection implements Connection {
     private TestConnection remote;
     private boolean isClosed;
+    private Candidate relay;
+    private Consumer<List<Candidate>> pathRacer = candidates -> {};
+
+    @Override
+    public void addCandidates(List<Candidate> candidates) {
+      pathRacer.accept(candidates);
+    }
+
+    @Override
+    public Candidate getPath() {
+      return relay == null ? Connection.super.getPath() : relay;
+    }
 
     TestTransport getTransport() {
       return TestTransport.this;
@@ -146,7 +172,10 @@ final class TestTransport implements Transport {
             TestNetwork.DELAY_MILLIS,
             () -> {
               if (!remote.isClosed && remote.getTransport().isRunning()) {
-                event.accept(remote.getTransport().listener);
+                remote
+                    .getTransport()
+                    .owner
+                    .runUnlessPaused(() -> event.accept(remote.getTransport().listener));
               }
             });
       }

@@ -7,9 +7,9 @@ import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.balticrelay.protocol.handshake.Answer;
-import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.signaling.Answer;
+import io.balticrelay.protocol.signaling.Offer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -185,9 +185,6 @@ final class FakeDevice implements Overlay {
   public void requestLink(ChannelId channel) {}
 
   @Override
-  public void requestPublicSources(ChannelId channel) {}
-
-  @Override
   public void reportCongestion() {}
 
   @Override

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.FakeRevocationStore;
 import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.ProtocolNode;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -70,6 +71,7 @@ final class LinkedPair {
               new MembershipConfig(DeviceClass.LAPTOP, Reachability.PUBLIC, List.of()),
               new Ports(
                   scheduler, this, new FakeStore(id, scheduler), authenticator, new Random(index)),
+              new FakeRevocationStore(),
               new Membership.Listener() {},
               new Messaging.Listener() {});
     }

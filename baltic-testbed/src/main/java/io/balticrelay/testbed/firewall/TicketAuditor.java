@@ -1,8 +1,5 @@
 package io.balticrelay.testbed.firewall;
 
-import io.balticrelay.protocol.handshake.Answer;
-import io.balticrelay.protocol.handshake.LinkOpen;
-import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
@@ -10,6 +7,9 @@ import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.port.UplinkStatus;
+import io.balticrelay.protocol.signaling.Answer;
+import io.balticrelay.protocol.signaling.LinkOpen;
+import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testbed.firewall.TicketLedger.Carrier;

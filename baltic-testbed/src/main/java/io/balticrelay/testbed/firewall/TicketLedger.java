@@ -1,9 +1,9 @@
 package io.balticrelay.testbed.firewall;
 
-import io.balticrelay.protocol.handshake.Answer;
-import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.signaling.Answer;
+import io.balticrelay.protocol.signaling.Offer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

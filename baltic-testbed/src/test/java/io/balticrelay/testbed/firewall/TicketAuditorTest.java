@@ -2,10 +2,6 @@ package io.balticrelay.testbed.firewall;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.protocol.handshake.Answer;
-import io.balticrelay.protocol.handshake.Endpoint;
-import io.balticrelay.protocol.handshake.LinkOpen;
-import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
@@ -14,6 +10,10 @@ import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.signaling.Answer;
+import io.balticrelay.protocol.signaling.Endpoint;
+import io.balticrelay.protocol.signaling.LinkOpen;
+import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import java.net.InetSocketAddress;
@@ -29,7 +29,7 @@ class TicketAuditorTest {
   private static final MemberId BROKER = new MemberId(3);
   private static final long NONCE = 9;
   private static final InetSocketAddress ADDRESS = new InetSocketAddress(1);
-  private static final Endpoint ENDPOINT = new Endpoint(List.of(), null, false);
+  private static final Endpoint ENDPOINT = new Endpoint(List.of(), List.of(), null, false);
   private static final Frame LIVE_FRAME =
       new FirewalledEndpoint.OpaqueFrame(Lane.LIVE, ByteBuffer.allocate(1));
 

@@ -12,9 +12,9 @@ import static io.balticrelay.testbed.simulator.Simulations.runUntil;
 import static io.balticrelay.testbed.simulator.Simulations.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.testbed.check.Finding;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;

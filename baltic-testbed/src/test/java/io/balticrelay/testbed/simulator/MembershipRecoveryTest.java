@@ -9,9 +9,9 @@ import static io.balticrelay.testbed.simulator.Simulations.getLinkedDevices;
 import static io.balticrelay.testbed.simulator.Simulations.runUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.protocol.handshake.LinkOpen;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.signaling.LinkOpen;
 import io.balticrelay.testbed.workload.Event;
 import java.util.List;
 import java.util.stream.IntStream;

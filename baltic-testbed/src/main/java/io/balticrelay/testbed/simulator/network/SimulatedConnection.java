@@ -8,6 +8,7 @@ import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class SimulatedConnection implements Connection {
   /** The ticket's peer, or null for a signaling connection. */
   final @Nullable MemberId expectedPeer;
 
-  final NetworkPath path;
+  NetworkPath path;
   final StreamSender streamSender = new StreamSender(this);
   final StreamReceiver streamReceiver = new StreamReceiver(this);
   private State state = State.CONNECTING;
@@ -141,6 +142,21 @@ final class SimulatedConnection implements Connection {
   public boolean isWritable() {
     return getQueuedBytes(Lane.CONTROL) + getQueuedBytes(Lane.LIVE) + getQueuedBytes(Lane.BULK)
         < (64 << 10);
+  }
+
+  /** An attempt moves to a relay that is added, since this model races no paths. */
+  @Override
+  public void addCandidates(List<Candidate> candidates) {
+    for (Candidate candidate : candidates) {
+      if (state == State.CONNECTING
+          && remoteEnd == null
+          && candidate.kind() == Candidate.Kind.RELAY) {
+        isRelayed = true;
+        path = new NetworkPath(transport.host, List.of(candidate.address()), isDialer, true);
+        sendFlight();
+        return;
+      }
+    }
   }
 
   @Override

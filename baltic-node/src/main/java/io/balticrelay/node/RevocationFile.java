@@ -1,0 +1,82 @@
+package io.balticrelay.node;
+
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.port.RevocationStore;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.store.DurableFiles;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32;
+
+/**
+ * The file {@code identity/revocations}: records of a fixed size, each a revocation and its CRC-32.
+ * A damaged record is skipped, and peers supply it again.
+ */
+final class RevocationFile implements RevocationStore {
+  private static final int BODY_BYTES = Long.BYTES + Credential.SIGNATURE_BYTES;
+  private static final int RECORD_BYTES = BODY_BYTES + Integer.BYTES;
+
+  private final Path file;
+
+  RevocationFile(Path dataDirectory) {
+    file = DeviceIdentity.getDirectory(dataDirectory).resolve("revocations");
+  }
+
+  @Override
+  public List<Revocation> readRevocations() {
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(file);
+    } catch (NoSuchFileException e) {
+      return List.of();
+    } catch (IOException e) {
+      throw new StoreException("cannot read " + file + ": " + e, false, e);
+    }
+    List<Revocation> revocations = new ArrayList<>();
+    for (int offset = 0; offset + RECORD_BYTES <= bytes.length; offset += RECORD_BYTES) {
+      WireReader reader = new WireReader(ByteBuffer.wrap(bytes, offset, RECORD_BYTES));
+      Revocation revocation = Revocation.readFrom(reader);
+      if (reader.readInt() == computeChecksum(bytes, offset)) {
+        revocations.add(revocation);
+      }
+    }
+    return revocations;
+  }
+
+  @Override
+  public void appendRevocations(List<Revocation> revocations) {
+    ByteBuffer records = ByteBuffer.allocate(revocations.size() * RECORD_BYTES);
+    for (Revocation revocation : revocations) {
+      byte[] body = WireWriter.encodeValue(revocation::writeTo);
+      records.put(body).putInt(computeChecksum(body, 0));
+    }
+    if (Files.notExists(file)) {
+      DurableFiles.replaceFile(file, records.array());
+      return;
+    }
+    try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+      // An incomplete record of an interrupted write is overwritten.
+      output.seek(output.length() / RECORD_BYTES * RECORD_BYTES);
+      output.write(records.array());
+      output.getFD().sync();
+    } catch (IOException e) {
+      throw new StoreException("cannot append to " + file + ": " + e, false, e);
+    }
+  }
+
+  private static int computeChecksum(byte[] bytes, int offset) {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes, offset, BODY_BYTES);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,265 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.PeerRanking;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.signaling.Route;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes searches towards the root of one of {@link Scopes#DIRECTORIES} and, at that root, keeps a
+ * route to each component and each archive of every channel. A search costs one frame for each hop,
+ * however many members there are. All entries are soft state, which their origins refresh.
+ */
+final class ChannelDirectory {
+  /** Outlasts one refresh interval of {@link PartitionRepair} and its first retries. */
+  private static final int ENTRY_LIFETIME_MILLIS = 28_000;
+
+  /** By then, the components and archives have registered with a new root. */
+  private static final int CONCLUSIVE_MILLIS = 3000;
+
+  private static final int MAX_COMPONENTS_PER_CHANNEL = 16;
+  private static final int MAX_ENTRY_COUNT = 131_072;
+  private static final int MAX_REPLY_ENTRY_COUNT = 3;
+
+  private record Component(MemberId root, Route route, long expiryMillis) {}
+
+  private record Archive(long id, List<ChannelId> channels, Route route, long expiryMillis) {}
+
+  private final ChannelId scope;
+  private final LocalMember self;
+  private final ActiveView activeView;
+  private final PassiveView passiveView;
+  private final RootElection election;
+  private final Map<ChannelId, List<Component>> componentsByChannel = new HashMap<>();
+  private final Map<MemberId, Archive> archivesByMember = new HashMap<>();
+  private final Map<ChannelId, Set<MemberId>> archiversByChannel = new HashMap<>();
+  private int archivedChannelCount;
+  private long nextSweepMillis;
+
+  ChannelDirectory(
+      ChannelId scope,
+      LocalMember self,
+      ActiveView activeView,
+      PassiveView passiveView,
+      RootElection election) {
+    this.scope = scope;
+    this.self = self;
+    this.activeView = activeView;
+    this.passiveView = passiveView;
+    this.election = election;
+  }
+
+  /** Forwards {@code search} unless it ends here. Returns this member's reply, if it has one. */
+  @Nullable SearchReply handleSearch(Search search) {
+    List<MemberId> path = Paths.extendPath(search.path(), self.getId());
+    if (election.isRoot(scope)) {
+      return answerSearch(search, path);
+    }
+    List<Search.Query> unansweredQueries = new ArrayList<>();
+    List<ChannelId> answeredChannels = new ArrayList<>();
+    List<SearchReply.Entry> entries = new ArrayList<>();
+    for (Search.Query query : search.queries()) {
+      if (search.acceptsNearbyCarriers()
+          && path.size() > 1
+          && entries.addAll(findNearbyCarriers(query.channel(), path))) {
+        answeredChannels.add(query.channel());
+      } else {
+        unansweredQueries.add(query);
+      }
+    }
+    if (answeredChannels.isEmpty() || !unansweredQueries.isEmpty()) {
+      forwardSearch(search.withPath(path, unansweredQueries));
+    }
+    return answeredChannels.isEmpty()
+        ? null
+        : new SearchReply(scope, path, false, false, answeredChannels, entries);
+  }
+
+  private void forwardSearch(Search search) {
+    ActiveLink next =
+        search.path().size() <= search.randomHopCount()
+            ? activeView.pickRandomHop(scope, search.path())
+            : null;
+    if (next == null) {
+      next = election.findNextHop(scope, search.path());
+    }
+    if (next != null) {
+      self.incrementCounter(MembershipCounter.SEARCHES_FORWARDED);
+      ActiveView.forwardFrame(next, search);
+    }
+  }
+
+  /** Returns laptops at two hops that carry {@code channel} and are not on {@code path}. */
+  private List<SearchReply.Entry> findNearbyCarriers(ChannelId channel, List<MemberId> path) {
+    List<SearchReply.Entry> carriers = new ArrayList<>();
+    for (PassiveView.Entry entry : passiveView.listEntries(channel)) {
+      PeerDescriptor member = entry.getMember();
+      if (entry.origin() == LinkOrigin.NEIGHBOR_VIEW
+          && PeerRanking.rankPeer(self.getDescriptor(), member).isBackbone()
+          && !path.contains(member.id())) {
+        carriers.add(createCarrierEntry(channel, entry.route()));
+      }
+    }
+    return self.pickSample(carriers, MAX_REPLY_ENTRY_COUNT);
+  }
+
+  private static SearchReply.Entry createCarrierEntry(ChannelId channel, Route route) {
+    return new SearchReply.Entry(
+        channel,
+        new Route(route.member().withChannels(List.of(channel)), route.brokers()),
+        Search.Archive.NO_ID);
+  }
+
+  private @Nullable SearchReply answerSearch(Search search, List<MemberId> path) {
+    Route route = Paths.joinRoute(Paths.reversePath(path), new Route(search.origin(), List.of()));
+    search.withdrawnChannels().forEach(channel -> removeComponent(channel, search.origin().id()));
+    boolean hasArchive = registerArchive(search.archive(), route);
+    List<ChannelId> channels = new ArrayList<>();
+    List<SearchReply.Entry> entries = new ArrayList<>();
+    for (Search.Query query : search.queries()) {
+      channels.add(query.channel());
+      entries.addAll(registerComponent(query, route));
+      entries.addAll(findArchives(query, search.origin().id()));
+    }
+    if (channels.isEmpty() && search.archive().id() == Search.Archive.NO_ID) {
+      return null;
+    }
+    return new SearchReply(
+        scope,
+        path,
+        election.isStable(scope, getConclusiveMillis()),
+        !hasArchive,
+        channels,
+        entries);
+  }
+
+  /** If every member is a neighbor, each has heard of this root directly, and registers at once. */
+  private long getConclusiveMillis() {
+    if (!passiveView.isEmpty()) {
+      return CONCLUSIVE_MILLIS;
+    }
+    long roundTripMillis = 0;
+    for (ActiveLink link : activeView.getLinks()) {
+      roundTripMillis = Math.max(roundTripMillis, link.getRoundTripMillis());
+    }
+    return CONCLUSIVE_MILLIS / 10 + 2 * roundTripMillis;
+  }
+
+  private void removeComponent(ChannelId channel, MemberId origin) {
+    List<Component> components = componentsByChannel.get(channel);
+    if (components != null) {
+      components.removeIf(component -> component.route().member().id().equals(origin));
+    }
+  }
+
+  /** Updates the origin's entry, and returns entries of the channel's other components. */
+  private List<SearchReply.Entry> registerComponent(Search.Query query, Route route) {
+    removeComponent(query.channel(), route.member().id());
+    List<Component> components =
+        componentsByChannel.getOrDefault(query.channel(), new ArrayList<>(2));
+    List<SearchReply.Entry> entries = new ArrayList<>();
+    for (Component other : components) {
+      if (!other.root().equals(query.root()) && other.expiryMillis() > self.getTimeMillis()) {
+        entries.add(createCarrierEntry(query.channel(), other.route()));
+      }
+    }
+    if (components.size() == MAX_COMPONENTS_PER_CHANNEL) {
+      components.remove(0);
+    }
+    components.add(
+        new Component(query.root(), route, self.getTimeMillis() + ENTRY_LIFETIME_MILLIS));
+    if (componentsByChannel.size() < MAX_ENTRY_COUNT) {
+      componentsByChannel.put(query.channel(), components);
+    }
+    return self.pickSample(entries, MAX_REPLY_ENTRY_COUNT);
+  }
+
+  /** Returns false if {@code archive} has an unknown id and no channels. */
+  private boolean registerArchive(Search.Archive archive, Route route) {
+    if (archive.id() == Search.Archive.NO_ID) {
+      return true;
+    }
+    MemberId member = route.member().id();
+    Archive previous = archivesByMember.get(member);
+    List<ChannelId> channels = archive.channels();
+    if (previous != null && previous.id() == archive.id()) {
+      channels = previous.channels();
+    } else if (channels.isEmpty()) {
+      return false;
+    } else {
+      removeArchive(member);
+      if (archivedChannelCount + channels.size() > MAX_ENTRY_COUNT) {
+        return true;
+      }
+      archivedChannelCount += channels.size();
+      channels.forEach(
+          channel ->
+              archiversByChannel
+                  .computeIfAbsent(channel, unused -> new LinkedHashSet<>(2))
+                  .add(member));
+    }
+    archivesByMember.put(
+        member,
+        new Archive(archive.id(), channels, route, self.getTimeMillis() + ENTRY_LIFETIME_MILLIS));
+    return true;
+  }
+
+  private void removeArchive(MemberId member) {
+    Archive archive = archivesByMember.remove(member);
+    if (archive == null) {
+      return;
+    }
+    archivedChannelCount -= archive.channels().size();
+    for (ChannelId channel : archive.channels()) {
+      Set<MemberId> archivers = archiversByChannel.get(channel);
+      if (archivers != null && archivers.remove(member) && archivers.isEmpty()) {
+        archiversByChannel.remove(channel);
+      }
+    }
+  }
+
+  private List<SearchReply.Entry> findArchives(Search.Query query, MemberId origin) {
+    Set<Long> visitedIds = new HashSet<>(query.visitedArchiveIds());
+    List<SearchReply.Entry> entries = new ArrayList<>();
+    for (MemberId member : archiversByChannel.getOrDefault(query.channel(), Set.of())) {
+      Archive archive = Objects.requireNonNull(archivesByMember.get(member));
+      if (!visitedIds.contains(archive.id())
+          && !member.equals(origin)
+          && archive.expiryMillis() > self.getTimeMillis()) {
+        entries.add(new SearchReply.Entry(query.channel(), archive.route(), archive.id()));
+      }
+    }
+    return self.pickSample(entries, MAX_REPLY_ENTRY_COUNT);
+  }
+
+  /** Frees the expired entries, once in each lifetime. */
+  void onTick() {
+    long nowMillis = self.getTimeMillis();
+    if (nowMillis < nextSweepMillis) {
+      return;
+    }
+    nextSweepMillis = nowMillis + ENTRY_LIFETIME_MILLIS;
+    componentsByChannel
+        .values()
+        .forEach(
+            components -> components.removeIf(component -> component.expiryMillis() <= nowMillis));
+    componentsByChannel.values().removeIf(List::isEmpty);
+    for (Archive archive : new ArrayList<>(archivesByMember.values())) {
+      if (archive.expiryMillis() <= nowMillis) {
+        removeArchive(archive.route().member().id());
+      }
+    }
+  }
+}

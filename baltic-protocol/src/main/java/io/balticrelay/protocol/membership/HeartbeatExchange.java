@@ -1,0 +1,268 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.link.FailureDetector;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.ProcessClock;
+import io.balticrelay.protocol.link.RateLimiter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Sends and receives heartbeats, and chooses their interval for each link. Both ends request an
+ * interval, and the shorter one applies:
+ *
+ * <pre>
+ * shortest   between laptops; a link in use; a next hop towards a root; every link of an alert member
+ * monitored  a resting phone's links to the fewest laptops that cover its scopes
+ * longest    every other link
+ * </pre>
+ *
+ * So each member watches one link in every scope. When that one fails the member becomes
+ * <i>alert</i>, which probes all the others at once.
+ */
+final class HeartbeatExchange {
+  private static final int SHORTEST_MILLIS = FailureDetector.MIN_INTERVAL_MILLIS;
+  private static final int MONITORED_MILLIS = 6000;
+  private static final int LONGEST_MILLIS = FailureDetector.MAX_INTERVAL_MILLIS;
+
+  /** How long a link stays in use after a frame of the data plane, and a member stays alert. */
+  private static final int ACTIVE_TICK_COUNT = 8;
+
+  /**
+   * Above this rate heartbeats are a small share of the traffic, and a dead link delays messages.
+   */
+  private static final double ALERT_PAYLOADS_PER_SECOND = 0.5;
+
+  /** Batches the extra heartbeats that spread a change. */
+  private static final int TRIGGER_DELAY_MILLIS = 50;
+
+  private final LocalMember self;
+  private final SessionTable sessions;
+  private final ActiveView activeView;
+  private final RootElection election;
+  private final Predicate<ChannelId> isDiscoveryComplete;
+  private final RateLimiter payloadLimiter = new RateLimiter(ALERT_PAYLOADS_PER_SECOND, 4);
+  private final Set<ChannelId> changedScopes = new HashSet<>();
+  private Set<ActiveLink> monitoredLinks = Set.of();
+  private int monitoredIntervalMillis = SHORTEST_MILLIS;
+  private int alertTickCount;
+  private long tickCount;
+
+  HeartbeatExchange(
+      LocalMember self,
+      SessionTable sessions,
+      ActiveView activeView,
+      RootElection election,
+      Predicate<ChannelId> isDiscoveryComplete) {
+    this.self = self;
+    this.sessions = sessions;
+    this.activeView = activeView;
+    this.election = election;
+    this.isDiscoveryComplete = isDiscoveryComplete;
+  }
+
+  /** Returns the longest interval of the links that bring this member its roots' counters. */
+  int getMonitoredIntervalMillis() {
+    return monitoredIntervalMillis;
+  }
+
+  boolean isResting() {
+    return monitoredIntervalMillis > SHORTEST_MILLIS;
+  }
+
+  void recordPayload() {
+    if (!payloadLimiter.tryAcquire(self.getTimeMillis(), true)) {
+      becomeAlert();
+    }
+  }
+
+  void becomeAlert() {
+    alertTickCount = ACTIVE_TICK_COUNT;
+  }
+
+  /** Suspects every peer until it answers a probe, because this process has not run for a while. */
+  void reconfirmPeers() {
+    for (Session session : sessions.getAll()) {
+      session.getFailureDetector().requireConfirmation();
+      sendHeartbeat(session, Heartbeat.Kind.PROBE);
+    }
+  }
+
+  /** Sends the heartbeats that are due. Returns whether this tick is a heartbeat round. */
+  boolean onTick() {
+    long elapsedMillis = ++tickCount * ProcessClock.TICK_MILLIS;
+    boolean isRound = elapsedMillis % SHORTEST_MILLIS == 0;
+    if (isRound) {
+      election.advanceCounters();
+    }
+    selectMonitoredLinks();
+    for (ActiveLink link : activeView.getLinks()) {
+      int intervalMillis = link.session.getFailureDetector().getIntervalMillis();
+      int requestMillis = computeRequestMillis(link);
+      link.idleTickCount = Math.min(ACTIVE_TICK_COUNT, link.idleTickCount + 1);
+      // All intervals divide the longest, so the heartbeats of a device wake its radio together.
+      link.isHeartbeatDue = elapsedMillis % intervalMillis == 0;
+      if (link.isHeartbeatDue || requestMillis < intervalMillis) {
+        link.ownRequestMillis = requestMillis;
+        applyInterval(link);
+        sendHeartbeat(
+            link.session,
+            requestMillis < intervalMillis ? Heartbeat.Kind.PROBE : Heartbeat.Kind.UNSOLICITED);
+      }
+    }
+
+    if (isRound) {
+      sessions
+          .getAuxiliaries()
+          .forEach(session -> sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED));
+    }
+    return isRound;
+  }
+
+  private void selectMonitoredLinks() {
+    alertTickCount = Math.max(0, alertTickCount - 1);
+    if (monitoredLinks.stream().anyMatch(link -> link.isSuspected() || link.session.isClosed())
+        || activeView.getLinks().stream().noneMatch(link -> !link.isSuspected() && !isIdle(link))) {
+      becomeAlert();
+    }
+    // A neighbor that asks for the shortest interval may depend on this member's counters.
+    boolean isResting =
+        !self.getDescriptor().isLaptop()
+            && alertTickCount == 0
+            && activeView.getLinks().stream()
+                .noneMatch(link -> link.peerRequestMillis == SHORTEST_MILLIS);
+    monitoredIntervalMillis = isResting ? MONITORED_MILLIS : SHORTEST_MILLIS;
+    Map<ChannelId, ActiveLink> nextHops = election.getNextHops();
+    monitoredLinks = new HashSet<>();
+    if (isResting) {
+      List<ActiveLink> laptops =
+          activeView.selectLinks(link -> link.getDescriptor().isLaptop() && !link.isCongested());
+      laptops.sort(Comparator.comparingInt(link -> -link.peerRoots.size()));
+      for (ActiveLink laptop : laptops) {
+        if (nextHops.keySet().removeIf(scope -> election.hasSameRoot(scope, laptop))) {
+          monitoredLinks.add(laptop);
+        }
+      }
+    }
+    monitoredLinks.addAll(nextHops.values());
+  }
+
+  private int computeRequestMillis(ActiveLink link) {
+    boolean isPeerLaptop = link.getDescriptor().isLaptop();
+    if (alertTickCount > 0
+        || (isPeerLaptop && self.getDescriptor().isLaptop())
+        || link.idleTickCount < ACTIVE_TICK_COUNT
+        || !election.listSharedScopes(link.getDescriptor()).stream()
+            .allMatch(scope -> election.hasSameRoot(scope, link))) {
+      return SHORTEST_MILLIS;
+    }
+    if (monitoredLinks.contains(link)) {
+      return isPeerLaptop ? monitoredIntervalMillis : SHORTEST_MILLIS;
+    }
+    return LONGEST_MILLIS;
+  }
+
+  private static void applyInterval(ActiveLink link) {
+    link.session
+        .getFailureDetector()
+        .setIntervalMillis(Math.min(link.ownRequestMillis, link.peerRequestMillis));
+  }
+
+  private static boolean isIdle(ActiveLink link) {
+    return link.session.getFailureDetector().getIntervalMillis() == LONGEST_MILLIS;
+  }
+
+  /**
+   * Tells the neighbors that lack it about a new root of {@code scope}, or its completed discovery.
+   */
+  void announceChange(ChannelId scope) {
+    if (self.getCongestion().isCongested()) {
+      return;
+    }
+    if (changedScopes.isEmpty()) {
+      self.getPorts().scheduler().schedule(TRIGGER_DELAY_MILLIS, this::sendChanges);
+    }
+    changedScopes.add(scope);
+  }
+
+  private void sendChanges() {
+    for (ActiveLink link : activeView.getLinks()) {
+      if (election.listSharedScopes(link.getDescriptor()).stream()
+          .anyMatch(scope -> changedScopes.contains(scope) && isPeerOutdated(link, scope))) {
+        sendHeartbeat(link.session, Heartbeat.Kind.UNSOLICITED);
+      }
+    }
+    changedScopes.clear();
+  }
+
+  private boolean isPeerOutdated(ActiveLink link, ChannelId scope) {
+    ActiveLink.PeerRoot peerRoot = link.peerRoots.get(scope);
+    return peerRoot == null
+        || !election.hasSameRoot(scope, link)
+        || (!peerRoot.isDiscoveryComplete() && isDiscoveryComplete.test(scope));
+  }
+
+  void sendHeartbeat(Session session, Heartbeat.Kind kind) {
+    ActiveLink link = activeView.findLink(session);
+    List<Beacon> beacons = List.of();
+    if (link != null) {
+      beacons = election.createBeacons(link, isDiscoveryComplete);
+      long rootsHash = hashRoots(beacons);
+      // Neither end of an idle link takes its counters from the other.
+      if (isIdle(link) && kind == Heartbeat.Kind.UNSOLICITED && rootsHash == link.sentRootsHash) {
+        beacons = List.of();
+      }
+      link.sentRootsHash = rootsHash;
+    }
+    session.sendFrame(
+        new Heartbeat(
+            kind,
+            link == null ? SHORTEST_MILLIS : link.ownRequestMillis,
+            self.getCongestion().isCongested(),
+            beacons));
+  }
+
+  /** Hashes all that {@code beacons} say, except for the counters. */
+  private long hashRoots(List<Beacon> beacons) {
+    long hash = 0;
+    for (Beacon beacon : beacons) {
+      hash =
+          Identifiers.mixBits(
+              hash
+                  + election.getRoot(beacon.scope()).value()
+                  + 2L * beacon.distance()
+                  + (beacon.isDiscoveryComplete() ? 1 : 0));
+    }
+    return hash;
+  }
+
+  /** Returns false if {@code heartbeat} has a forged beacon. */
+  boolean onHeartbeat(Session session, Heartbeat heartbeat) {
+    session.setPeerCongested(heartbeat.isCongested());
+    if (heartbeat.kind() == Heartbeat.Kind.REPLY) {
+      session.getFailureDetector().confirmPeer();
+    }
+    ActiveLink link = activeView.findLink(session);
+    if (link != null) {
+      int requestMillis = heartbeat.requestedIntervalMillis();
+      int slowMillis = requestMillis >= LONGEST_MILLIS ? LONGEST_MILLIS : MONITORED_MILLIS;
+      link.peerRequestMillis = requestMillis >= MONITORED_MILLIS ? slowMillis : SHORTEST_MILLIS;
+      applyInterval(link);
+      if (!election.onBeacons(link, heartbeat.beacons())) {
+        return false;
+      }
+    }
+    if (heartbeat.kind() == Heartbeat.Kind.PROBE) {
+      sendHeartbeat(session, Heartbeat.Kind.REPLY);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,567 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.discovery.Connectivity;
+import io.balticrelay.protocol.discovery.ContactClient;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.signaling.Offer;
+import io.balticrelay.protocol.signaling.Refusal;
+import io.balticrelay.protocol.signaling.Route;
+import io.balticrelay.protocol.signaling.RouteDialer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the components of each scope. HyParView assumes that none form, but partitions and
+ * simultaneous joins form them.
+ *
+ * <ul>
+ *   <li><b>The membership.</b> Its roots probe contacts, and every member that has dialed a contact
+ *       compares roots with it. Different roots lead to a link.
+ *   <li><b>A channel.</b> Each component is registered at both {@link ChannelDirectory directories}
+ *       by its root and by a deputy, which link to the other components and once to each archive.
+ *       No contact is involved, and no single member is necessary.
+ * </ul>
+ *
+ * <p>A channel's <i>discovery is complete</i> once both directories know nobody else who can be
+ * reached, or a neighbor in the channel says that its own is.
+ */
+final class PartitionRepair {
+  /** A younger root may be about to learn of a better one. A neighbor of all learns that sooner. */
+  private static final int STABLE_ROOT_MILLIS = 1000;
+
+  /** Two members whose roots are both this old and differ are in different components. */
+  private static final int COMPARABLE_ROOT_MILLIS = 2500;
+
+  private static final int DEPUTY_DELAY_MILLIS = 8000;
+
+  /**
+   * A faulty root or directory may delay discovery, but a complete member must say so within 30 s.
+   */
+  private static final int MAX_DISCOVERY_MILLIS = 20_000;
+
+  /** An entry that has failed this often no longer delays discovery, although attempts continue. */
+  private static final int MAX_FAILURE_COUNT = 2;
+
+  private static final int PROBE_INTERVAL_MILLIS = 2000;
+
+  /**
+   * After this silence most contacts are gone, and the component has 30 s to find one that is not.
+   */
+  private static final int CONTACT_SILENCE_MILLIS = 6000;
+
+  private static final int SILENT_PROBE_COUNT = 6;
+
+  /** Bounds the time for which a stale route at a directory can keep two components apart. */
+  private static final int REFRESH_MILLIS = 11_000;
+
+  private static final Backoff REFRESH_BACKOFF = new Backoff(REFRESH_MILLIS, REFRESH_MILLIS);
+  private static final Backoff RETRY_BACKOFF = new Backoff(500, 3000);
+
+  /** This member's registration of one channel, or of its archive, at one directory. */
+  private static final class Registration {
+    long dueMillis;
+
+    /** The searches since the last one that made progress or found nothing to do. */
+    int attemptCount;
+
+    boolean isRegistered;
+
+    /** Whether the directory has said that it knows nobody else who can be reached. */
+    boolean isConcluded;
+
+    void restart() {
+      dueMillis = 0;
+      attemptCount = 0;
+      isConcluded = false;
+    }
+  }
+
+  /** The discovery of one carried channel. */
+  private static final class Discovery {
+    final List<Registration> registrations = List.of(new Registration(), new Registration());
+    final Set<Long> visitedArchiveIds = new LinkedHashSet<>();
+    final Map<MemberId, Integer> failureCounts = new HashMap<>();
+    long startMillis;
+    boolean hadLink;
+    boolean isComplete;
+
+    Discovery(long nowMillis) {
+      startMillis = nowMillis;
+    }
+
+    void restart(long nowMillis) {
+      startMillis = nowMillis;
+      hadLink = false;
+      isComplete = false;
+      failureCounts.clear();
+      registrations.forEach(Registration::restart);
+    }
+  }
+
+  private final LocalMember self;
+  private final ActiveView activeView;
+  private final PassiveView passiveView;
+  private final RootElection election;
+  private final RouteDialer dialer;
+  private final ContactClient contacts;
+  private final Consumer<ChannelId> completionListener;
+  private final List<DirectoryClient> directories = new ArrayList<>();
+  private final Map<ChannelId, Discovery> discoveries = new LinkedHashMap<>();
+  private Search.Archive archive = new Search.Archive(Search.Archive.NO_ID, List.of());
+  private long nextProbeMillis;
+
+  /**
+   * Creates a repair that passes each channel whose discovery completes to {@code
+   * completionListener}.
+   */
+  PartitionRepair(
+      LocalMember self,
+      ActiveView activeView,
+      PassiveView passiveView,
+      RootElection election,
+      Connectivity connectivity,
+      Consumer<ChannelId> completionListener) {
+    this.self = self;
+    this.activeView = activeView;
+    this.passiveView = passiveView;
+    this.election = election;
+    this.dialer = connectivity.getDialer();
+    this.contacts = connectivity.getContacts();
+    this.completionListener = completionListener;
+    Scopes.DIRECTORIES.forEach(scope -> directories.add(new DirectoryClient(scope)));
+  }
+
+  void onChannelsChanged() {
+    PeerDescriptor own = self.getDescriptor();
+    for (ChannelId channel : new ArrayList<>(discoveries.keySet())) {
+      if (!own.carriesChannel(channel)) {
+        Discovery discovery = Objects.requireNonNull(discoveries.remove(channel));
+        directories.forEach(directory -> directory.withdrawChannel(channel, discovery));
+      }
+    }
+    own.channels()
+        .forEach(
+            channel ->
+                discoveries.computeIfAbsent(
+                    channel, unused -> new Discovery(self.getTimeMillis())));
+  }
+
+  void setArchivedChannels(Collection<ChannelId> channels) {
+    List<ChannelId> sorted = new ArrayList<>(new TreeSet<>(channels));
+    if (!sorted.equals(archive.channels())) {
+      renewArchive(sorted);
+    }
+  }
+
+  private void renewArchive(List<ChannelId> channels) {
+    archive =
+        new Search.Archive(
+            channels.isEmpty() ? Search.Archive.NO_ID : self.getRandom().nextLong() | 1, channels);
+    directories.forEach(DirectoryClient::restartArchive);
+  }
+
+  /** Starts over, because this member has gained its first link or lost its last. */
+  void restartDiscovery() {
+    discoveries.values().forEach(discovery -> discovery.restart(self.getTimeMillis()));
+    renewArchive(archive.channels());
+  }
+
+  void onRootChanged(ChannelId scope) {
+    DirectoryClient directory = findDirectory(scope);
+    if (directory != null) {
+      discoveries.values().forEach(discovery -> directory.getRegistration(discovery).restart());
+      directory.restartArchive();
+    }
+  }
+
+  /** Returns true also for a scope that is no carried channel. */
+  boolean isDiscoveryComplete(ChannelId scope) {
+    Discovery discovery = discoveries.get(scope);
+    return discovery == null || discovery.isComplete;
+  }
+
+  /** Records that nobody else is left to find in {@code channel}. */
+  void completeDiscovery(ChannelId channel) {
+    Discovery discovery = discoveries.get(channel);
+    if (discovery != null && !discovery.isComplete) {
+      discovery.isComplete = true;
+      completionListener.accept(channel);
+    }
+  }
+
+  void onTick() {
+    directories.forEach(directory -> directory.table.onTick());
+    if (activeView.hasAliveLink(Scopes.MEMBERSHIP)) {
+      probeContacts();
+    }
+  }
+
+  private void probeContacts() {
+    boolean isMembershipRoot = Scopes.DIRECTORIES.stream().anyMatch(this::isStableRoot);
+    if (isMembershipRoot && contacts.getSilenceMillis() > CONTACT_SILENCE_MILLIS) {
+      contacts.probeContacts(SILENT_PROBE_COUNT);
+    }
+    if (self.getTimeMillis() < nextProbeMillis) {
+      return;
+    }
+    nextProbeMillis = self.getTimeMillis() + PROBE_INTERVAL_MILLIS;
+    if (isMembershipRoot) {
+      contacts.probeContacts(1);
+    }
+    // After a partition, a contact in the channel is nearer than a walk through a directory.
+    List<ChannelId> channels = new ArrayList<>(discoveries.keySet());
+    channels.removeIf(
+        channel ->
+            !election.isRoot(channel) || !election.isStable(channel, COMPARABLE_ROOT_MILLIS));
+    if (!channels.isEmpty()) {
+      contacts.probeCarriers(1, channels);
+    }
+  }
+
+  private boolean isStableRoot(ChannelId scope) {
+    return election.isRoot(scope) && isElectionFinished(scope);
+  }
+
+  private boolean isElectionFinished(ChannelId scope) {
+    return election.isStable(scope, STABLE_ROOT_MILLIS)
+        || (election.isStable(scope, STABLE_ROOT_MILLIS / 5) && passiveView.isEmpty());
+  }
+
+  /** Lets a member that has dialed this one as its contact compare roots. */
+  void sendRoots(Session joiner) {
+    Map<ChannelId, MemberId> rootsByScope = new LinkedHashMap<>();
+    for (ChannelId scope : election.listSharedScopes(joiner.requireDescriptor())) {
+      if (election.isStable(scope, COMPARABLE_ROOT_MILLIS)) {
+        rootsByScope.put(scope, election.getRoot(scope));
+      }
+    }
+    joiner.sendFrame(new RootList(rootsByScope));
+  }
+
+  void onRootList(Session contact, RootList list) {
+    if (!contact.isInitiator() || !activeView.hasAliveLink(Scopes.MEMBERSHIP)) {
+      return;
+    }
+    list.rootsByScope()
+        .forEach(
+            (scope, root) -> {
+              if (election.isStable(scope, COMPARABLE_ROOT_MILLIS)
+                  && !root.equals(election.getRoot(scope))) {
+                startLink(
+                    new Route(contact.requireDescriptor(), List.of()),
+                    Offer.Purpose.MERGE,
+                    () -> {});
+              }
+            });
+  }
+
+  private void startLink(Route route, Offer.Purpose purpose, Runnable failureListener) {
+    RouteDialer.Callback callback =
+        new RouteDialer.Callback() {
+          @Override
+          public void onLinked(Session session) {
+            activeView.recordOrigin(session, LinkOrigin.PARTITION_REPAIR);
+          }
+
+          @Override
+          public void onFailed(@Nullable Refusal refusal) {
+            failureListener.run();
+          }
+        };
+    if (!dialer.startLink(route, purpose, callback)) {
+      failureListener.run();
+    } else if (purpose == Offer.Purpose.MERGE) {
+      self.incrementCounter(MembershipCounter.MERGES_STARTED);
+    }
+  }
+
+  /** Sends the searches that are due. Returns whether to call again before the next tick. */
+  boolean sendSearches() {
+    if (!activeView.hasAliveLink(Scopes.MEMBERSHIP)) {
+      return false;
+    }
+    long nowMillis = self.getTimeMillis();
+    Set<ChannelId> expectedChannels = new HashSet<>();
+    dialer.getExpectedPeers().forEach(peer -> expectedChannels.addAll(peer.channels()));
+    List<ChannelId> representedChannels = new ArrayList<>();
+    discoveries.forEach(
+        (channel, discovery) -> {
+          boolean hasLink = activeView.hasAliveLink(channel);
+          if (discovery.hadLink && !hasLink) {
+            discovery.restart(nowMillis);
+          }
+          discovery.hadLink = hasLink;
+          if (nowMillis - discovery.startMillis > MAX_DISCOVERY_MILLIS) {
+            completeDiscovery(channel);
+          }
+          if (hasLink
+              ? isStableRoot(channel) || isDeputy(channel)
+              : !expectedChannels.contains(channel)) {
+            representedChannels.add(channel);
+          } else if (hasLink && !election.isRoot(channel)) {
+            directories.forEach(directory -> directory.withdrawChannel(channel, discovery));
+          }
+        });
+    directories.forEach(directory -> directory.sendSearches(representedChannels));
+    return discoveries.values().stream()
+        .anyMatch(
+            discovery ->
+                !discovery.isComplete
+                    && nowMillis - discovery.startMillis < 2 * STABLE_ROOT_MILLIS);
+  }
+
+  /**
+   * Returns whether this member is the first of the root's neighbors in {@code channel}: laptops
+   * first, then by id.
+   */
+  private boolean isDeputy(ChannelId channel) {
+    ActiveLink root = activeView.findLink(election.getRoot(channel));
+    if (root == null || !election.isStable(channel, DEPUTY_DELAY_MILLIS)) {
+      return false;
+    }
+    PeerDescriptor own = self.getDescriptor();
+    for (PeerDescriptor other : passiveView.getNeighborView(root.session)) {
+      if (other.carriesChannel(channel)
+          && (other.isLaptop() == own.isLaptop()
+              ? other.id().compareTo(own.id()) < 0
+              : other.isLaptop())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void onSearch(Session sender, Search search) {
+    DirectoryClient directory = findDirectory(search.directory());
+    if (directory != null
+        && Paths.isRequestFrom(sender.getPeer(), search.path())
+        && search.path().get(0).equals(search.origin().id())) {
+      SearchReply reply = directory.table.handleSearch(search);
+      if (reply != null) {
+        activeView.sendTowardsOrigin(reply.path(), reply);
+      }
+    }
+  }
+
+  void onSearchReply(Session sender, SearchReply reply) {
+    DirectoryClient directory = findDirectory(reply.directory());
+    if (directory != null && activeView.routeReply(sender, reply.path(), reply)) {
+      directory.onReply(reply);
+    }
+  }
+
+  private @Nullable DirectoryClient findDirectory(ChannelId scope) {
+    return Scopes.isDirectory(scope) ? directories.get(Scopes.DIRECTORIES.indexOf(scope)) : null;
+  }
+
+  /** This member's searches at one directory. */
+  private final class DirectoryClient {
+    private final ChannelId scope;
+    private final ChannelDirectory table;
+    private final Registration archiveRegistration = new Registration();
+    private final Set<ChannelId> withdrawnChannels = new LinkedHashSet<>();
+    private boolean needsArchivedChannels;
+
+    DirectoryClient(ChannelId scope) {
+      this.scope = scope;
+      this.table = new ChannelDirectory(scope, self, activeView, passiveView, election);
+    }
+
+    Registration getRegistration(Discovery discovery) {
+      return discovery.registrations.get(Scopes.DIRECTORIES.indexOf(scope));
+    }
+
+    void restartArchive() {
+      archiveRegistration.restart();
+      needsArchivedChannels = true;
+    }
+
+    void withdrawChannel(ChannelId channel, Discovery discovery) {
+      Registration registration = getRegistration(discovery);
+      if (registration.isRegistered
+          && withdrawnChannels.size() < PeerDescriptor.MAX_CHANNEL_COUNT) {
+        registration.isRegistered = false;
+        registration.restart();
+        withdrawnChannels.add(channel);
+      }
+    }
+
+    void sendSearches(List<ChannelId> representedChannels) {
+      long nowMillis = self.getTimeMillis();
+      boolean isStable = isElectionFinished(scope);
+      List<Search.Query> entryQueries = new ArrayList<>();
+      List<Search.Query> queries = new ArrayList<>();
+      // One delay for all channels keeps their refreshes in one frame.
+      long jitterSeed = representedChannels.isEmpty() ? 0 : self.getRandom().nextLong();
+      int maxAttemptCount = 0;
+      for (ChannelId channel : representedChannels) {
+        Discovery discovery = Objects.requireNonNull(discoveries.get(channel));
+        Registration registration = getRegistration(discovery);
+        if (nowMillis < registration.dueMillis || (discovery.hadLink && !isStable)) {
+          continue;
+        }
+        boolean isEntry = !discovery.hadLink && registration.dueMillis == 0;
+        maxAttemptCount = Math.max(maxAttemptCount, registration.attemptCount);
+        registration.isRegistered = true;
+        registration.dueMillis =
+            nowMillis
+                + RETRY_BACKOFF.getDelayMillis(++registration.attemptCount, new Random(jitterSeed));
+        withdrawnChannels.remove(channel);
+        (isEntry ? entryQueries : queries)
+            .add(
+                new Search.Query(
+                    channel,
+                    discovery.hadLink ? election.getRoot(channel) : self.getId(),
+                    new ArrayList<>(discovery.visitedArchiveIds)));
+      }
+      sendQueries(entryQueries, true, 0);
+      sendQueries(queries, false, maxAttemptCount);
+      if (archive.id() != Search.Archive.NO_ID && nowMillis >= archiveRegistration.dueMillis) {
+        int attemptCount = archiveRegistration.attemptCount++;
+        archiveRegistration.dueMillis =
+            nowMillis + RETRY_BACKOFF.getDelayMillis(attemptCount + 1, self.getRandom());
+        List<ChannelId> channels =
+            needsArchivedChannels
+                ? self.pickSample(archive.channels(), Search.Archive.MAX_CHANNEL_COUNT)
+                : List.of();
+        sendSearch(List.of(), false, attemptCount, new Search.Archive(archive.id(), channels));
+      } else if (!withdrawnChannels.isEmpty()) {
+        sendSearch(List.of(), false, 0, Search.Archive.NONE);
+      }
+    }
+
+    private void sendQueries(
+        List<Search.Query> queries, boolean acceptsNearbyCarriers, int attemptCount) {
+      for (int start = 0; start < queries.size(); start += Search.MAX_QUERY_COUNT) {
+        sendSearch(
+            queries.subList(start, Math.min(queries.size(), start + Search.MAX_QUERY_COUNT)),
+            acceptsNearbyCarriers,
+            attemptCount,
+            Search.Archive.NONE);
+      }
+    }
+
+    private void sendSearch(
+        List<Search.Query> queries,
+        boolean acceptsNearbyCarriers,
+        int attemptCount,
+        Search.Archive sentArchive) {
+      self.incrementCounter(MembershipCounter.SEARCHES_SENT);
+      int randomHopCount =
+          attemptCount < 2 ? 0 : self.getRandom().nextInt(Search.MAX_RANDOM_HOP_COUNT + 1);
+      Search search =
+          new Search(
+              scope,
+              self.getDescriptor().withChannels(List.of()),
+              List.of(),
+              randomHopCount,
+              acceptsNearbyCarriers,
+              queries,
+              new ArrayList<>(withdrawnChannels),
+              sentArchive);
+      withdrawnChannels.clear();
+      SearchReply reply = table.handleSearch(search);
+      if (reply != null) {
+        onReply(reply);
+      }
+    }
+
+    void onReply(SearchReply reply) {
+      long nowMillis = self.getTimeMillis();
+      long refreshMillis = nowMillis + REFRESH_BACKOFF.getDelayMillis(0, self.getRandom());
+      long retryMillis = nowMillis + RETRY_BACKOFF.getDelayMillis(0, self.getRandom());
+      if (reply.channels().isEmpty() && archiveRegistration.attemptCount > 0) {
+        needsArchivedChannels = reply.needsArchivedChannels();
+        archiveRegistration.attemptCount = 0;
+        archiveRegistration.dueMillis = needsArchivedChannels ? retryMillis : refreshMillis;
+      }
+      for (ChannelId channel : reply.channels()) {
+        Discovery discovery = discoveries.get(channel);
+        if (discovery == null || getRegistration(discovery).attemptCount == 0) {
+          continue;
+        }
+        Outcome outcome = Outcome.LINKED;
+        for (SearchReply.Entry entry : reply.entries()) {
+          if (entry.channel().equals(channel)) {
+            outcome =
+                Collections.max(
+                    List.of(
+                        outcome,
+                        linkToEntry(
+                            discovery, entry, Paths.joinRoute(reply.path(), entry.route()))));
+          }
+        }
+        Registration registration = getRegistration(discovery);
+        registration.isConcluded =
+            reply.isConclusive() && (outcome == Outcome.LINKED || outcome == Outcome.UNREACHABLE);
+        if (outcome == Outcome.LINKED || outcome == Outcome.VISITED) {
+          registration.attemptCount = 0;
+          registration.dueMillis = registration.isConcluded ? refreshMillis : retryMillis;
+        }
+        if (discovery.registrations.stream().allMatch(each -> each.isConcluded)) {
+          completeDiscovery(channel);
+        }
+      }
+    }
+  }
+
+  /** What has become of a directory's entry, in ascending order of the work that remains. */
+  private enum Outcome {
+    LINKED,
+    UNREACHABLE,
+    PENDING,
+    /** An archive is newly linked. One more search gives its heads time to arrive. */
+    VISITED
+  }
+
+  private Outcome linkToEntry(Discovery discovery, SearchReply.Entry entry, Route route) {
+    MemberId member = route.member().id();
+    ActiveLink link = activeView.findLink(member);
+    if (link != null && !link.isSuspected()) {
+      if (!link.isAnnounced) {
+        return Outcome.PENDING;
+      }
+      if (!entry.isArchive() || !discovery.visitedArchiveIds.add(entry.archiveId())) {
+        return Outcome.LINKED;
+      }
+      if (discovery.visitedArchiveIds.size() > Search.Query.MAX_VISITED_COUNT) {
+        discovery.visitedArchiveIds.remove(discovery.visitedArchiveIds.iterator().next());
+      }
+      return Outcome.VISITED;
+    }
+    if (!dialer.isLinking(member)) {
+      startLink(
+          route,
+          discovery.hadLink && !entry.isArchive()
+              ? Offer.Purpose.MERGE
+              : Offer.Purpose.HIGH_PRIORITY,
+          () -> {
+            if (!discovery.isComplete) {
+              discovery.failureCounts.merge(member, 1, Integer::sum);
+            }
+          });
+    }
+    return discovery.failureCounts.getOrDefault(member, 0) < MAX_FAILURE_COUNT
+        ? Outcome.PENDING
+        : Outcome.UNREACHABLE;
+  }
+}

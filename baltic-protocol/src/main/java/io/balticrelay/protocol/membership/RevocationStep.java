@@ -1,0 +1,26 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.reconciliation.SetStep;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+
+/** One step of a comparison of two members' revocations. */
+record RevocationStep(SetStep<Revocation> step) implements ControlFrame {
+  static final int TYPE = 25;
+
+  static RevocationStep readFrom(WireReader reader) {
+    return new RevocationStep(SetStep.readFrom(reader, Revocation::readFrom));
+  }
+
+  @Override
+  public int getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void writeTo(WireWriter writer) {
+    step.writeTo(writer, Revocation::writeTo);
+  }
+}

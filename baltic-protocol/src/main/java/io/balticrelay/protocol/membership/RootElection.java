@@ -1,0 +1,476 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.FailureDetector;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.overlay.CongestionLevel;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Elects one root in each component of each scope, from the beacons that heartbeats carry. The root
+ * anchors the scope's broadcast tree, and speaks for its component so that splits are noticed. It
+ * has no authority over data.
+ *
+ * <p>The lowest (penalty, hash of member id and scope) wins. A member declares only its penalty,
+ * and every healthy laptop has the lowest, so nobody can promote itself. Only the root can advance
+ * its counter (see {@link HashChain}); a root whose counter stands still is dead or in another
+ * component.
+ */
+final class RootElection {
+  /** How long a counter may be overdue. */
+  private static final int TIMEOUT_MARGIN_MILLIS = 4000;
+
+  /**
+   * The same once a neighbor has given the root up. Counters reach members at different times, and
+   * each member that expired the root alone would take itself for a component.
+   */
+  private static final int CONFIRMED_MARGIN_MILLIS = 500;
+
+  /** A joiner listens first, so that it signs nothing where a better root exists. */
+  private static final int CANDIDACY_DELAY_MILLIS = 1000;
+
+  /** Each change of a root rebuilds a tree, so an overloaded member returns only much later. */
+  private static final int DEMOTION_MILLIS = 600_000;
+
+  private static final int MAX_EXPIRED_COUNT = 8;
+
+  // Routes to a root avoid the members that leave often, are congested, or are hard to reach.
+  private static final int PHONE_DISTANCE = 4;
+  private static final int UNRELIABLE_DISTANCE = 8;
+
+  /** A root's certificate, and the latest verified token of its chain. */
+  private record Root(RootCertificate certificate, long anchor, int counter, long token) {
+    /** Returns whether this is a later sign of life than {@code other}, of the same process. */
+    boolean isLaterThan(Root other) {
+      long serial = certificate.serial();
+      return serial > other.certificate.serial()
+          || (anchor == other.anchor && counter > other.counter);
+    }
+  }
+
+  private static final class Election {
+    final ChannelId scope;
+
+    /** The last signs of life of expired roots. Only a later one revives a root. */
+    final ArrayDeque<Root> expiredRoots = new ArrayDeque<>(1);
+
+    /** Null until this member has heard of a root or has become a candidate. */
+    @Nullable Root root;
+
+    /** Present while this member is the root. */
+    @Nullable HashChain ownChain;
+
+    @Nullable ActiveLink nextHop;
+    long advanceMillis;
+    long changeMillis;
+
+    /** The longest expected time from {@link #advanceMillis} to the next counter. */
+    long refreshMillis;
+
+    Election(ChannelId scope, long nowMillis) {
+      this.scope = scope;
+      this.changeMillis = nowMillis;
+    }
+  }
+
+  private final LocalMember self;
+  private final ActiveView activeView;
+  private final Predicate<MemberId> isRevoked;
+  private final Consumer<ChannelId> changeListener;
+  private final Map<ChannelId, Election> elections = new LinkedHashMap<>();
+  private long joinMillis;
+  private long demotedUntilMillis;
+  private long serial;
+
+  /** Creates elections that pass each scope whose root has changed to {@code changeListener}. */
+  RootElection(
+      LocalMember self,
+      ActiveView activeView,
+      Predicate<MemberId> isRevoked,
+      Consumer<ChannelId> changeListener) {
+    this.self = self;
+    this.activeView = activeView;
+    this.isRevoked = isRevoked;
+    this.changeListener = changeListener;
+    Scopes.DIRECTORIES.forEach(scope -> elections.put(scope, new Election(scope, getTimeMillis())));
+  }
+
+  /** Adds and removes the elections of this member's channels. */
+  void onChannelsChanged() {
+    PeerDescriptor own = self.getDescriptor();
+    elections.keySet().removeIf(scope -> !Scopes.includesPeer(own, scope));
+    activeView.getLinks().forEach(link -> link.peerRoots.keySet().retainAll(elections.keySet()));
+    own.channels()
+        .forEach(
+            channel ->
+                elections.computeIfAbsent(channel, scope -> new Election(scope, getTimeMillis())));
+  }
+
+  /** Restarts the roots' ages, since a member without links has been a component of its own. */
+  void onJoined() {
+    joinMillis = getTimeMillis();
+    elections.values().forEach(election -> election.changeMillis = joinMillis);
+  }
+
+  /**
+   * Replaces the roots that are silent or that this member outranks, and selects the next hops.
+   *
+   * @param refreshMillis the heartbeat interval of the links on which this member expects counters
+   */
+  void onTick(int refreshMillis) {
+    long nowMillis = getTimeMillis();
+    if (self.getCongestion().getLevel() == CongestionLevel.OVERLOADED) {
+      demotedUntilMillis = nowMillis + DEMOTION_MILLIS;
+    }
+    selectNextHops();
+    for (Election election : elections.values()) {
+      Root root = election.root;
+      if (root == null) {
+        if (nowMillis - election.changeMillis >= CANDIDACY_DELAY_MILLIS
+            && activeView.hasAliveLink(election.scope)) {
+          becomeRoot(election);
+        }
+      } else if (election.ownChain == null) {
+        ActiveLink hop = election.nextHop;
+        long delayMillis = hop == null ? 0 : hop.session.getFailureDetector().getDelayMillis();
+        election.refreshMillis = Math.max(election.refreshMillis, refreshMillis + delayMillis);
+        if (isOverdue(election, TIMEOUT_MARGIN_MILLIS)) {
+          expireRoot(election, root);
+          becomeRoot(election);
+        } else if (nowMillis - joinMillis >= CANDIDACY_DELAY_MILLIS
+            && outranksCandidate(election.scope, root.certificate())) {
+          becomeRoot(election);
+        }
+      }
+    }
+  }
+
+  /** Reveals the next token in each scope whose root this member is. */
+  void advanceCounters() {
+    for (Election election : elections.values()) {
+      Root root = election.root;
+      if (root == null || election.ownChain == null) {
+        continue;
+      }
+      if (root.counter() == HashChain.LENGTH
+          || root.certificate().penalty() != getOwnPenalty(election.scope)) {
+        becomeRoot(election);
+      } else {
+        election.root =
+            new Root(
+                root.certificate(),
+                root.anchor(),
+                root.counter() + 1,
+                election.ownChain.getToken(root.counter() + 1));
+      }
+    }
+  }
+
+  /** Takes the beacons of one heartbeat. Returns false if one is forged. */
+  boolean onBeacons(ActiveLink link, List<Beacon> beacons) {
+    for (Beacon beacon : beacons) {
+      Election election = elections.get(beacon.scope());
+      if (election != null && link.isInScope(beacon.scope()) && !onBeacon(election, link, beacon)) {
+        return false;
+      }
+    }
+    // Where neither end knows a root, listening longer would only delay the first tree.
+    for (Election election : listSharedElections(link)) {
+      if (election.root == null) {
+        becomeRoot(election);
+      }
+    }
+    return true;
+  }
+
+  private boolean onBeacon(Election election, ActiveLink link, Beacon beacon) {
+    recordPeerRoot(election, link, beacon);
+    Root current = election.root;
+    if (current != null && beacon.anchor() == current.anchor()) {
+      if (beacon.counter() > current.counter()) {
+        if (HashChain.deriveToken(
+                election.scope, beacon.token(), beacon.counter(), current.counter())
+            != current.token()) {
+          return false;
+        }
+        setRoot(
+            election,
+            new Root(current.certificate(), beacon.anchor(), beacon.counter(), beacon.token()));
+      }
+      return true;
+    }
+    RootCertificate certificate = beacon.certificate();
+    if (certificate == null || isRevoked.test(certificate.getMember())) {
+      return true;
+    }
+    Root candidate = new Root(certificate, beacon.anchor(), beacon.counter(), beacon.token());
+    boolean isAcceptable =
+        !certificate.getMember().equals(self.getId()) && !isExpired(election, candidate);
+    if (current != null && !replacesRoot(election.scope, candidate, current)) {
+      if (election.ownChain != null
+          || certificate.isFromSameProcess(current.certificate())
+          || !isAcceptable
+          || !isOverdue(election, CONFIRMED_MARGIN_MILLIS)) {
+        return true;
+      }
+      expireRoot(election, current);
+    }
+    if (!isAcceptable) {
+      return true;
+    }
+    if (!certificate.isAuthentic(self.getPorts().authenticator(), election.scope, beacon.anchor())
+        || HashChain.deriveToken(election.scope, beacon.token(), beacon.counter(), 0)
+            != beacon.anchor()) {
+      return false;
+    }
+    if (current != null && certificate.isFromSameProcess(current.certificate())) {
+      // The superseded certificate may have a lower penalty, and must not come back.
+      expireRoot(election, new Root(current.certificate(), current.anchor(), HashChain.LENGTH, 0));
+    }
+    election.ownChain = null;
+    election.nextHop = link;
+    setRoot(election, candidate);
+    return true;
+  }
+
+  private static void recordPeerRoot(Election election, ActiveLink link, Beacon beacon) {
+    ActiveLink.PeerRoot previous = link.peerRoots.get(election.scope);
+    MemberId root = null;
+    if (election.root != null && beacon.anchor() == election.root.anchor()) {
+      root = election.root.certificate().getMember();
+    } else if (beacon.certificate() != null) {
+      root = beacon.certificate().getMember();
+    } else if (previous != null && previous.anchor() == beacon.anchor()) {
+      root = previous.root();
+    }
+    int distance = link.getPeer().equals(root) ? 0 : Math.max(1, beacon.distance());
+    link.peerRoots.put(
+        election.scope,
+        new ActiveLink.PeerRoot(root, beacon.anchor(), distance, beacon.isDiscoveryComplete()));
+  }
+
+  /**
+   * Of two processes of one member, the earlier one expires; until then the choice is arbitrary.
+   */
+  private static boolean replacesRoot(ChannelId scope, Root candidate, Root current) {
+    RootCertificate certificate = candidate.certificate();
+    if (certificate.isFromSameProcess(current.certificate())) {
+      return candidate.isLaterThan(current);
+    }
+    return compareRanks(
+            scope, certificate.penalty(), certificate.getMember(), current.certificate())
+        < 0;
+  }
+
+  private boolean outranksCandidate(ChannelId scope, RootCertificate other) {
+    return compareRanks(scope, getOwnPenalty(scope), self.getId(), other) < 0;
+  }
+
+  private static int compareRanks(
+      ChannelId scope, int penalty, MemberId member, RootCertificate other) {
+    return penalty != other.penalty()
+        ? Integer.compare(penalty, other.penalty())
+        : Long.compare(hashMember(scope, member), hashMember(scope, other.getMember()));
+  }
+
+  private static long hashMember(ChannelId scope, MemberId member) {
+    return scope.equals(Scopes.REVERSED_MEMBERSHIP)
+        ? ~hashMember(Scopes.MEMBERSHIP, member)
+        : Identifiers.mixBits(member.value() ^ scope.value());
+  }
+
+  private int getOwnPenalty(ChannelId scope) {
+    PeerDescriptor own = self.getDescriptor();
+    // A tree's root forwards the most, which a public or relayed uplink should not.
+    boolean isUplinkReserved = !Scopes.isDirectory(scope) && own.natType() != NatType.CONE;
+    return (getTimeMillis() < demotedUntilMillis ? 4 : 0)
+        + (own.isLaptop() ? 0 : 2)
+        + (isUplinkReserved ? 1 : 0);
+  }
+
+  private boolean isOverdue(Election election, int marginMillis) {
+    return getTimeMillis() - election.advanceMillis > election.refreshMillis + marginMillis;
+  }
+
+  private static void expireRoot(Election election, Root root) {
+    election.expiredRoots.removeIf(
+        expired -> expired.certificate().isFromSameProcess(root.certificate()));
+    if (election.expiredRoots.size() == MAX_EXPIRED_COUNT) {
+      election.expiredRoots.removeFirst();
+    }
+    election.expiredRoots.add(root);
+  }
+
+  private static boolean isExpired(Election election, Root candidate) {
+    for (Root expired : election.expiredRoots) {
+      if (candidate.certificate().isFromSameProcess(expired.certificate())
+          && !candidate.isLaterThan(expired)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void becomeRoot(Election election) {
+    HashChain chain = new HashChain(election.scope, self.getRandom().nextLong());
+    long anchor = chain.getToken(0);
+    election.ownChain = chain;
+    election.nextHop = null;
+    setRoot(
+        election,
+        new Root(
+            RootCertificate.signCertificate(
+                self, election.scope, anchor, ++serial, getOwnPenalty(election.scope)),
+            anchor,
+            0,
+            anchor));
+  }
+
+  private void setRoot(Election election, Root root) {
+    Root previous = election.root;
+    election.root = root;
+    election.advanceMillis = getTimeMillis();
+    election.refreshMillis = FailureDetector.MIN_INTERVAL_MILLIS;
+    if (previous == null || !previous.certificate().isFromSameProcess(root.certificate())) {
+      self.incrementCounter(MembershipCounter.ROOT_CHANGES);
+      election.changeMillis = getTimeMillis();
+      changeListener.accept(election.scope);
+    }
+  }
+
+  private void selectNextHops() {
+    elections.values().forEach(election -> election.nextHop = null);
+    for (ActiveLink link : activeView.selectLinks(candidate -> !candidate.isSuspected())) {
+      for (ChannelId scope : link.peerRoots.keySet()) {
+        Election election = elections.get(scope);
+        if (election != null
+            && election.ownChain == null
+            && getPeerDistance(scope, link) < getPeerDistance(scope, election.nextHop)) {
+          election.nextHop = link;
+        }
+      }
+    }
+  }
+
+  /** Returns {@link Integer#MAX_VALUE} unless the peer of {@code link} has this member's root. */
+  private int getPeerDistance(ChannelId scope, @Nullable ActiveLink link) {
+    ActiveLink.PeerRoot peerRoot = link == null ? null : link.peerRoots.get(scope);
+    return peerRoot != null && getRoot(scope).equals(peerRoot.root())
+        ? peerRoot.distance()
+        : Integer.MAX_VALUE;
+  }
+
+  boolean hasSameRoot(ChannelId scope, ActiveLink link) {
+    return getPeerDistance(scope, link) < Integer.MAX_VALUE;
+  }
+
+  /** Returns the live neighbor outside {@code path} that is closest to the root, or null. */
+  @Nullable ActiveLink findNextHop(ChannelId scope, List<MemberId> path) {
+    ActiveLink best = null;
+    for (ActiveLink link : activeView.getLinks()) {
+      if (getPeerDistance(scope, link) < getPeerDistance(scope, best)
+          && !link.isSuspected()
+          && !path.contains(link.getPeer())) {
+        best = link;
+      }
+    }
+    return best;
+  }
+
+  /** Returns the next hop of the last tick for each scope that has one. */
+  Map<ChannelId, ActiveLink> getNextHops() {
+    Map<ChannelId, ActiveLink> nextHops = new LinkedHashMap<>();
+    for (Election election : elections.values()) {
+      if (election.nextHop != null) {
+        nextHops.put(election.scope, election.nextHop);
+      }
+    }
+    return nextHops;
+  }
+
+  /** Returns the directories' scopes and the channels that {@code peer} shares. */
+  List<ChannelId> listSharedScopes(PeerDescriptor peer) {
+    List<ChannelId> scopes = Scopes.getSharedChannels(self.getDescriptor(), peer);
+    scopes.addAll(Scopes.DIRECTORIES);
+    return scopes;
+  }
+
+  private List<Election> listSharedElections(ActiveLink link) {
+    List<Election> shared = new ArrayList<>();
+    listSharedScopes(link.getDescriptor())
+        .forEach(scope -> shared.add(Objects.requireNonNull(elections.get(scope))));
+    return shared;
+  }
+
+  List<Beacon> createBeacons(ActiveLink link, Predicate<ChannelId> isDiscoveryComplete) {
+    List<Beacon> beacons = new ArrayList<>();
+    for (Election election : listSharedElections(link)) {
+      Root root = election.root;
+      if (root != null) {
+        ActiveLink.PeerRoot peerRoot = link.peerRoots.get(election.scope);
+        boolean peerHasCertificate = peerRoot != null && peerRoot.anchor() == root.anchor();
+        beacons.add(
+            new Beacon(
+                election.scope,
+                root.anchor(),
+                root.counter(),
+                root.token(),
+                getOwnDistance(election),
+                isDiscoveryComplete.test(election.scope),
+                peerHasCertificate ? null : root.certificate()));
+      }
+    }
+    return beacons;
+  }
+
+  private int getOwnDistance(Election election) {
+    if (election.ownChain != null) {
+      return 0;
+    }
+    PeerDescriptor own = self.getDescriptor();
+    long hopDistance =
+        (own.isLaptop() ? 1L : PHONE_DISTANCE)
+            + (own.isSymmetric() || self.getCongestion().isCongested() ? UNRELIABLE_DISTANCE : 0);
+    return (int)
+        Math.min(
+            Beacon.MAX_DISTANCE, getPeerDistance(election.scope, election.nextHop) + hopDistance);
+  }
+
+  /** Returns the root of {@code scope}: this member if it knows no other. */
+  MemberId getRoot(ChannelId scope) {
+    Election election = elections.get(scope);
+    return election == null || election.root == null
+        ? self.getId()
+        : election.root.certificate().getMember();
+  }
+
+  boolean isRoot(ChannelId scope) {
+    return getRoot(scope).equals(self.getId());
+  }
+
+  /**
+   * Returns whether the root of {@code scope} has been the same for {@code minMillis} of this
+   * member's time with links.
+   */
+  boolean isStable(ChannelId scope, long minMillis) {
+    Election election = elections.get(scope);
+    return election != null && getTimeMillis() - election.changeMillis >= minMillis;
+  }
+
+  private long getTimeMillis() {
+    return self.getClock().getRunningMillis();
+  }
+}

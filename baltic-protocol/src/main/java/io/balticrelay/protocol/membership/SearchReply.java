@@ -1,0 +1,88 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.signaling.Route;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.MembershipSchema;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The reply to a {@link Search}, which returns along its path.
+ *
+ * @param path from the search's origin to the replier, both included
+ * @param isConclusive whether the replier is a directory with which all others have had time to
+ *     register
+ * @param needsArchivedChannels whether the directory lacks the channels of the origin's archive id
+ * @param channels the channels of the answered queries
+ */
+record SearchReply(
+    ChannelId directory,
+    List<MemberId> path,
+    boolean isConclusive,
+    boolean needsArchivedChannels,
+    List<ChannelId> channels,
+    List<Entry> entries)
+    implements ControlFrame {
+  static final int TYPE = 24;
+  private static final int MAX_ENTRY_COUNT = 16 * Search.MAX_QUERY_COUNT;
+
+  /**
+   * A member to link to.
+   *
+   * @param route from the replier
+   * @param archiveId {@link Search.Archive#NO_ID} if the member carries {@code channel}
+   */
+  record Entry(ChannelId channel, Route route, long archiveId) {
+    boolean isArchive() {
+      return archiveId != Search.Archive.NO_ID;
+    }
+  }
+
+  static SearchReply readFrom(WireReader reader) {
+    MembershipSchema.SearchReply fields = reader.readProto(MembershipSchema.SearchReply.parser());
+    WireReader.requireCount("the number of entries", fields.getEntriesCount(), MAX_ENTRY_COUNT);
+    List<Entry> entries = new ArrayList<>();
+    for (MembershipSchema.SearchReply.Entry entry : fields.getEntriesList()) {
+      entries.add(
+          new Entry(
+              new ChannelId(entry.getChannel()),
+              Paths.decodeRoute(entry.getRoute()),
+              entry.getArchiveId()));
+    }
+    return new SearchReply(
+        new ChannelId(fields.getDirectory()),
+        Paths.decodePath(fields.getPath()),
+        fields.getIsConclusive(),
+        fields.getNeedsArchivedChannels(),
+        WireReader.decodePacked(fields.getChannels(), Search.MAX_QUERY_COUNT, ChannelId::readFrom),
+        entries);
+  }
+
+  @Override
+  public int getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void writeTo(WireWriter writer) {
+    MembershipSchema.SearchReply.Builder fields =
+        MembershipSchema.SearchReply.newBuilder()
+            .setDirectory(directory.value())
+            .setPath(Paths.encodePath(path))
+            .setIsConclusive(isConclusive)
+            .setNeedsArchivedChannels(needsArchivedChannels)
+            .setChannels(WireWriter.encodePacked(channels, ChannelId::writeTo));
+    for (Entry entry : entries) {
+      fields.addEntries(
+          MembershipSchema.SearchReply.Entry.newBuilder()
+              .setChannel(entry.channel().value())
+              .setRoute(Paths.encodeRoute(entry.route()))
+              .setArchiveId(entry.archiveId()));
+    }
+    writer.writeProto(fields.build());
+  }
+}
