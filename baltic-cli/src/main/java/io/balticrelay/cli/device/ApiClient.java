@@ -95,8 +95,11 @@ final class ApiClient {
     }
   }
 
-  InputStream openStream(String target) throws IOException {
-    return openResponse(createRequest("GET", target));
+  /** With {@code isRaw}, each JSON line is followed by its payload instead of containing it. */
+InputStream openStream(String target, boolean isRaw) throws IOException {
+HttpURLConnection request = createRequest("GET", target);
+request.setRequestProperty("Accept", isRaw ? "application/vnd.baltic-relay.raw" : "*/*");
+return openResponse(request);
   }
 
   private HttpURLConnection createRequest(String method, String target) throws IOException {

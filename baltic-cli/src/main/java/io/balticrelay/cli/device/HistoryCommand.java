@@ -60,8 +60,7 @@ public final class HistoryCommand implements Callable<Integer> {
     }
     for (int index = page.path("messages").size() - 1; index >= 0; index--) {
       JsonNode message = page.path("messages").get(index);
-      JsonOption.printLine(
-          formatTimestamp(message) + " " + TailCommand.formatAuthorAndPayload(message));
+      MessagePrinter.printMessage(MessagePrinter.formatTimestamp(message), message);
     }
     if (!page.path("complete").asBoolean()) {
       System.err.println("baltic: messages may be missing from this page; see 'baltic status'");
@@ -72,9 +71,5 @@ public final class HistoryCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  static String formatTimestamp(JsonNode message) {
-    return message.hasNonNull("timestamp")
-        ? Instant.ofEpochSecond(message.path("timestamp").asLong() / 1_000).toString()
-        : "-";
-  }
+  
 }

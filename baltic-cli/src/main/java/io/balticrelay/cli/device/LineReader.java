@@ -42,6 +42,19 @@ final class LineReader {
     return takeLine(scanEnd + 1);
   }
 
+  /** Returns the next {@code byteCount} bytes, which may contain line feeds. */
+  byte[] readBytes(int byteCount) throws IOException {
+    byte[] bytes = new byte[byteCount];
+    int bufferedCount = Math.min(byteCount, end - start);
+    System.arraycopy(buffer, start, bytes, 0, bufferedCount);
+    start += bufferedCount;
+    scanEnd = start;
+    if (input.readNBytes(bytes, bufferedCount, byteCount - bufferedCount) < byteCount - bufferedCount) {
+      throw new IOException("the stream has ended within a payload");
+    }
+    return bytes;
+  }
+
   /** Returns whether the buffer holds a whole line, so that {@link #readLine} cannot block. */
   boolean hasBufferedLine() {
     int index = scanEnd;

@@ -91,7 +91,7 @@ public final class NodeExercise {
       String path = ApiClient.getChannelPath(CHANNEL) + "/messages";
       client.postPayload(path, new byte[1], "key", ApiClient.RESPONSE_TIMEOUT_MILLIS);
       ApiClient.MAPPER.writeValueAsString(client.getStatus());
-      try (InputStream messages = client.openStream(path)) {
+      try (InputStream messages = client.openStream(path, false)) {
         messages.readAllBytes();
       }
     }

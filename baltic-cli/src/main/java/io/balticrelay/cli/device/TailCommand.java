@@ -1,5 +1,6 @@
 package io.balticrelay.cli.device;
 
+import java.util.Base64;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
 import java.io.BufferedOutputStream;
@@ -74,17 +75,16 @@ public final class TailCommand implements Callable<Integer> {
     // Unlike System.out, this stream reports a closed pipe.
     try (OutputStream output =
             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
-        InputStream stream = ApiClient.forDataDirectory(data.directory).openStream(target)) {
+        InputStream stream = ApiClient.forDataDirectory(data.directory).openStream(target, !json.isEnabled)) {
       LineReader input = new LineReader(stream);
       for (byte[] line = readLine(input); line != null; line = readLine(input)) {
-        if (line.length > 0) {
-          output.write(
-              json.isEnabled
-                  ? line
-                  : formatMessage(ApiClient.MAPPER.readTree(line))
-                      .getBytes(StandardCharsets.UTF_8));
-          output.write('\n');
-        }
+        if (line.length > 0 && json.isEnabled) {
+output.write(line); output.write('\n');
+} else if (line.length > 0) {
+JsonNode message = ApiClient.MAPPER.readTree(line);
+String prefix = channel == null ? "[" + message.path("channel").asText() + "] " : "";
+MessagePrinter.writeMessage(output, prefix + message.path("offset").asText(), message, input.readBytes(message.path("size").asInt()));
+}
         if (!input.hasBufferedLine() && stream.available() == 0) {
           output.flush();
         }
@@ -110,35 +110,4 @@ public final class TailCommand implements Callable<Integer> {
     }
   }
 
-  private String formatMessage(JsonNode message) throws IOException {
-    String prefix = channel == null ? "[" + message.path("channel").asText() + "] " : "";
-    return prefix + message.path("offset").asText() + " " + formatAuthorAndPayload(message);
-  }
-
-  static String formatAuthorAndPayload(JsonNode message) throws IOException {
-    String payload = new String(message.path("payload").binaryValue(), StandardCharsets.UTF_8);
-    return message.path("author").asText()
-        + (message.path("authorRevoked").asBoolean() ? "(revoked)" : "")
-        + (message.path("preview").asBoolean() ? "(preview)" : "")
-        + " "
-        + escapeControlCharacters(payload);
-  }
-
-  /** Keeps a payload on one line, and keeps it from sending commands to the terminal. */
-  static String escapeControlCharacters(String text) {
-    StringBuilder escaped = new StringBuilder(text.length());
-    for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
-      if (character == '\\') {
-        escaped.append("\\\\");
-      } else if (character == '\n') {
-        escaped.append("\\n");
-      } else if (Character.isISOControl(character)) {
-        escaped.append("\\x").append(HexFormat.of().toHexDigits((byte) character));
-      } else {
-        escaped.append(character);
-      }
-    }
-    return escaped.toString();
-  }
 }
