@@ -146,7 +146,7 @@ public final class BalticNode implements AutoCloseable {
     return engine.subscriptions.resumeSubscription(
         channel,
         cursor.offset(),
-        reader -> reader.getPrefixHash(cursor.offset()) == cursor.prefixHash());
+        reader -> cursor.prefixHash() == (cursor.offset() == 0 ? 0 : reader.getPrefixHash(cursor.offset())));
   }
 
   /**

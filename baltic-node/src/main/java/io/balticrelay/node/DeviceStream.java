@@ -142,17 +142,17 @@ final class DeviceStream {
     DeviceStreamIndex index = log.getIndex();
     boolean hasSkipped = !cursor.equals(Cursor.START) && checkCursor(log, cursor, isFirstRead);
     Remainder remainder = Remainder.AVAILABLE;
-    if (cursor.offset() == index.getRecordCount()) {
+    long after = Math.max(cursor.offset(), index.getFloor());
+if (after == index.getRecordCount()) {
       StreamMerger.Step step = log.extendOrder();
       if (step.isIdle()) {
         remainder = step.hasDamage() ? Remainder.DAMAGED : Remainder.NONE;
       }
     }
-    List<IndexRecord> records = index.readRecords(cursor.offset(), maxCount);
-    if (cursor.offset() + records.size() < index.getRecordCount()) {
+    List<IndexRecord> records = index.readRecords(after, maxCount);
+    if (after + records.size() < index.getRecordCount()) {
       remainder = Remainder.AVAILABLE;
-      if (records.isEmpty()) {
-        log.resetOrder("record " + (cursor.offset() + 1) + " is damaged");
+      if (records.isEmpty()) { log.resetOrder("record " + (after + 1) + " is damaged");
       }
     }
     for (IndexRecord record : records) {
@@ -160,7 +160,7 @@ final class DeviceStream {
         log.markSkipped(record.channel());
       }
     }
-    return new Selection(records, names, hasSkipped, log.getSkipSalt(), remainder);
+    return new Selection(after, records, names, hasSkipped, log.getSkipSalt(), remainder);
   }
 
   /** Throws unless {@code cursor} is valid. Returns whether its reader has skipped a record. */
@@ -211,7 +211,7 @@ final class DeviceStream {
       hasSkipped |= name == null;
       end =
           new Cursor(
-              end.offset() + 1, record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0));
+              selection.after() + index + 1, record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0));
       if (stored != null && name != null) {
         messages.add(messageFactory.createMessage(name, stored, end));
       }
@@ -299,8 +299,8 @@ final class DeviceStream {
     T runAction(DeviceStreamLog log, Map<ChannelId, String> names) throws IOException;
   }
 
-  /** The records after a cursor, with the state that was valid for them. */
-  private record Selection(
+  /** The records after number {@code after}, with the state that was valid for them. */
+  private record Selection(long after, 
       List<IndexRecord> records,
       Map<ChannelId, String> names,
       boolean hasSkipped,

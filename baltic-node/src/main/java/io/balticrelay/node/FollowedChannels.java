@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import org.slf4j.LoggerFactory;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.messaging.Messaging;
@@ -82,6 +83,9 @@ final class FollowedChannels {
   }
 
   private void indexName(String name) {
+if (!ChannelNames.isNormalized(name)) {
+LoggerFactory.getLogger(BalticNode.class).warn("channel name '{}' is not normalized; only followers of its exact bytes share it", name);
+}
     ChannelId id = ChannelId.fromName(name);
     namesById.put(id, name);
     idsByName.put(name, id);

@@ -45,15 +45,17 @@ public final class NodeConfiguration {
   /** Returns the priorities by channel name. Each line is a priority, white space and a name. */
   public Map<String, FetchPriority> readPriorities() throws IOException {
     Map<String, FetchPriority> priorities = new TreeMap<>();
-    readEntries(prioritiesFile, NodeConfiguration::parsePriorityLine)
+    List<String> channels = readChannels();
+readEntries(prioritiesFile, line -> parsePriorityLine(line, channels))
         .forEach(entry -> priorities.put(entry.getKey(), entry.getValue()));
     return priorities;
   }
 
-  private static Map.Entry<String, FetchPriority> parsePriorityLine(String line) {
-    String[] fields = line.split("\\s+", 2);
+  private static Map.Entry<String, FetchPriority> parsePriorityLine(String line, List<String> channels) {
+    String[] fields = line.split("\\h+", 2);
     FetchPriority priority = parsePriority(fields[0]);
-    return Map.entry(ChannelNames.checkExactName(fields.length == 2 ? fields[1] : ""), priority);
+    String name = fields.length == 2 ? fields[1] : "";
+return Map.entry(channels.contains(name) ? name : ChannelNames.normalizeName(name), priority);
   }
 
   /**

@@ -84,12 +84,7 @@ class DeviceStreamTest {
 
   @Test
   void resumesFromAnyCursorAcrossSegmentsAndCrashes() throws Exception {
-    int messageCount = DeviceStreamIndex.SEGMENT_RECORD_COUNT + 132;
-    for (int first = 5; first < messageCount; first += 64) {
-      author.signMessages(
-          first % 128 == 5 ? "jobs" : "chat", LongStream.range(first, first + 64L).toArray());
-    }
-    author.storeMessages("chat", "jobs");
+    int messageCount = storeTwoSegments();
     List<Message> messages = new ArrayList<>();
     while (messages.size() < messageCount) {
       BalticNode node = startNode();
@@ -157,6 +152,25 @@ class DeviceStreamTest {
   }
 
   @Test
+  void tellsALaggingReaderOfPruningAndDeletesThePrunedOrder() throws Exception {
+    int messageCount = storeTwoSegments();
+    List<Message> messages = readAndClose();
+    author.pruneMessages("chat", "jobs");
+    author.signMessages("jobs", 100_000);
+    author.storeMessages("jobs");
+    BalticNode node = startNode();
+
+    assertRefused(node.subscribeAll(messages.get(9).cursor()).readNext(), Reason.PRUNED);
+    assertRefused(node.subscribe("jobs", 1).readNext(), Reason.PRUNED);
+    assertThat(decodePayloads(readMessages(node.subscribe("jobs", Cursor.START), 1))).containsExactly("100000");
+    assertThat(decodePayloads(readAll(node, messages.get(messageCount - 1).cursor()))).containsExactly("100000");
+    node.close();
+    assertThat(dataDirectory.resolve("store/device-stream/0000000000000000.order")).doesNotExist();
+    assertThat(decodePayloads(readAndClose())).containsExactly("100000");
+assertThat(readAll(startNode(), messages.get(messageCount - 1).cursor())).hasSize(1);
+  }
+
+  @Test
   void marksTheMessagesOfARevokedAuthor() throws Exception {
     author.storeMessages("chat", "jobs");
     BalticNode node = startNode();
@@ -165,6 +179,15 @@ class DeviceStreamTest {
     awaitResult(node.applyRevocation(Authority.fromSeed(1).revokeDevice(author.getAuthor())));
 
     assertThat(readAll(node, Cursor.START)).hasSize(4).allMatch(Message::isAuthorRevoked);
+  }
+
+  private int storeTwoSegments() throws Exception {
+    int messageCount = DeviceStreamIndex.SEGMENT_RECORD_COUNT + 132;
+    for (int first = 5; first < messageCount; first += 64) {
+      author.signMessages(first % 128 == 5 ? "jobs" : "chat", LongStream.range(first, first + 64L).toArray());
+    }
+    author.storeMessages("chat", "jobs");
+    return messageCount;
   }
 
   private BalticNode startNode() throws IOException {

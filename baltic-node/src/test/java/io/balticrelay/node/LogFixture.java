@@ -1,5 +1,7 @@
 package io.balticrelay.node;
 
+import java.util.function.BiConsumer;
+import io.balticrelay.protocol.port.ChannelLog;
 import static io.balticrelay.node.TestDeployment.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,12 +81,19 @@ final class LogFixture {
   }
 
   void storeMessages(String... channels) throws IOException, InterruptedException {
+updateLogs(channels, (name, log) -> getRanges(name).forEach(log::appendRange)); }
+
+void pruneMessages(String... channels) throws IOException, InterruptedException {
+// The first call seals the active segment, and may leave it to the second.
+for (int index = 0; index < 2; index++) { updateLogs(channels, (name, log) -> log.pruneBefore(log.getAppendPosition())); } }
+
+private void updateLogs(String[] channels, BiConsumer<String, ChannelLog> update) throws IOException, InterruptedException {
     BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     MemberId self = DeviceIdentity.loadIdentity(dataDirectory).getMemberId();
     try (DiskStore store =
         DiskStore.open(dataDirectory.resolve("store"), self, tasks::add, tasks::add)) {
       for (String channel : channels) {
-        getRanges(channel).forEach(store.openLog(ChannelId.fromName(channel))::appendRange);
+        update.accept(channel, store.openLog(ChannelId.fromName(channel)));
       }
       CompletableFuture<StoreException> sync = new CompletableFuture<>();
       store.syncWrites(sync::complete);

@@ -1,5 +1,7 @@
 package io.balticrelay.node;
 
+import java.util.Map;
+import io.balticrelay.protocol.channel.FetchPriority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -29,6 +31,13 @@ class NodeConfigurationTest {
     Files.writeString(identityDirectory.resolve("channels"), text);
 
     assertThat(configuration.readChannels()).containsExactly("a", "#b c");
+  }
+
+  @Test
+  void matchesAPriorityToTheNormalizedName() throws IOException {
+    Files.writeString(identityDirectory.resolve("priorities"), "High\u00A0Ri\u0304ga 2\r\n");
+
+    assertThat(configuration.readPriorities()).isEqualTo(Map.of("R\u012Bga 2", FetchPriority.HIGH));
   }
 
   @Test
