@@ -146,7 +146,9 @@ public final class BalticNode implements AutoCloseable {
     return engine.subscriptions.resumeSubscription(
         channel,
         cursor.offset(),
-        reader -> cursor.prefixHash() == (cursor.offset() == 0 ? 0 : reader.getPrefixHash(cursor.offset())));
+        reader ->
+            cursor.prefixHash()
+                == (cursor.offset() == 0 ? 0 : reader.getPrefixHash(cursor.offset())));
   }
 
   /**

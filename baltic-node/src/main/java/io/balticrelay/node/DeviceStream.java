@@ -143,7 +143,7 @@ final class DeviceStream {
     boolean hasSkipped = !cursor.equals(Cursor.START) && checkCursor(log, cursor, isFirstRead);
     Remainder remainder = Remainder.AVAILABLE;
     long after = Math.max(cursor.offset(), index.getFloor());
-if (after == index.getRecordCount()) {
+    if (after == index.getRecordCount()) {
       StreamMerger.Step step = log.extendOrder();
       if (step.isIdle()) {
         remainder = step.hasDamage() ? Remainder.DAMAGED : Remainder.NONE;
@@ -152,7 +152,8 @@ if (after == index.getRecordCount()) {
     List<IndexRecord> records = index.readRecords(after, maxCount);
     if (after + records.size() < index.getRecordCount()) {
       remainder = Remainder.AVAILABLE;
-      if (records.isEmpty()) { log.resetOrder("record " + (after + 1) + " is damaged");
+      if (records.isEmpty()) {
+        log.resetOrder("record " + (after + 1) + " is damaged");
       }
     }
     for (IndexRecord record : records) {
@@ -211,7 +212,8 @@ if (after == index.getRecordCount()) {
       hasSkipped |= name == null;
       end =
           new Cursor(
-              selection.after() + index + 1, record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0));
+              selection.after() + index + 1,
+              record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0));
       if (stored != null && name != null) {
         messages.add(messageFactory.createMessage(name, stored, end));
       }
@@ -300,7 +302,8 @@ if (after == index.getRecordCount()) {
   }
 
   /** The records after number {@code after}, with the state that was valid for them. */
-  private record Selection(long after, 
+  private record Selection(
+      long after,
       List<IndexRecord> records,
       Map<ChannelId, String> names,
       boolean hasSkipped,

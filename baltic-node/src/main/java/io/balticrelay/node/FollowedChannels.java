@@ -1,6 +1,5 @@
 package io.balticrelay.node;
 
-import org.slf4j.LoggerFactory;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.messaging.Messaging;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The persistent set of followed channels. Thread-safe; a change blocks until it is durable. */
 final class FollowedChannels {
@@ -83,9 +83,12 @@ final class FollowedChannels {
   }
 
   private void indexName(String name) {
-if (!ChannelNames.isNormalized(name)) {
-LoggerFactory.getLogger(BalticNode.class).warn("channel name '{}' is not normalized; only followers of its exact bytes share it", name);
-}
+    if (!ChannelNames.isNormalized(name)) {
+      LoggerFactory.getLogger(BalticNode.class)
+          .warn(
+              "channel name '{}' is not normalized; only followers of its exact bytes share it",
+              name);
+    }
     ChannelId id = ChannelId.fromName(name);
     namesById.put(id, name);
     idsByName.put(name, id);

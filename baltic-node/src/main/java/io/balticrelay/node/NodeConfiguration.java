@@ -46,16 +46,17 @@ public final class NodeConfiguration {
   public Map<String, FetchPriority> readPriorities() throws IOException {
     Map<String, FetchPriority> priorities = new TreeMap<>();
     List<String> channels = readChannels();
-readEntries(prioritiesFile, line -> parsePriorityLine(line, channels))
+    readEntries(prioritiesFile, line -> parsePriorityLine(line, channels))
         .forEach(entry -> priorities.put(entry.getKey(), entry.getValue()));
     return priorities;
   }
 
-  private static Map.Entry<String, FetchPriority> parsePriorityLine(String line, List<String> channels) {
+  private static Map.Entry<String, FetchPriority> parsePriorityLine(
+      String line, List<String> channels) {
     String[] fields = line.split("\\h+", 2);
     FetchPriority priority = parsePriority(fields[0]);
     String name = fields.length == 2 ? fields[1] : "";
-return Map.entry(channels.contains(name) ? name : ChannelNames.normalizeName(name), priority);
+    return Map.entry(channels.contains(name) ? name : ChannelNames.normalizeName(name), priority);
   }
 
   /**

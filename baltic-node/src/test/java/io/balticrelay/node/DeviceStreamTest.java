@@ -162,12 +162,14 @@ class DeviceStreamTest {
 
     assertRefused(node.subscribeAll(messages.get(9).cursor()).readNext(), Reason.PRUNED);
     assertRefused(node.subscribe("jobs", 1).readNext(), Reason.PRUNED);
-    assertThat(decodePayloads(readMessages(node.subscribe("jobs", Cursor.START), 1))).containsExactly("100000");
-    assertThat(decodePayloads(readAll(node, messages.get(messageCount - 1).cursor()))).containsExactly("100000");
+    assertThat(decodePayloads(readMessages(node.subscribe("jobs", Cursor.START), 1)))
+        .containsExactly("100000");
+    assertThat(decodePayloads(readAll(node, messages.get(messageCount - 1).cursor())))
+        .containsExactly("100000");
     node.close();
     assertThat(dataDirectory.resolve("store/device-stream/0000000000000000.order")).doesNotExist();
     assertThat(decodePayloads(readAndClose())).containsExactly("100000");
-assertThat(readAll(startNode(), messages.get(messageCount - 1).cursor())).hasSize(1);
+    assertThat(readAll(startNode(), messages.get(messageCount - 1).cursor())).hasSize(1);
   }
 
   @Test
@@ -184,7 +186,8 @@ assertThat(readAll(startNode(), messages.get(messageCount - 1).cursor())).hasSiz
   private int storeTwoSegments() throws Exception {
     int messageCount = DeviceStreamIndex.SEGMENT_RECORD_COUNT + 132;
     for (int first = 5; first < messageCount; first += 64) {
-      author.signMessages(first % 128 == 5 ? "jobs" : "chat", LongStream.range(first, first + 64L).toArray());
+      author.signMessages(
+          first % 128 == 5 ? "jobs" : "chat", LongStream.range(first, first + 64L).toArray());
     }
     author.storeMessages("chat", "jobs");
     return messageCount;

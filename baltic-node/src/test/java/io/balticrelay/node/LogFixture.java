@@ -1,7 +1,5 @@
 package io.balticrelay.node;
 
-import java.util.function.BiConsumer;
-import io.balticrelay.protocol.port.ChannelLog;
 import static io.balticrelay.node.TestDeployment.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +14,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.DiskStore;
 import java.io.IOException;
@@ -28,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
 
 /** Writes an author's messages into the store of a stopped device, in any order of channels. */
 final class LogFixture {
@@ -81,13 +81,18 @@ final class LogFixture {
   }
 
   void storeMessages(String... channels) throws IOException, InterruptedException {
-updateLogs(channels, (name, log) -> getRanges(name).forEach(log::appendRange)); }
+    updateLogs(channels, (name, log) -> getRanges(name).forEach(log::appendRange));
+  }
 
-void pruneMessages(String... channels) throws IOException, InterruptedException {
-// The first call seals the active segment, and may leave it to the second.
-for (int index = 0; index < 2; index++) { updateLogs(channels, (name, log) -> log.pruneBefore(log.getAppendPosition())); } }
+  void pruneMessages(String... channels) throws IOException, InterruptedException {
+    // The first call seals the active segment, and may leave it to the second.
+    for (int index = 0; index < 2; index++) {
+      updateLogs(channels, (name, log) -> log.pruneBefore(log.getAppendPosition()));
+    }
+  }
 
-private void updateLogs(String[] channels, BiConsumer<String, ChannelLog> update) throws IOException, InterruptedException {
+  private void updateLogs(String[] channels, BiConsumer<String, ChannelLog> update)
+      throws IOException, InterruptedException {
     BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     MemberId self = DeviceIdentity.loadIdentity(dataDirectory).getMemberId();
     try (DiskStore store =

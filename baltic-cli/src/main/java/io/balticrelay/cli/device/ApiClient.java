@@ -96,10 +96,10 @@ final class ApiClient {
   }
 
   /** With {@code isRaw}, each JSON line is followed by its payload instead of containing it. */
-InputStream openStream(String target, boolean isRaw) throws IOException {
-HttpURLConnection request = createRequest("GET", target);
-request.setRequestProperty("Accept", isRaw ? "application/vnd.baltic-relay.raw" : "*/*");
-return openResponse(request);
+  InputStream openStream(String target, boolean isRaw) throws IOException {
+    HttpURLConnection request = createRequest("GET", target);
+    request.setRequestProperty("Accept", isRaw ? "application/vnd.baltic-relay.raw" : "*/*");
+    return openResponse(request);
   }
 
   private HttpURLConnection createRequest(String method, String target) throws IOException {

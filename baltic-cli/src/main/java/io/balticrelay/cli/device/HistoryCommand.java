@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.node.HistoryQuery;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -70,6 +69,4 @@ public final class HistoryCommand implements Callable<Integer> {
     }
     return ExitCodes.SUCCESS;
   }
-
-  
 }

@@ -49,7 +49,8 @@ final class LineReader {
     System.arraycopy(buffer, start, bytes, 0, bufferedCount);
     start += bufferedCount;
     scanEnd = start;
-    if (input.readNBytes(bytes, bufferedCount, byteCount - bufferedCount) < byteCount - bufferedCount) {
+    if (input.readNBytes(bytes, bufferedCount, byteCount - bufferedCount)
+        < byteCount - bufferedCount) {
       throw new IOException("the stream has ended within a payload");
     }
     return bytes;

@@ -1,12 +1,13 @@
 package io.balticrelay.cli.device;
 
-import java.util.HexFormat;
-import java.util.Arrays;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.HexFormat;
+
 /** Prints messages for people, one per line. */
 final class MessagePrinter {
   private static final int MAX_ESCAPE_BYTES = 4;
@@ -21,17 +22,23 @@ final class MessagePrinter {
     writeMessage(System.out, prefix, message, message.path("payload").binaryValue());
   }
 
-  static void writeMessage(OutputStream output, String prefix, JsonNode message, byte[] payload) throws IOException {
-    String head = prefix + " " + message.path("author").asText()
-        + (message.path("authorRevoked").asBoolean() ? "(revoked)" : "")
-        + (message.path("preview").asBoolean() ? "(preview) " : " ");
+  static void writeMessage(OutputStream output, String prefix, JsonNode message, byte[] payload)
+      throws IOException {
+    String head =
+        prefix
+            + " "
+            + message.path("author").asText()
+            + (message.path("authorRevoked").asBoolean() ? "(revoked)" : "")
+            + (message.path("preview").asBoolean() ? "(preview) " : " ");
     output.write(head.getBytes(StandardCharsets.UTF_8));
     output.write(escapePayload(payload));
     output.write('\n');
   }
 
   static String formatTimestamp(JsonNode message) {
-    return message.hasNonNull("timestamp") ? Instant.ofEpochSecond(message.path("timestamp").asLong() / 1_000).toString() : "-";
+    return message.hasNonNull("timestamp")
+        ? Instant.ofEpochSecond(message.path("timestamp").asLong() / 1_000).toString()
+        : "-";
   }
 
   /** Returns valid UTF-8 that stays on one line and sends no command to the terminal. */

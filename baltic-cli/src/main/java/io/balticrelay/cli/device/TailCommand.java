@@ -1,6 +1,5 @@
 package io.balticrelay.cli.device;
 
-import java.util.Base64;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
 import java.io.BufferedOutputStream;
@@ -9,8 +8,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,16 +72,22 @@ public final class TailCommand implements Callable<Integer> {
     // Unlike System.out, this stream reports a closed pipe.
     try (OutputStream output =
             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
-        InputStream stream = ApiClient.forDataDirectory(data.directory).openStream(target, !json.isEnabled)) {
+        InputStream stream =
+            ApiClient.forDataDirectory(data.directory).openStream(target, !json.isEnabled)) {
       LineReader input = new LineReader(stream);
       for (byte[] line = readLine(input); line != null; line = readLine(input)) {
         if (line.length > 0 && json.isEnabled) {
-output.write(line); output.write('\n');
-} else if (line.length > 0) {
-JsonNode message = ApiClient.MAPPER.readTree(line);
-String prefix = channel == null ? "[" + message.path("channel").asText() + "] " : "";
-MessagePrinter.writeMessage(output, prefix + message.path("offset").asText(), message, input.readBytes(message.path("size").asInt()));
-}
+          output.write(line);
+          output.write('\n');
+        } else if (line.length > 0) {
+          JsonNode message = ApiClient.MAPPER.readTree(line);
+          String prefix = channel == null ? "[" + message.path("channel").asText() + "] " : "";
+          MessagePrinter.writeMessage(
+              output,
+              prefix + message.path("offset").asText(),
+              message,
+              input.readBytes(message.path("size").asInt()));
+        }
         if (!input.hasBufferedLine() && stream.available() == 0) {
           output.flush();
         }
@@ -109,5 +112,4 @@ MessagePrinter.writeMessage(output, prefix + message.path("offset").asText(), me
           e);
     }
   }
-
 }
