@@ -88,7 +88,7 @@ class BalticNodeTest {
     assertThatThrownBy(() -> awaitResult(receipt.last().stored()))
         .hasMessageContaining("outbox is full");
     assertRefused(node.getPostStatus(CHANNEL, receipt.last().id()), Reason.UNKNOWN_MESSAGE);
-    assertThat(awaitResult(node.getStatus()).channels().get(CHANNEL).unsavedCount()).isEqualTo(511);
+    assertThat(awaitResult(node.getStatus()).channels().get(CHANNEL).unsavedCount()).isEqualTo(510);
   }
 
   @Test

@@ -80,15 +80,17 @@ public final class Plumtree {
    * The paper's Broadcast: spreads an own post.
    *
    * @param holders the peers that should have it soon, so that they can acknowledge it
+   * @return false if the uplink has no capacity for copies to them
    */
-  public void broadcastOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
-    List<ChannelPeer> extraTargets =
-        budget.hasCapacityForOwnCopies(holders.size()) ? holders : List.of();
+  public boolean broadcastOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
+    boolean hasCapacity = budget.hasCapacityForOwnCopies(holders.size());
+    List<ChannelPeer> extraTargets = hasCapacity ? holders : List.of();
     pushRange(
         range,
         0,
         peer -> false,
         peer -> peer.isEager() || (extraTargets.contains(peer) && !policy.isNearby(peer)));
+    return hasCapacity;
   }
 
   /**

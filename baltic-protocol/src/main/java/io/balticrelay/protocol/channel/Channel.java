@@ -2,6 +2,7 @@ package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
@@ -32,10 +33,10 @@ public final class Channel {
     FOLLOWER,
     /** Recruited to hold the messages of a channel that has too few followers. */
     REPLICA,
-    /** A former follower whose copy others may still depend on. */
+    /** Unfollowed, and carried until the own posts in it are saved. */
     FORMER_FOLLOWER,
-    /** Handed over earlier. It fetches nothing, and only checks that others hold its log. */
-    RETIRED
+    /** Not carried. It is open to serve a neighbor, and fetches nothing. */
+    ARCHIVE
   }
 
   public Channel(NodeContext context, ChannelId id, Role role) {
@@ -107,16 +108,16 @@ public final class Channel {
     return peers;
   }
 
-  /** Counts the peers that are not dormant. */
+  /** Counts the peers that are not suspected. */
   public int countPeers() {
     return countPeers(peer -> true);
   }
 
-  /** Counts the peers that meet {@code condition} and are not dormant. */
+  /** Counts the peers that meet {@code condition} and are not suspected. */
   public int countPeers(Predicate<ChannelPeer> condition) {
     int peerCount = 0;
     for (ChannelPeer peer : peers) {
-      peerCount += condition.test(peer) && !peer.getLink().getNeighbor().isDormant() ? 1 : 0;
+      peerCount += condition.test(peer) && !peer.getLink().getNeighbor().isSuspected() ? 1 : 0;
     }
     return peerCount;
   }
@@ -150,9 +151,9 @@ public final class Channel {
     return isWritable() && !hasWriteFailed;
   }
 
-  /** Returns false if retired, while the quota is used up, and briefly after a failed write. */
+  /** Returns false in an archive, while the quota is used up, and briefly after a failed write. */
   public boolean isWritable() {
-    return role != Role.RETIRED
+    return role != Role.ARCHIVE
         && (!isOverQuota || role != Role.REPLICA)
         && context.getTimeMillis() >= writeRetryMillis;
   }
@@ -184,5 +185,14 @@ public final class Channel {
       length = Math.max(length, head.sequence());
     }
     return length;
+  }
+
+  /** Returns the highest floor of {@code author}'s feed, or null. */
+  public @Nullable FeedFloor findHighestFloor(MemberId author) {
+    FeedFloor highest = null;
+    for (FeedFloor floor : log.getFloors(author)) {
+      highest = highest == null || floor.sequence() > highest.sequence() ? floor : highest;
+    }
+    return highest;
   }
 }

@@ -13,11 +13,11 @@ public final class FrameTypes {
   public static final int ROUTE = 72;
   public static final int GRAFT = 73;
   public static final int PRUNE = 74;
-  public static final int HOLD = 75;
-  public static final int HOLD_ACK = 76;
+  public static final int REPLICATE = 75;
+  public static final int ACKNOWLEDGEMENT = 76;
   public static final int RECRUIT = 77;
   public static final int APPLICATION_DIGEST = 78;
-  public static final int PROBE = 79;
+  public static final int ARCHIVE = 79;
 
   public static final int PREVIEW_REQUEST = 96;
 

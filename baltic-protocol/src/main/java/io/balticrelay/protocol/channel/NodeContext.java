@@ -24,7 +24,7 @@ public final class NodeContext {
   private final Overlay overlay;
   private final Map<Neighbor, Link> links = new LinkedHashMap<>();
   private final Map<Counter, long[]> counters = new EnumMap<>(Counter.class);
-  private final AccessLinkMonitor accessLink = new AccessLinkMonitor();
+
   private final Alarm syncAlarm;
   private long lastSyncMillis;
   private boolean isMetered;
@@ -78,6 +78,10 @@ public final class NodeContext {
     return ports.scheduler().getTimeMillis();
   }
 
+  public long getWallTimeMillis() {
+    return ports.scheduler().getWallTimeMillis();
+  }
+
   public Alarm createAlarm(Runnable task) {
     return new Alarm(ports.scheduler(), task);
   }
@@ -85,10 +89,6 @@ public final class NodeContext {
   /** Returns a random delay from {@code millis} to 1.5 times {@code millis}. */
   public int addJitter(int millis) {
     return millis + ports.random().nextInt(millis / 2 + 1);
-  }
-
-  public AccessLinkMonitor getAccessLink() {
-    return accessLink;
   }
 
   public Collection<Link> getLinks() {
@@ -136,6 +136,17 @@ public final class NodeContext {
       syncAlarm.scheduleWithin(SYNC_RETRY_MILLIS);
     } else if (hasUnsyncedWrites) {
       requestSync();
+    }
+  }
+
+  /** Returns false, and counts the failure, if {@code operation} throws a store exception. */
+  public boolean tryStoreOperation(Runnable operation) {
+    try {
+      operation.run();
+      return true;
+    } catch (StoreException e) {
+      incrementCounter(Counter.STORE_FAILURES);
+      return false;
     }
   }
 

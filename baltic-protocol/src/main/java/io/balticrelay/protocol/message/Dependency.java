@@ -1,6 +1,8 @@
 package io.balticrelay.protocol.message;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
 
 /**
  * An earlier message of the same author: in another channel, or on another branch of the same feed.
@@ -11,4 +13,14 @@ import io.balticrelay.protocol.identity.ChannelId;
  * @param tag the {@link Post#getTag} of that message. It selects among the author's own branches,
  *     and is no identity: a collision can misorder only that author's messages.
  */
-public record Dependency(ChannelId channel, long sequence, int tag) {}
+public record Dependency(ChannelId channel, long sequence, int tag) {
+  public static Dependency readFrom(WireReader reader) {
+    return new Dependency(ChannelId.readFrom(reader), reader.readVarint(), reader.readInt());
+  }
+
+  public void writeTo(WireWriter writer) {
+    channel.writeTo(writer);
+    writer.writeVarint(sequence);
+    writer.writeInt(tag);
+  }
+}

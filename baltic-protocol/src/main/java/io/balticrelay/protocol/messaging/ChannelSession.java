@@ -18,9 +18,7 @@ import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
-import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.reconciliation.AntiEntropy;
 import io.balticrelay.protocol.reconciliation.ChannelCatchUp;
 import io.balticrelay.protocol.reconciliation.DigestExchange;
@@ -31,14 +29,9 @@ import io.balticrelay.protocol.reconciliation.RequestFrame;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.reconciliation.StatementSet;
-import io.balticrelay.protocol.replication.Handover;
-import io.balticrelay.protocol.replication.HoldAckFrame;
-import io.balticrelay.protocol.replication.HoldFrame;
-import io.balticrelay.protocol.replication.HoldResponder;
-import io.balticrelay.protocol.replication.ProbeFrame;
-import io.balticrelay.protocol.replication.Publisher;
-import io.balticrelay.protocol.replication.RecruitFrame;
-import io.balticrelay.protocol.replication.Recruiter;
+import io.balticrelay.protocol.replication.Acknowledgement;
+import io.balticrelay.protocol.replication.ChannelReplication;
+import io.balticrelay.protocol.replication.ReplicateRequest;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the broadcast, catch-up and replication of one carried channel. */
 final class ChannelSession
-    implements Publisher.Host,
+    implements ChannelReplication.Host,
         ChannelCatchUp.Listener,
         AntiEntropy.Listener,
         Plumtree.Receiver,
@@ -59,11 +52,7 @@ final class ChannelSession
   private final ChannelCatchUp catchUp;
   private final StatementSet statements;
   private final AntiEntropy antiEntropy;
-  private final Publisher publisher;
-  private final Recruiter recruiter;
-  private final Handover handover;
-
-  private final HoldResponder holdResponder;
+  private final ChannelReplication replication;
   private final DigestExchange digestExchange;
   private boolean isReportedCaughtUp;
 
@@ -76,11 +65,7 @@ final class ChannelSession
     statements = new StatementSet(channel.getId(), context.getStore(), context.getAuthenticator());
     antiEntropy = new AntiEntropy(channel, statements, this);
     digestExchange = new DigestExchange(channel, this);
-    publisher = new Publisher(channel, this);
-
-    recruiter = new Recruiter(channel, publisher, shared.recruitBudget());
-    handover = new Handover(channel, publisher, shared.carriedChannels());
-    holdResponder = new HoldResponder(channel, shared.carriedChannels(), handover::isRunning);
+    replication = new ChannelReplication(channel, this, shared.publisher());
   }
 
   Channel getChannel() {
@@ -91,11 +76,12 @@ final class ChannelSession
     return catchUp;
   }
 
-  void addPost(Post post, MessageStore.SyncCallback onStored) {
-    publisher.addPost(post, onStored);
+  ChannelReplication getReplication() {
+    return replication;
   }
 
-  StatementSet getStatements() {
+  @Override
+  public StatementSet getStatements() {
     return statements;
   }
 
@@ -121,11 +107,6 @@ final class ChannelSession
         lazyPeers);
   }
 
-  /** Returns the announced messages that the channel lacks and will fetch. */
-  long getMissingCount() {
-    return channel.isWritable() ? catchUp.getMissingCount() : 0;
-  }
-
   /** Opens the channel on {@code link}, unless it is open. */
   ChannelPeer openPeer(Link link) {
     ChannelPeer peer = channel.findPeer(link);
@@ -134,7 +115,7 @@ final class ChannelSession
       antiEntropy.addPeer(peer);
       tree.onNeighborUp(peer);
       digestExchange.addPeer(peer);
-      publisher.onPeerAdded(peer);
+      replication.onPeerAdded(peer);
       catchUp.onPeerChanged(peer);
     }
     return peer;
@@ -148,21 +129,22 @@ final class ChannelSession
       digestExchange.removePeer(peer);
       catchUp.removePeer(peer);
       antiEntropy.removePeer(peer);
-      publisher.removePeer(peer);
-      handover.removePeer(peer);
-      holdResponder.removePeer(peer);
+      replication.onPeerRemoved(peer);
     }
     if (channel.getPeers().isEmpty() && (peer != null || context.getLinks().isEmpty())) {
       catchUp.restartComparisons();
     }
   }
 
+  @Override
+  public void leavePeer(ChannelPeer peer) {
+    peer.sendFrame(new LeaveFrame(channel.getId()));
+    closePeer(peer.getLink());
+  }
+
   /** Leaves the channel on every link. */
   void close() {
-    for (ChannelPeer peer : new ArrayList<>(channel.getPeers())) {
-      peer.sendFrame(new LeaveFrame(channel.getId()));
-      closePeer(peer.getLink());
-    }
+    new ArrayList<>(channel.getPeers()).forEach(this::leavePeer);
     catchUp.close();
     tree.close();
   }
@@ -190,23 +172,11 @@ final class ChannelSession
       case FrameTypes.ROUTE -> tree.onRoute(peer, (RouteFrame) frame);
       case FrameTypes.GRAFT -> tree.onGraft(peer, (GraftFrame) frame);
       case FrameTypes.PRUNE -> tree.onPrune(peer, (PruneFrame) frame);
-      case FrameTypes.HOLD -> onHold(peer, (HoldFrame) frame);
-      case FrameTypes.HOLD_ACK -> {
-        publisher.onHoldAck(peer, (HoldAckFrame) frame);
-        handover.onHoldAck(peer, (HoldAckFrame) frame);
-      }
+      case FrameTypes.REPLICATE -> replication.onRequest(peer, (ReplicateRequest) frame);
+      case FrameTypes.ACKNOWLEDGEMENT ->
+          replication.onAcknowledgement(peer, (Acknowledgement) frame);
       case FrameTypes.APPLICATION_DIGEST -> digestExchange.onFrame(peer, (DigestFrame) frame);
       default -> throw new IllegalArgumentException("unexpected frame type " + frame.getType());
-    }
-  }
-
-  void onProbe(Link link, ProbeFrame probe) {
-    // An author without its own messages is behind, and a retired holder may have their only copy.
-    if ((channel.isCaughtUp() || channel.isOwnFeedIncomplete())
-        && channel.isWritable()
-        && !probe.isCoveredBy(channel.getLog())
-        && !link.isLiveLaneFull()) {
-      link.sendFrame(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes()));
     }
   }
 
@@ -280,11 +250,21 @@ final class ChannelSession
     catchUp.onPeerChanged(peer);
   }
 
-  private void onHold(ChannelPeer peer, HoldFrame hold) {
-    List<FeedPosition> missing = holdResponder.onHold(peer, hold);
-    if (!missing.isEmpty() && !catchUp.isVerifyingPushes()) {
-      catchUp.addUrgentOffer(peer, missing.get(missing.size() - 1));
+  @Override
+  public void fetchPosition(ChannelPeer peer, FeedPosition position) {
+    if (!catchUp.isVerifyingPushes()) {
+      catchUp.addUrgentOffer(peer, position);
     }
+  }
+
+  @Override
+  public boolean hasOffers(ChannelPeer peer) {
+    return catchUp.hasOffers(peer);
+  }
+
+  @Override
+  public void onReleased(MemberId author) {
+    shared.listener().onReleased(channel.getId(), author);
   }
 
   @Override
@@ -299,7 +279,7 @@ final class ChannelSession
       tree.announceRange(range, hasRange);
     }
     antiEntropy.onAppended();
-    holdResponder.onAppended(end);
+    replication.onAppended(range);
     if (incoming.origin() == IncomingRange.Origin.REPAIR) {
       tree.onRepaired(sender);
     }
@@ -311,9 +291,10 @@ final class ChannelSession
   }
 
   @Override
-  public void spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
-    tree.broadcastOwnRange(range, holders);
+  public boolean spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
+    boolean hasCapacity = tree.broadcastOwnRange(range, holders);
     antiEntropy.onAppended();
+    return hasCapacity;
   }
 
   @Override
@@ -334,7 +315,7 @@ final class ChannelSession
   @Override
   public void onProgress() {
     reportCaughtUp();
-    publisher.sequencePosts();
+    replication.onProgress();
   }
 
   @Override
@@ -361,7 +342,7 @@ final class ChannelSession
   }
 
   void onLogDamaged() {
-    publisher.onLogDamaged();
+    replication.onLogDamaged();
     catchUp.restartComparisons();
   }
 
@@ -370,13 +351,11 @@ final class ChannelSession
     catchUp.restartComparisons();
   }
 
-  /** Runs the tasks of each second. Returns true if the channel need no longer be carried. */
-  boolean runMaintenance() {
+  /** Runs the tasks of each second. */
+  void runMaintenance() {
     catchUp.runMaintenance();
     antiEntropy.runMaintenance();
     tree.updateTree();
-    recruiter.recruitCarriers();
-    return handover.advanceHandover();
   }
 
   void onHeartbeat() {

@@ -4,10 +4,12 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,7 @@ public interface Messaging {
   /** Returns false if {@link #followChannel} would exceed the limit on carried channels. */
   boolean canFollow(ChannelId channel);
 
-  /** Stops following. The device stays a replica while others may depend on its copy. */
+  /** Stops following. The device keeps the log, and serves it. */
   void unfollowChannel(ChannelId channel);
 
   /**
@@ -55,6 +57,16 @@ public interface Messaging {
 
   /** Returns the holders of an own post (empty until it is saved), or null if it is unknown. */
   @Nullable List<MemberId> getHolders(ChannelId channel, long postId);
+
+  /** Returns the own posts that are not yet saved, by channel, and within each oldest first. */
+  List<UnsavedPost> getUnsavedPosts();
+
+  /**
+   * Returns -1 unless {@code author} has declared {@code dependency} lost. Otherwise it counts as
+   * delivered once the author's feed in that channel is delivered through the returned sequence
+   * number.
+   */
+  long findRelease(MemberId author, Dependency dependency);
 
   ChannelStatus getChannelStatus(ChannelId channel);
 
@@ -110,6 +122,9 @@ public interface Messaging {
   interface Listener {
     /** Reports that three other members have synced an own post and its predecessors. */
     default void onSaved(ChannelId channel, long postId, List<MemberId> holders) {}
+
+    /** Reports a release by {@code author}: a new one, or a stored one on following the channel. */
+    default void onReleased(ChannelId channel, MemberId author) {}
 
     default void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {}
 

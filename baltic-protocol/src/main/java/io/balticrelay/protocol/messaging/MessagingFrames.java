@@ -14,10 +14,10 @@ import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
-import io.balticrelay.protocol.replication.HoldAckFrame;
-import io.balticrelay.protocol.replication.HoldFrame;
-import io.balticrelay.protocol.replication.ProbeFrame;
+import io.balticrelay.protocol.replication.Acknowledgement;
+import io.balticrelay.protocol.replication.ArchiveFrame;
 import io.balticrelay.protocol.replication.RecruitFrame;
+import io.balticrelay.protocol.replication.ReplicateRequest;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.UnknownFrame;
@@ -55,11 +55,11 @@ public final class MessagingFrames {
       case FrameTypes.ROUTE -> RouteFrame::readFrom;
       case FrameTypes.GRAFT -> GraftFrame::readFrom;
       case FrameTypes.PRUNE -> PruneFrame::readFrom;
-      case FrameTypes.HOLD -> HoldFrame::readFrom;
-      case FrameTypes.HOLD_ACK -> HoldAckFrame::readFrom;
+      case FrameTypes.REPLICATE -> ReplicateRequest::readFrom;
+      case FrameTypes.ACKNOWLEDGEMENT -> Acknowledgement::readFrom;
       case FrameTypes.RECRUIT -> RecruitFrame::readFrom;
       case FrameTypes.APPLICATION_DIGEST -> DigestFrame::readFrom;
-      case FrameTypes.PROBE -> ProbeFrame::readFrom;
+      case FrameTypes.ARCHIVE -> ArchiveFrame::readFrom;
       default -> null;
     };
   }

@@ -4,7 +4,6 @@ import io.balticrelay.protocol.broadcast.ChildBudget;
 import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelFrame;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.LeaveFrame;
 import io.balticrelay.protocol.channel.Link;
@@ -12,26 +11,25 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
-import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.MessageStore;
-import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.Ports;
-import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.FetchScheduler;
 import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.reconciliation.StatementSet;
-import io.balticrelay.protocol.replication.CarriedChannels;
-import io.balticrelay.protocol.replication.ProbeFrame;
+import io.balticrelay.protocol.replication.ArchiveFrame;
+import io.balticrelay.protocol.replication.ChannelReplication;
+import io.balticrelay.protocol.replication.ChannelTable;
+import io.balticrelay.protocol.replication.Publisher;
 import io.balticrelay.protocol.replication.RecruitFrame;
-import io.balticrelay.protocol.replication.Recruiter;
+import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.wire.Frame;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,13 +37,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A device's data plane: broadcast, catch-up and saving for each channel that it carries. */
-public final class MessagingService implements Messaging, Neighbor.Listener {
+public final class MessagingService implements Messaging, Neighbor.Listener, ChannelTable.Sessions {
 
   /** The interval at which channels that a neighbor has left, and still lists, are opened again. */
   private static final int REOPEN_INTERVAL_MILLIS = 5_000;
 
   private final NodeContext context;
   private final SharedServices shared;
+  private final ChannelTable table;
   private final Map<ChannelId, ChannelSession> sessions = new LinkedHashMap<>();
 
   private long nextReopenMillis;
@@ -66,31 +65,24 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
             new FetchScheduler(context),
             new RangeServer(context),
             new ChildBudget(context),
-            new CarriedChannels(context),
-            Recruiter.createBudget(),
+            new Publisher(context),
             listener);
     ports.store().setDamageListener(this::onLogDamaged);
-    shared.carriedChannels().readRoles().forEach(this::addSession);
-    publishChannels();
+    table = new ChannelTable(context, this);
+    table.restoreChannels();
   }
 
   @Override
   public boolean canFollow(ChannelId channel) {
-    return sessions.size() < PeerDescriptor.MAX_CHANNEL_COUNT || sessions.containsKey(channel);
+    return table.canCarry(channel);
   }
 
   @Override
   public void followChannel(ChannelId channel) {
-    ChannelSession session = sessions.get(channel);
-    if (session == null) {
-      if (!canFollow(channel)) {
-        throw new IllegalStateException(
-            "a device can carry at most " + PeerDescriptor.MAX_CHANNEL_COUNT + " channels");
-      }
-      addSession(channel, Channel.Role.FOLLOWER);
-      publishChannels();
-    } else if (session.getChannel().getRole() != Channel.Role.FOLLOWER) {
-      shared.carriedChannels().changeRole(session.getChannel(), Channel.Role.FOLLOWER);
+    if (!table.isFollowed(channel)) {
+      table.followChannel(channel);
+      ChannelSession session = getFollowedSession(channel);
+      session.getReplication().getReleases().getAuthors().forEach(session::onReleased);
       if (session.isReportedCaughtUp()) {
         shared.listener().onCaughtUpChanged(channel, true);
       }
@@ -101,7 +93,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
   public void unfollowChannel(ChannelId channel) {
     ChannelSession session = sessions.get(channel);
     if (session != null && session.getChannel().getRole() == Channel.Role.FOLLOWER) {
-      shared.carriedChannels().changeRole(session.getChannel(), Channel.Role.FORMER_FOLLOWER);
+      table.unfollowChannel(channel);
       session.setDigest(null);
       session.getCatchUp().setPriority(FetchPriority.NORMAL);
     }
@@ -116,9 +108,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
               + " bytes, got "
               + post.payload().remaining());
     }
-    ChannelSession session = getFollowedSession(channel);
-    shared.carriedChannels().writeState();
-    session.addPost(post, onStored);
+    shared.publisher().addPost(getFollowedSession(channel).getChannel().getId(), post, onStored);
   }
 
   @Override
@@ -141,9 +131,20 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
 
   @Override
   public @Nullable List<MemberId> getHolders(ChannelId channel, long postId) {
-    Outbox outbox = context.getStore().getOutbox();
-    List<MemberId> holders = outbox.getHolders(channel, postId);
-    return holders.isEmpty() && !outbox.isPending(channel, postId) ? null : holders;
+    return shared.publisher().getHolders(channel, postId);
+  }
+
+  @Override
+  public List<UnsavedPost> getUnsavedPosts() {
+    return shared.publisher().getUnsavedPosts();
+  }
+
+  @Override
+  public long findRelease(MemberId author, Dependency dependency) {
+    ChannelSession session = sessions.get(dependency.channel());
+    return session == null
+        ? -1
+        : session.getReplication().getReleases().findSurvivingSequence(author, dependency);
   }
 
   @Override
@@ -182,17 +183,15 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
 
   @Override
   public void onNeighborUp(Neighbor neighbor) {
-    if (context.getLinks().isEmpty()) {
-      shared.carriedChannels().getRetiredChannels().onConnected();
-    }
-    openSharedChannels(context.addLink(neighbor));
+
+    table.updateLink(context.addLink(neighbor));
   }
 
   @Override
   public void onNeighborChanged(Neighbor neighbor) {
     Link link = context.findLink(neighbor);
     if (link != null) {
-      openSharedChannels(link);
+      table.updateLink(link);
     }
   }
 
@@ -201,6 +200,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     Link link = context.removeLink(neighbor);
     if (link != null) {
       sessions.values().forEach(session -> session.closePeer(link));
+      table.removeLink(link);
       shared.fetchScheduler().removeLink(link);
       shared.rangeServer().removeLink(link);
     }
@@ -212,57 +212,18 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     if (link == null || !(frame instanceof ChannelFrame channelFrame)) {
       return;
     }
-    context.getAccessLink().recordPayload(frame.getLane(), frame.getPayloadBytes());
+
     ChannelSession session = sessions.get(channelFrame.channel());
     if (frame instanceof RecruitFrame recruit) {
-      onRecruit(link, recruit, session);
-    } else if (frame instanceof ProbeFrame probe) {
-      if (session != null) {
-        session.onProbe(link, probe);
-      }
+      table.onRecruit(link, recruit);
+    } else if (frame instanceof ArchiveFrame archive) {
+      table.onArchive(link, archive);
     } else if (session != null) {
       session.onFrame(link, channelFrame);
     } else if (frame instanceof SetStepFrame.Heads heads
         && heads.step().isOpening()
         && !link.isLiveLaneFull()) {
       link.sendFrame(new LeaveFrame(channelFrame.channel()));
-    }
-  }
-
-  private void onRecruit(Link link, RecruitFrame recruit, @Nullable ChannelSession session) {
-    boolean hasRoom = shared.carriedChannels().hasRoomForReplica(recruit.payloadBytes());
-    if (session != null) {
-      if (hasRoom && session.getChannel().getRole() == Channel.Role.RETIRED) {
-        shared.carriedChannels().changeRole(session.getChannel(), Channel.Role.REPLICA);
-      }
-      session.openPeer(link);
-    } else if (hasRoom && tryCarryChannel(recruit.channel(), Channel.Role.REPLICA)) {
-      context.incrementCounter(Counter.REPLICAS_ACCEPTED);
-      // Peers count this copy from now on, so a restart must not leave its log unopened.
-      shared.carriedChannels().writeState();
-      Objects.requireNonNull(sessions.get(recruit.channel())).openPeer(link);
-    } else {
-      shared.carriedChannels().getRetiredChannels().requestCheck(recruit.channel());
-    }
-  }
-
-  private boolean tryCarryChannel(ChannelId channel, Channel.Role role) {
-    try {
-      addSession(channel, role);
-    } catch (StoreException e) {
-      context.incrementCounter(Counter.STORE_FAILURES);
-      return false;
-    }
-    publishChannels();
-    return true;
-  }
-
-  private void checkRetiredChannel() {
-    ChannelId channel = shared.carriedChannels().getRetiredChannels().findDueChannel();
-    if (channel != null
-        && !context.getLinks().isEmpty()
-        && sessions.size() < PeerDescriptor.MAX_CHANNEL_COUNT) {
-      tryCarryChannel(channel, Channel.Role.RETIRED);
     }
   }
 
@@ -281,51 +242,30 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     return session;
   }
 
-  private void addSession(ChannelId id, Channel.Role role) {
-    Channel channel = new Channel(context, id, role);
-    sessions.put(id, new ChannelSession(channel, shared));
-    shared.carriedChannels().addChannel(channel);
+  @Override
+  public ChannelReplication openSession(ChannelId channel, Channel.Role role) {
+    ChannelSession session = new ChannelSession(new Channel(context, channel, role), shared);
+    sessions.put(channel, session);
+    return session.getReplication();
   }
 
-  private void publishChannels() {
-    context.getOverlay().setCarriedChannels(new ArrayList<>(sessions.keySet()));
-    context.getLinks().forEach(this::openSharedChannels);
+  @Override
+  public void closeSession(ChannelId channel) {
+    Objects.requireNonNull(sessions.remove(channel)).close();
   }
 
-  private void openSharedChannels(Link link) {
-    for (ChannelId channel : link.getNeighbor().getDescriptor().channels()) {
-      ChannelSession session = sessions.get(channel);
-      if (session != null) {
-        session.openPeer(link);
-      }
-    }
+  @Override
+  public void openPeer(ChannelId channel, Link link) {
+    Objects.requireNonNull(sessions.get(channel)).openPeer(link);
   }
 
   @Override
   public void onTick() {
-    context
-        .getAccessLink()
-        .sampleLinks(
-            context.getLinks(),
-            sessions.size(),
-            sessions.values().stream().mapToLong(ChannelSession::getMissingCount).sum(),
-            context.getTimeMillis());
-    if (context.getAccessLink().isThrottled()) {
-      context.getOverlay().reportCongestion();
-    }
+
     shared.fetchScheduler().runMaintenance();
-    shared.carriedChannels().enforceQuota();
-    for (ChannelSession session : new ArrayList<>(sessions.values())) {
-      if (session.runMaintenance()) {
-        context.incrementCounter(Counter.REPLICAS_RETIRED);
-        session.close();
-        sessions.remove(session.getChannel().getId());
-        shared.carriedChannels().retireChannel(session.getChannel());
-        publishChannels();
-      }
-    }
-    checkRetiredChannel();
-    shared.carriedChannels().writeState();
+    sessions.values().forEach(ChannelSession::runMaintenance);
+    table.runMaintenance();
+    shared.publisher().runMaintenance();
   }
 
   @Override
@@ -338,8 +278,8 @@ public final class MessagingService implements Messaging, Neighbor.Listener {
     sessions.values().forEach(ChannelSession::onHeartbeat);
     if (context.getTimeMillis() >= nextReopenMillis) {
       nextReopenMillis = context.getTimeMillis() + REOPEN_INTERVAL_MILLIS;
-      shared.carriedChannels().getRetiredChannels().sendProbes();
-      context.getLinks().forEach(this::openSharedChannels);
+
+      context.getLinks().forEach(table::updateLink);
     }
   }
 }

@@ -2,10 +2,9 @@ package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.broadcast.ChildBudget;
 import io.balticrelay.protocol.broadcast.TreeMode;
-import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.reconciliation.FetchScheduler;
 import io.balticrelay.protocol.reconciliation.RangeServer;
-import io.balticrelay.protocol.replication.CarriedChannels;
+import io.balticrelay.protocol.replication.Publisher;
 
 /** The parts of the data plane that span a device's channels. */
 record SharedServices(
@@ -13,6 +12,5 @@ record SharedServices(
     FetchScheduler fetchScheduler,
     RangeServer rangeServer,
     ChildBudget childBudget,
-    CarriedChannels carriedChannels,
-    RateLimiter recruitBudget,
+    Publisher publisher,
     Messaging.Listener listener) {}

@@ -1,6 +1,8 @@
 package io.balticrelay.protocol.reconciliation;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
@@ -85,6 +87,15 @@ public record Statement(
   /** Returns the signing member, or null for the authority. */
   public @Nullable MemberId getSignerId() {
     return signer == null ? null : signer.getMemberId();
+  }
+
+  /** Returns null if the signer has written an invalid body. */
+  public <T> @Nullable T parseBody(Parser<T> parser) {
+    try {
+      return parser.parseFrom(body);
+    } catch (InvalidProtocolBufferException e) {
+      return null;
+    }
   }
 
   boolean isAuthentic(ChannelId channel, Authenticator authenticator) {

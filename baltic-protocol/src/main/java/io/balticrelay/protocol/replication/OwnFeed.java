@@ -2,134 +2,203 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.Counter;
-import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StoreException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Appends this device's posts to its feed in one channel. */
+/** This device's feed in one channel: completes the headers of posts, signs and appends them. */
 final class OwnFeed {
-  private static final int MAX_BATCH_COUNT = 256;
-  private static final int MAX_RECENT_COUNT = 2 * MAX_BATCH_COUNT;
-
   private final Channel channel;
-  private final NodeContext context;
+  private final ChannelLog log;
+  private final MemberId self;
 
-  /** The latest positions that this process has appended, oldest first. */
-  private final ArrayDeque<FeedPosition> recentPositions = new ArrayDeque<>(0);
+  /** What later posts need to know of each head, so that its message is read at most once. */
+  private final Map<FeedPosition, Head> heads = new HashMap<>();
+
+  private @Nullable FeedPosition lastAppended;
+
+  private static final class Head {
+    final Dependency dependency;
+    final long clock;
+
+    /** Whether a later message on another branch depends on this head. */
+    boolean isMerged;
+
+    Head(ChannelId channel, long sequence, Post post) {
+      MessageHeader header = post.header();
+      this.dependency = new Dependency(channel, sequence, post.getTag());
+      this.clock = header == null ? 0 : header.clock();
+    }
+  }
 
   OwnFeed(Channel channel) {
     this.channel = channel;
-    this.context = channel.getContext();
+    this.log = channel.getLog();
+    this.self = channel.getContext().getSelf();
   }
 
+  /** Returns the length of the longest branch, pruned messages included. */
   long getLength() {
-    return channel.getFeedLength(context.getSelf());
+    FeedFloor floor = channel.findHighestFloor(self);
+    return Math.max(channel.getFeedLength(self), floor == null ? 0 : floor.sequence());
   }
 
-  /**
-   * Gives the first posts of {@code waitingPosts} a position. New ones are appended as one range,
-   * which costs each receiver one signature check, and passed to {@code listener}.
-   *
-   * @return the positions of a prefix of the posts; none if the store has failed
-   */
-  List<FeedPosition> appendPosts(Collection<Post> waitingPosts, Consumer<VerifiedRange> listener) {
-    List<Post> newPosts = new ArrayList<>();
-    List<FeedPosition> positions = new ArrayList<>();
-    int payloadBytes = 0;
-    for (Post post : waitingPosts) {
-      FeedPosition known = channel.getLog().findOwnPost(post.id());
-      if (known != null) {
-        MessageRange stored =
-            channel.getLog().readRange(known, known.sequence(), known.sequence(), 0);
-        if (stored == null) {
-          break;
-        }
-        // An id that is reused after a restore must not pass another payload off as saved.
-        known = stored.posts().get(0).payload().equals(post.payload()) ? known : null;
-      }
-      payloadBytes += post.payload().remaining();
-      if (newPosts.size() + positions.size() == MAX_BATCH_COUNT) {
-        break;
-      } else if (known != null && newPosts.isEmpty()) {
-        positions.add(known);
-      } else if (known == null && positions.isEmpty() && payloadBytes <= Post.MAX_PAYLOAD_BYTES) {
-        newPosts.add(post);
-      } else {
-        break;
-      }
-    }
-    VerifiedRange range = newPosts.isEmpty() ? null : signPosts(newPosts);
-    if (range != null && channel.appendRange(range) != null) {
-      listener.accept(range);
-      for (Hash hash : range.hashes()) {
-        long sequence = range.range().firstSequence() + positions.size();
-        positions.add(new FeedPosition(context.getSelf(), sequence, hash));
-      }
-      recentPositions.addAll(positions);
-      while (recentPositions.size() > MAX_RECENT_COUNT) {
-        recentPositions.removeFirst();
-      }
-    }
-    return positions;
+  boolean isStoredOrPruned(FeedPosition position) {
+    FeedFloor floor = channel.findHighestFloor(self);
+    return (floor != null && position.sequence() <= floor.sequence()) || log.contains(position);
   }
 
-  /**
-   * Returns the head to extend. After a fork, posts must stay in order behind the earlier ones:
-   * those of this process, or else of this disk, which are on its oldest branch.
-   */
-  private @Nullable FeedPosition selectHead() {
-    List<FeedPosition> heads = channel.getLog().getHeads(context.getSelf());
-    Iterator<FeedPosition> positions = recentPositions.descendingIterator();
-    while (positions.hasNext()) {
-      FeedPosition position = positions.next();
-      if (heads.contains(position)) {
-        return position;
-      }
-    }
-    return heads.isEmpty() ? null : heads.get(0);
-  }
-
-  private @Nullable VerifiedRange signPosts(List<Post> posts) {
+  /** Returns the sequence number that a post would get now. */
+  long getNextSequence() {
     FeedPosition head = selectHead();
-    long firstSequence = head == null ? 1 : head.sequence() + 1;
-    Hash previousHash;
-    try {
-      previousHash = head == null ? Hash.ZERO : channel.getLog().getHeadHash(head);
-    } catch (StoreException e) {
-      context.incrementCounter(Counter.STORE_FAILURES);
+    return (head == null ? getLength() : head.sequence()) + 1;
+  }
+
+  /** Returns the dependencies by which a post in another channel follows this whole feed. */
+  List<Dependency> getFrontier() {
+    return getUnmergedHeads(null);
+  }
+
+  void onLogDamaged() {
+    heads.clear();
+  }
+
+  /**
+   * Appends {@code drafts} as one range, which costs each receiver one signature check. The first
+   * depends on the heads of all other branches.
+   *
+   * @param newest the header with the highest clock that the device knows in the channel
+   * @return null if the store has failed
+   */
+  @Nullable VerifiedRange appendPosts(List<Post> drafts, @Nullable MessageHeader newest) {
+    FeedPosition head = selectHead();
+    List<Dependency> branches = getUnmergedHeads(head);
+    if (heads.size() < log.getHeads(self).size()) {
       return null;
     }
-    Authenticator authenticator = context.getAuthenticator();
-    VerifiedRange first =
-        authenticator.signPost(channel.getId(), firstSequence, previousHash, posts.get(0));
-    VerifiedRange last = first;
-    List<Hash> hashes = new ArrayList<>(first.hashes());
-    for (Post post : posts.subList(1, posts.size())) {
-      last =
-          authenticator.signPost(
-              channel.getId(), firstSequence + hashes.size(), last.getLastHash(), post);
-      hashes.add(last.getLastHash());
+    long clock = 0;
+    for (Head known : heads.values()) {
+      clock = Math.max(clock, known.clock);
     }
+    List<Post> posts = new ArrayList<>();
+    for (Post draft : drafts) {
+      MessageHeader header =
+          completeHeader(draft.header(), clock, newest, posts.isEmpty() ? branches : List.of());
+      clock = header == null ? clock : header.clock();
+      posts.add(draft.withHeader(header));
+    }
+    VerifiedRange range = signPosts(head, posts);
+    if (range == null || channel.appendRange(range) != ChannelLog.AppendResult.APPENDED) {
+      return null;
+    }
+    heads.values().forEach(merged -> merged.isMerged |= posts.get(0).header() != null);
+    lastAppended = range.getEnd();
+    heads.put(
+        lastAppended,
+        new Head(channel.getId(), lastAppended.sequence(), posts.get(posts.size() - 1)));
+    return range;
+  }
+
+  /**
+   * A clock that the draft already has is kept, so that signing it again after a power loss gives
+   * the same message. For the same reason a post from the outbox of release 0.1.0 gets no header.
+   */
+  private static @Nullable MessageHeader completeHeader(
+      @Nullable MessageHeader draft,
+      long previousClock,
+      @Nullable MessageHeader newest,
+      List<Dependency> branches) {
+    if (draft == null) {
+      return null;
+    }
+    long clock =
+        draft.clock() > 0
+            ? draft.clock()
+            : MessageHeader.computeClock(draft.timestampMillis(), newest);
+    List<Dependency> dependencies = new ArrayList<>(branches);
+    dependencies.addAll(draft.dependencies());
+    return new MessageHeader(
+        draft.timestampMillis(),
+        Math.min(MessageHeader.MAX_CLOCK, Math.max(clock, previousClock + 1)),
+        dependencies,
+        draft.keyEpoch(),
+        draft.extension());
+  }
+
+  private List<Dependency> getUnmergedHeads(@Nullable FeedPosition excluded) {
+    List<FeedPosition> positions = log.getHeads(self);
+    heads.keySet().retainAll(positions);
+    List<Dependency> dependencies = new ArrayList<>();
+    for (FeedPosition position : positions) {
+      Head head = heads.get(position);
+      Post post = head == null ? log.readPost(position) : null;
+      if (post != null) {
+        head = new Head(channel.getId(), position.sequence(), post);
+        heads.put(position, head);
+      }
+      if (head != null && !head.isMerged && !position.equals(excluded)) {
+        dependencies.add(head.dependency);
+      }
+    }
+    return dependencies;
+  }
+
+  /**
+   * Returns the head to extend: the one that this process has appended, or else the highest. Null
+   * stands for the start of the feed, or for its floor.
+   */
+  private @Nullable FeedPosition selectHead() {
+    FeedPosition highest = null;
+    for (FeedPosition head : log.getHeads(self)) {
+      if (head.equals(lastAppended)) {
+        return head;
+      } else if (highest == null || head.sequence() > highest.sequence()) {
+        highest = head;
+      }
+    }
+    return highest != null && highest.sequence() == getLength() ? highest : null;
+  }
+
+  private @Nullable VerifiedRange signPosts(@Nullable FeedPosition head, List<Post> posts) {
+    FeedFloor floor = channel.findHighestFloor(self);
+    Hash previousHash;
+    try {
+      previousHash =
+          head != null ? log.getHeadHash(head) : floor != null ? floor.hash() : Hash.ZERO;
+    } catch (StoreException e) {
+      channel.getContext().incrementCounter(Counter.STORE_FAILURES);
+      return null;
+    }
+    Authenticator authenticator = channel.getContext().getAuthenticator();
+    long firstSequence = getNextSequence();
+    List<Hash> hashes = new ArrayList<>();
+    Hash lastHash = previousHash;
+    byte[] signature = {};
+    for (Post post : posts) {
+      VerifiedRange signed =
+          authenticator.signPost(channel.getId(), firstSequence + hashes.size(), lastHash, post);
+      lastHash = signed.getLastHash();
+      signature = signed.range().signature();
+      hashes.add(lastHash);
+    }
+    Credential credential = head == null ? authenticator.getCredential() : null;
     return new VerifiedRange(
-        new MessageRange(
-            context.getSelf(),
-            firstSequence,
-            previousHash,
-            first.range().credential(),
-            posts,
-            last.range().signature()),
-        hashes);
+        new MessageRange(self, firstSequence, previousHash, credential, posts, signature), hashes);
   }
 }

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 
 /**
  * Asks the receiver to become a replica. It accepts by opening the channel on the link.
@@ -13,7 +14,9 @@ import io.balticrelay.protocol.wire.WireWriter;
  */
 public record RecruitFrame(ChannelId channel, long payloadBytes) implements ChannelFrame {
   public static RecruitFrame readFrom(ChannelId channel, WireReader reader) {
-    return new RecruitFrame(channel, reader.readVarint());
+    long payloadBytes = reader.readProto(ReplicationSchema.Recruit.parser()).getPayloadBytes();
+    return new RecruitFrame(
+        channel, WireReader.requireRange("payloadBytes", payloadBytes, 0, Long.MAX_VALUE));
   }
 
   @Override
@@ -23,6 +26,6 @@ public record RecruitFrame(ChannelId channel, long payloadBytes) implements Chan
 
   @Override
   public void writeFields(WireWriter writer) {
-    writer.writeVarint(payloadBytes);
+    writer.writeProto(ReplicationSchema.Recruit.newBuilder().setPayloadBytes(payloadBytes).build());
   }
 }

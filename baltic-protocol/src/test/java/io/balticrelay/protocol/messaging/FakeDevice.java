@@ -29,6 +29,9 @@ final class FakeDevice implements Overlay {
   final List<String> rejections = new ArrayList<>();
   final List<RuntimeException> digestFailures = new ArrayList<>();
   long resumeCount;
+  final Set<MemberId> revokedMembers = new HashSet<>();
+  List<ChannelId> archivedChannels = List.of();
+  long wallClockOffsetMillis;
   FakeStore store;
   UplinkStatus uplinkStatus = UplinkStatus.IDLE;
   MessagingService service;
@@ -82,7 +85,7 @@ final class FakeDevice implements Overlay {
     return new Scheduler() {
       @Override
       public long getWallTimeMillis() {
-        return getTimeMillis();
+        return fleet.scheduler.getWallTimeMillis() + wallClockOffsetMillis;
       }
 
       @Override
@@ -145,6 +148,16 @@ final class FakeDevice implements Overlay {
     for (FakeLink link : links) {
       fleet.scheduler.schedule(10, () -> link.target.service.onNeighborChanged(link.reverse));
     }
+  }
+
+  @Override
+  public void setArchivedChannels(Collection<ChannelId> archived) {
+    archivedChannels = List.copyOf(archived);
+  }
+
+  @Override
+  public boolean isRevoked(MemberId member) {
+    return revokedMembers.contains(member);
   }
 
   @Override

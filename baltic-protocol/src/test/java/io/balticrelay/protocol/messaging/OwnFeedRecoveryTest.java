@@ -2,6 +2,8 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.broadcast.IHaveFrame;
+import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -218,5 +220,30 @@ class OwnFeedRecoveryTest {
         .as("after damage, and a refetch that began with the other branch")
         .extracting(FeedPosition::sequence)
         .containsExactly(14L, 4L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savesAlthoughPeerKeepsAnnouncingOwnMessagesThatDoNotExist(boolean isPeerLeaving) {
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    FakeDevice faulty = fleet.addFollower(DeviceClass.LAPTOP);
+    fleet.linkToAll(author, laptops);
+    long postId = 0;
+    for (int second = 0; second < 50; second++) {
+      fleet.linkDevices(author, faulty);
+      FakeLink link = faulty.findLink(author);
+      link.reverse.filter = frame -> frame.getType() == FrameTypes.REQUEST ? null : frame;
+      link.sendFrame(
+          new IHaveFrame(CHANNEL, List.of(new FeedPosition(author.id, 1_000 + second, 1, 1)), 0));
+      fleet.advanceTime(100);
+      postId = author.postMessage();
+      fleet.advanceTime(900);
+      if (isPeerLeaving) {
+        faulty.disconnect();
+      }
+    }
+
+    assertThat(author.getHolders(postId)).hasSize(3);
+    assertThat(author.getLog().getHeads()).singleElement().matches(head -> head.sequence() == 50);
   }
 }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.replication.RecruitFrame;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Recruiting replicas, handing a channel over, and retired holders. */
+/** Recruiting replicas, their quota, and retired holders. */
 class ReplicaTest {
   private static final ChannelId CHANNEL = FakeFleet.CHANNEL;
 
@@ -33,7 +36,8 @@ class ReplicaTest {
     author.restartProcess();
     fleet.linkToAll(author, laptops);
     fleet.advanceTime(30_000);
-    assertThat(author.getCounter("replicas_retired")).isEqualTo(1);
+    assertThat(author.getCounter("archives_served")).isEqualTo(laptops.size());
+    assertThat(author.getDescriptor().channels()).isEmpty();
     assertThat(author.getLog().getPostIds()).containsExactly(postId);
 
     laptops.forEach(FakeDevice::disconnect);
@@ -45,7 +49,7 @@ class ReplicaTest {
   }
 
   @Test
-  void retiredHolderThatStaysOnlineBecomesReplicaWhenSuccessorsAreGone() {
+  void archiveIsAdvertisedAndBecomesReplicaWhenSuccessorsAreGone() {
     List<FakeDevice> laptops = fleet.addMesh(3);
     fleet.linkToAll(author, laptops);
     fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
@@ -55,6 +59,10 @@ class ReplicaTest {
     assertThat(author.getDescriptor().channels()).isEmpty();
 
     laptops.forEach(FakeDevice::disconnect);
+    assertThat(author.archivedChannels).containsExactly(CHANNEL);
+    FakeDevice follower = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(author, follower);
+    follower.postMessage();
     fleet.advanceTime(30_000);
 
     assertThat(author.getDescriptor().channels()).containsExactly(CHANNEL);
@@ -198,33 +206,60 @@ class ReplicaTest {
   }
 
   @Test
-  void carriesUnfollowedChannelUntilThreeOthersHoldIt() {
-    List<FakeDevice> laptops = fleet.addMesh(3);
-    FakeFleet.storeRanges(List.of(author), fleet.createFeed(30, 10));
-    author.service.unfollowChannel(CHANNEL);
+  void countsArchivedLogsTowardsQuota() {
+    FakeDevice bystander = fleet.addDevice(DeviceClass.PHONE);
+    ByteBuffer payload = ByteBuffer.allocate(Post.MAX_PAYLOAD_BYTES);
+    VerifiedRange last = null;
+    for (int sequence = 1; sequence <= 1024; sequence++) {
+      Hash previousHash = last == null ? Hash.ZERO : last.getLastHash();
+      last =
+          author.authenticator.signPosts(
+              sequence, previousHash, List.of(new Post(sequence, payload)));
+      for (int index = 0; index < 4; index++) {
+        bystander.store.openLog(new ChannelId(index)).appendRange(last);
+      }
+    }
+    bystander.restartProcess();
+    fleet.linkDevices(author, bystander);
 
-    fleet.linkToAll(author, laptops.subList(0, 2));
-    fleet.advanceTime(60_000);
-    assertThat(author.getDescriptor().channels()).containsExactly(CHANNEL);
-    fleet.linkToAll(author, laptops);
-    fleet.advanceTime(30_000);
+    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 1_000));
+    fleet.advanceTime(100);
 
-    assertThat(author.getDescriptor().channels()).isEmpty();
-    assertThat(laptops).allMatch(laptop -> laptop.getLog().getMessageCount() == 30);
-    assertThat(laptops.get(0).getStatus().lazyPeers()).doesNotContain(author.id);
-    author.restartProcess();
-    assertThat(author.getDescriptor().channels()).isEmpty();
+    assertThat(bystander.getDescriptor().channels()).isEmpty();
+    assertThat(bystander.archivedChannels).hasSize(4);
   }
 
   @Test
-  void keepsThreeCarriersWhenAllFollowersUnfollowAtOnce() {
-    List<FakeDevice> laptops = fleet.addMesh(6);
-    laptops.get(0).postMessage();
-    fleet.advanceTime(1_000);
+  void boundsReplicasOfOneMemberAndStillAcceptsAnother() {
+    FakeDevice bystander = fleet.addDevice(DeviceClass.PHONE);
+    FakeDevice faulty = fleet.addDevice(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(author), fleet.createFeed(1, 10));
+    fleet.linkToAll(bystander, List.of(faulty, author));
+    for (int index = 0; index < 2_000; index++) {
+      faulty.links.get(0).sendFrame(new RecruitFrame(new ChannelId(index), 0));
+    }
+    fleet.advanceTime(2_000);
+    assertThat(bystander.getDescriptor().channels()).hasSize(16);
 
-    laptops.forEach(laptop -> laptop.service.unfollowChannel(CHANNEL));
-    fleet.advanceTime(120_000);
+    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 10));
+    fleet.advanceTime(2_000);
+    assertThat(bystander.getDescriptor().channels()).hasSize(16).contains(CHANNEL);
 
-    assertThat(laptops.stream().filter(d -> d.getDescriptor().carriesChannel(CHANNEL))).hasSize(3);
+    fleet.advanceTime(60_000);
+    assertThat(bystander.getDescriptor().channels()).containsExactly(CHANNEL);
+  }
+
+  @Test
+  void archivesReplicasOfAbandonedChannel() {
+    List<FakeDevice> laptops = fleet.addBystanders(6, DeviceClass.LAPTOP);
+    fleet.linkToAll(author, laptops);
+    author.postMessage();
+    fleet.advanceTime(3_000);
+    author.disconnect();
+
+    fleet.advanceTime(2 * 3_600_000);
+
+    assertThat(laptops).allMatch(laptop -> laptop.getDescriptor().channels().isEmpty());
+    assertThat(laptops).filteredOn(laptop -> laptop.archivedChannels.contains(CHANNEL)).hasSize(3);
   }
 }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.replication.Acknowledgement;
+import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -94,5 +97,107 @@ class SavingTest {
 
     author.service.unfollowChannel(CHANNEL);
     assertThatThrownBy(author::postMessage).hasMessageContaining("not followed");
+  }
+
+  @Test
+  void listsUnsavedPostsWithHolderCounts() {
+    fleet.linkToAll(author, fleet.addMesh(2));
+    long postId = author.postMessage();
+    assertThat(author.service.getUnsavedPosts())
+        .singleElement()
+        .matches(post -> post.holderCount() == 0);
+
+    fleet.advanceTime(3_000);
+
+    assertThat(author.service.getUnsavedPosts())
+        .singleElement()
+        .matches(unsaved -> unsaved.holderCount() == 2 && unsaved.post().id() == postId);
+  }
+
+  @Test
+  void savesOverOneLinkWithRelayedAcknowledgements() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    fleet.linkDevices(author, laptops.get(0));
+    long postId = author.postMessage();
+
+    fleet.advanceTime(3_000);
+
+    assertThat(author.getHolders(postId)).containsExactlyInAnyOrderElementsOf(getIds(laptops));
+  }
+
+  @Test
+  void rejectsPeerThatRelaysForgedAcknowledgement() {
+    fleet.linkToAll(author, fleet.addMesh(2));
+    long postId = author.postMessage();
+    fleet.advanceTime(500);
+    FakeLink link = author.links.get(0).reverse;
+    Acknowledgement genuine = link.getSentFrames(Acknowledgement.class).get(0);
+    Credential other = fleet.addDevice(DeviceClass.LAPTOP).authenticator.getCredential();
+
+    link.sendFrame(new Acknowledgement(CHANNEL, genuine.positions(), other, genuine.signature()));
+    fleet.advanceTime(100);
+
+    assertThat(author.getHolders(postId)).isEmpty();
+    assertThat(author.rejections).singleElement().asString().contains("forged acknowledgement");
+  }
+
+  @Test
+  void replacesRevokedHolderOfSavedPostsAfterRestart() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    fleet.linkToAll(author, laptops);
+    long firstId = author.postMessage();
+    fleet.advanceTime(1_000);
+    author.postMessage();
+    fleet.advanceTime(2_000);
+    author.restartProcess();
+    author.service.followChannel(CHANNEL);
+    FakeDevice revoked = laptops.set(0, fleet.addDevice(DeviceClass.LAPTOP));
+    author.revokedMembers.add(revoked.id);
+    assertThat(author.getHolders(firstId)).doesNotContain(revoked.id);
+
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(5_000);
+
+    assertThat(author.getHolders(firstId)).containsExactlyInAnyOrderElementsOf(getIds(laptops));
+    assertThat(laptops.get(0).getLog().getMessageCount()).isEqualTo(2);
+  }
+
+  @Test
+  void ignoresRelayedAcknowledgementOfRevokedMember() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    author.revokedMembers.add(laptops.get(2).id);
+    fleet.linkToAll(author, laptops.subList(0, 2));
+    long postId = author.postMessage();
+
+    fleet.advanceTime(10_000);
+
+    assertThat(author.getHolders(postId)).isEmpty();
+  }
+
+  @Test
+  void sendsEachPostOfBurstAboutOnce() {
+    List<FakeDevice> chain = new ArrayList<>(List.of(fleet.addFollower(DeviceClass.LAPTOP)));
+    for (int index = 1; index < 9; index++) {
+      chain.add(fleet.addFollower(DeviceClass.LAPTOP));
+      fleet.linkDevices(chain.get(index - 1), chain.get(index));
+    }
+    for (int index = 0; index < chain.size(); index += 4) {
+      fleet.linkDevices(author, chain.get(index), 400);
+    }
+    fleet.advanceTime(20_000);
+
+    for (int index = 0; index < 1_000; index++) {
+      author.postMessage();
+      fleet.advanceTime(4);
+    }
+    fleet.advanceTime(500);
+
+    assertThat(author.service.getUnsavedPosts()).isEmpty();
+    assertThat(
+            author.links.stream()
+                .flatMap(link -> link.sentFrames.stream())
+                .mapToInt(Frame::getPayloadCount)
+                .sum())
+        .isLessThan(1_100);
   }
 }

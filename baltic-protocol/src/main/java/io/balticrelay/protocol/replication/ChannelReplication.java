@@ -1,0 +1,130 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import java.util.List;
+
+/** The replication of one open channel: own posts, acknowledgements, replicas and archives. */
+public final class ChannelReplication {
+  private final Channel channel;
+  private final Publisher publisher;
+  private final ArchiveClient archives;
+  private final FeedWriter writer;
+  private final ReplicaAcknowledger acknowledger;
+  private final ReplicaPlacement placement;
+
+  /** What replication needs from the rest of the channel. */
+  public interface Host {
+    /** Returns the highest own sequence number that a peer offers and the log lacks, or 0. */
+    long getMissingOwnSequence();
+
+    /** Returns whether {@code peer} offers any message that the log lacks. */
+    boolean hasOffers(ChannelPeer peer);
+
+    /** Fetches {@code position} from {@code peer} without waiting for a push. */
+    void fetchPosition(ChannelPeer peer, FeedPosition position);
+
+    /**
+     * Spreads new own messages, by push to the tree and to {@code holders}. Returns false if the
+     * uplink has capacity only for the tree.
+     */
+    boolean spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders);
+
+    /** Closes the channel at both ends of the link to {@code peer}. */
+    void leavePeer(ChannelPeer peer);
+
+    void startComparison(ChannelPeer peer);
+
+    void onSaved(long postId, List<MemberId> holders);
+
+    void onReleased(MemberId author);
+
+    StatementSet getStatements();
+  }
+
+  public ChannelReplication(Channel channel, Host host, Publisher publisher) {
+    this.channel = channel;
+    this.publisher = publisher;
+    archives = new ArchiveClient(channel, host);
+    writer = new FeedWriter(channel, host, publisher, archives);
+    acknowledger = new ReplicaAcknowledger(channel, host);
+    placement =
+        new ReplicaPlacement(channel, writer.getSaves(), archives, publisher.getRecruitLimiter());
+    publisher.addWriter(writer);
+  }
+
+  /** Returns whether the device's role gives it a reason to keep the channel open. */
+  boolean isNeeded() {
+    return writer.hasPendingPosts()
+        || switch (channel.getRole()) {
+          case FOLLOWER -> true;
+          case REPLICA -> !placement.isReplicaRedundant();
+          case FORMER_FOLLOWER -> false;
+          case ARCHIVE -> !channel.getPeers().isEmpty();
+        };
+  }
+
+  public Releases getReleases() {
+    return writer.getReleases();
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  ArchiveClient getArchives() {
+    return archives;
+  }
+
+  public void onPeerAdded(ChannelPeer peer) {
+    writer.getSaves().onPeerAdded(peer);
+  }
+
+  public void onPeerRemoved(ChannelPeer peer) {
+    writer.removePeer(peer);
+    acknowledger.removePeer(peer);
+  }
+
+  public void onRequest(ChannelPeer peer, ReplicateRequest request) {
+    acknowledger.onRequest(peer, request);
+  }
+
+  public void onAcknowledgement(ChannelPeer peer, Acknowledgement acknowledgement) {
+    writer.getSaves().onAcknowledgement(peer, acknowledgement);
+    acknowledger.relayAcknowledgement(peer, acknowledgement);
+  }
+
+  /** Takes a range from a peer that has just been appended. */
+  public void onAppended(VerifiedRange range) {
+    acknowledger.onAppended(range.getEnd());
+    placement.onAppended();
+    if (range.range().author().equals(channel.getContext().getSelf())) {
+      writer.onOwnRangeFetched(range.range());
+    }
+  }
+
+  /** Reports that a comparison or a fetch has advanced, which may release waiting posts. */
+  public void onProgress() {
+    writer.sequencePosts();
+  }
+
+  public void onLogDamaged() {
+    archives.onLogDamaged();
+    writer.onLogDamaged();
+  }
+
+  void runMaintenance() {
+    writer.runMaintenance();
+    archives.runMaintenance();
+    placement.runMaintenance();
+  }
+
+  void close() {
+    publisher.removeWriter(writer);
+    writer.close();
+  }
+}

@@ -1,0 +1,292 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StoredValue;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The channels whose logs a device holds, its role in each, and the quota of those that it does not
+ * follow.
+ *
+ * <p>Invariant: every log in the store is served. A channel is either carried, or archived and
+ * opened for each neighbor that carries it. The store's directories are the record of that, so the
+ * stored roles only save a replica from being recruited again.
+ */
+public final class ChannelTable {
+  /** The role byte of a replica. Release 0.1.0 also stored former followers, as 0 and 2. */
+  private static final int STORED_REPLICA = 1;
+
+  private static final Quota LAPTOP_QUOTA = new Quota(64, 4L << 30);
+  private static final Quota PHONE_QUOTA = new Quota(16, 256L << 20);
+
+  private final NodeContext context;
+  private final Sessions sessions;
+  private final StoredValue storedReplicas;
+  private final Map<ChannelId, ChannelReplication> openChannels = new LinkedHashMap<>();
+
+  /** The size of each log that is not carried. */
+  private final Map<ChannelId, Long> archivedBytes = new TreeMap<>();
+
+  /** The member that recruited each replica, oldest first; this device after a restart. */
+  private final Map<ChannelId, MemberId> recruiters = new LinkedHashMap<>();
+
+  private final Map<Link, Set<ChannelId>> advertisedArchives = new HashMap<>();
+
+  /** Creates and destroys the rest of an open channel. */
+  public interface Sessions {
+    /**
+     * Opens the log and starts the channel's protocols.
+     *
+     * @throws StoreException if the log cannot be opened
+     */
+    ChannelReplication openSession(ChannelId channel, Channel.Role role);
+
+    void closeSession(ChannelId channel);
+
+    /** Opens {@code channel}, which has a session, on {@code link}. */
+    void openPeer(ChannelId channel, Link link);
+  }
+
+  private record Quota(int replicaCount, long bytes) {}
+
+  public ChannelTable(NodeContext context, Sessions sessions) {
+    this.context = context;
+    this.sessions = sessions;
+    this.storedReplicas = new StoredValue(context, "carried-channels", this::writeReplicas);
+  }
+
+  /** Resumes the replicas and the channels with unsaved posts, and archives every other log. */
+  public void restoreChannels() {
+    context.getStore().listLogs().forEach(this::addArchive);
+    storedReplicas.readEntries(
+        reader -> {
+          ChannelId id = ChannelId.readFrom(reader);
+          if (reader.readByte() == STORED_REPLICA && trySetRole(id, Channel.Role.REPLICA)) {
+            recruiters.put(id, context.getSelf());
+          }
+        });
+    for (ChannelId id : context.getStore().getOutbox().getPendingChannels()) {
+      if (!isCarried(id)) {
+        setRole(id, Channel.Role.FORMER_FOLLOWER);
+      }
+    }
+    publishChannels();
+  }
+
+  public boolean isFollowed(ChannelId id) {
+    return getRole(id) == Channel.Role.FOLLOWER;
+  }
+
+  public boolean canCarry(ChannelId id) {
+    return isCarried(id) || getCarriedChannels().size() < PeerDescriptor.MAX_CHANNEL_COUNT;
+  }
+
+  /**
+   * Carries the channel as a follower.
+   *
+   * @throws IllegalStateException if the device carries too many channels
+   */
+  public void followChannel(ChannelId id) {
+    if (!canCarry(id)) {
+      throw new IllegalStateException(
+          "a device can carry at most " + PeerDescriptor.MAX_CHANNEL_COUNT + " channels");
+    }
+    setRole(id, Channel.Role.FOLLOWER);
+    publishChannels();
+  }
+
+  /** Archives the channel as soon as the own posts in it are saved. */
+  public void unfollowChannel(ChannelId id) {
+    setRole(id, Channel.Role.FORMER_FOLLOWER);
+  }
+
+  /** Opens the channels that both ends carry, and advertises archives of the neighbor's others. */
+  public void updateLink(Link link) {
+    Set<ChannelId> previous = advertisedArchives.remove(link);
+    for (ChannelId id : link.getNeighbor().getDescriptor().channels()) {
+      if (isCarried(id)) {
+        sessions.openPeer(id, link);
+      } else if (archivedBytes.containsKey(id)) {
+        advertisedArchives.computeIfAbsent(link, unused -> new HashSet<>()).add(id);
+        if (previous == null || !previous.contains(id)) {
+          link.sendFrame(new ArchiveFrame(id, false));
+        }
+      }
+    }
+  }
+
+  public void removeLink(Link link) {
+    advertisedArchives.remove(link);
+    openChannels.values().forEach(channel -> channel.getArchives().removeLink(link));
+  }
+
+  public void onArchive(Link link, ArchiveFrame frame) {
+    ChannelId id = frame.channel();
+    if (!frame.isRequest()) {
+      if (isCarried(id)) {
+        Objects.requireNonNull(openChannels.get(id)).getArchives().onAdvertisement(link);
+      }
+    } else if (openChannels.containsKey(id)
+        || (archivedBytes.containsKey(id) && trySetRole(id, Channel.Role.ARCHIVE))) {
+      context.incrementCounter(Counter.ARCHIVES_SERVED);
+      sessions.openPeer(id, link);
+    }
+  }
+
+  public void onRecruit(Link link, RecruitFrame recruit) {
+    ChannelId id = recruit.channel();
+    if (!isCarried(id)) {
+      long newBytes = Math.max(0, recruit.payloadBytes() - archivedBytes.getOrDefault(id, 0L));
+      if (newBytes >= getFreeQuotaBytes()
+          || !canCarry(id)
+          || (recruiters.size() >= getQuota().replicaCount() && !evictReplica(link.getId()))
+          || !trySetRole(id, Channel.Role.REPLICA)) {
+        context.incrementCounter(Counter.REPLICAS_REFUSED);
+        return;
+      }
+      context.incrementCounter(Counter.REPLICAS_ACCEPTED);
+      recruiters.put(id, link.getId());
+      storedReplicas.flush();
+      publishChannels();
+    }
+    sessions.openPeer(id, link);
+  }
+
+  /**
+   * Shares the replica slots fairly: archives the oldest replica of the member that has recruited
+   * the most, if that is at least two more than {@code requester} has.
+   */
+  private boolean evictReplica(MemberId requester) {
+    ChannelId evicted = null;
+    int highestCount = Collections.frequency(recruiters.values(), requester) + 1;
+    for (Map.Entry<ChannelId, MemberId> replica : recruiters.entrySet()) {
+      int count = Collections.frequency(recruiters.values(), replica.getValue());
+      if (count > highestCount) {
+        highestCount = count;
+        evicted = replica.getKey();
+      }
+    }
+    if (evicted != null) {
+      setRole(evicted, Channel.Role.FORMER_FOLLOWER);
+    }
+    return evicted != null;
+  }
+
+  /** Called once a second. A full quota stops the growth of all replicas, and evicts no message. */
+  public void runMaintenance() {
+    boolean isOverQuota = !recruiters.isEmpty() && getFreeQuotaBytes() <= 0;
+    boolean isChanged = false;
+    for (ChannelReplication channel : new ArrayList<>(openChannels.values())) {
+      channel.getChannel().setOverQuota(isOverQuota);
+      channel.runMaintenance();
+      if (!channel.isNeeded()) {
+        closeChannel(channel);
+        isChanged = true;
+      }
+    }
+    if (isChanged) {
+      publishChannels();
+    }
+    storedReplicas.flush();
+  }
+
+  private void closeChannel(ChannelReplication channel) {
+    ChannelId id = channel.getChannel().getId();
+    if (isCarried(id)) {
+      context.incrementCounter(Counter.REPLICAS_RETIRED);
+    }
+    sessions.closeSession(id);
+    channel.close();
+    openChannels.remove(id);
+    recruiters.remove(id);
+    storedReplicas.markDirty();
+    context.getStore().closeLog(id);
+    addArchive(id);
+  }
+
+  private void addArchive(ChannelId id) {
+    long logBytes = context.getStore().getLogBytes(id);
+    if (logBytes > 0) {
+      archivedBytes.put(id, logBytes);
+    } else {
+      archivedBytes.remove(id);
+    }
+  }
+
+  private boolean trySetRole(ChannelId id, Channel.Role role) {
+    return context.tryStoreOperation(() -> setRole(id, role));
+  }
+
+  private void setRole(ChannelId id, Channel.Role role) {
+    ChannelReplication channel = openChannels.get(id);
+    if (channel == null) {
+      openChannels.put(id, sessions.openSession(id, role));
+    } else {
+      channel.getChannel().setRole(role);
+    }
+    if (role != Channel.Role.ARCHIVE) {
+      archivedBytes.remove(id);
+    }
+    recruiters.remove(id);
+    storedReplicas.markDirty();
+  }
+
+  private Channel.Role getRole(ChannelId id) {
+    ChannelReplication channel = openChannels.get(id);
+    return channel == null ? Channel.Role.ARCHIVE : channel.getChannel().getRole();
+  }
+
+  private boolean isCarried(ChannelId id) {
+    return getRole(id) != Channel.Role.ARCHIVE;
+  }
+
+  private List<ChannelId> getCarriedChannels() {
+    List<ChannelId> ids = new ArrayList<>(openChannels.keySet());
+    ids.removeIf(id -> !isCarried(id));
+    return ids;
+  }
+
+  private void publishChannels() {
+    context.getOverlay().setCarriedChannels(getCarriedChannels());
+    context.getOverlay().setArchivedChannels(new ArrayList<>(archivedBytes.keySet()));
+    context.getLinks().forEach(this::updateLink);
+  }
+
+  private Quota getQuota() {
+    return context.isLaptop() ? LAPTOP_QUOTA : PHONE_QUOTA;
+  }
+
+  private long getFreeQuotaBytes() {
+    long freeBytes = getQuota().bytes();
+    for (long logBytes : archivedBytes.values()) {
+      freeBytes -= logBytes;
+    }
+    for (ChannelId id : getCarriedChannels()) {
+      freeBytes -= isFollowed(id) ? 0 : context.getStore().getLogBytes(id);
+    }
+    return freeBytes;
+  }
+
+  private void writeReplicas(WireWriter writer) {
+    for (ChannelId id : recruiters.keySet()) {
+      id.writeTo(writer);
+      writer.writeByte(STORED_REPLICA);
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a channel's own posts from the outbox into the log, in order, and on to their holders. */
+final class FeedWriter {
+  private static final int MAX_BATCH_COUNT = Acknowledgement.MAX_POSITION_COUNT;
+
+  /** Leaves space in a range for one large header, and for dependencies on other branches. */
+  private static final int MAX_BATCH_HEADER_BYTES = MessageRange.MAX_HEADER_BYTES / 2;
+
+  /** How long posts wait for a full window, after which slow holders fetch what they lack. */
+  private static final int WINDOW_TIMEOUT_MILLIS = 250;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final ChannelReplication.Host host;
+  private final Publisher publisher;
+  private final OwnFeed ownFeed;
+  private final Watermark watermark;
+  private final ForkGuard guard;
+  private final SaveTracker saves;
+  private final Releases releases;
+  private final Alarm sequenceAlarm;
+
+  /** The posts in the outbox that have no position yet. The last {@link #unsyncedCount} wait. */
+  private final ArrayDeque<Post> drafts = new ArrayDeque<>();
+
+  private int unsyncedCount;
+
+  /** At least the number of drafts that the log has from before a restart or damage. */
+  private int recoveredCount;
+
+  private long lastSequencedMillis;
+
+  FeedWriter(
+      Channel channel, ChannelReplication.Host host, Publisher publisher, ArchiveClient archives) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.host = host;
+    this.publisher = publisher;
+    this.ownFeed = new OwnFeed(channel);
+    this.watermark = new Watermark(channel);
+    this.guard = new ForkGuard(channel, ownFeed, watermark, archives);
+    this.saves = new SaveTracker(channel, watermark, this::onSaved);
+    this.releases = new Releases(channel, host.getStatements(), host::onReleased);
+    this.sequenceAlarm = context.createAlarm(this::sequencePosts);
+    drafts.addAll(context.getStore().getOutbox().getPendingPosts(channel.getId()));
+    for (Post post : drafts) {
+      recoveredCount += channel.getLog().findOwnPost(post.id()) != null ? 1 : 0;
+    }
+    raiseWatermark();
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  SaveTracker getSaves() {
+    return saves;
+  }
+
+  Releases getReleases() {
+    return releases;
+  }
+
+  Collection<Post> getDrafts() {
+    return drafts;
+  }
+
+  boolean hasPendingPosts() {
+    return !drafts.isEmpty() || saves.getPostCount() > 0;
+  }
+
+  boolean isBelowWatermark() {
+    return guard.isBelowWatermark();
+  }
+
+  /** Returns whether every own message that a reachable member or the outbox has is in the log. */
+  boolean isFeedComplete() {
+    return drafts.isEmpty() && channel.isCaughtUp() && host.getMissingOwnSequence() == 0;
+  }
+
+  /** Returns the dependencies by which a post in another channel follows all posts in this one. */
+  List<Dependency> getFrontier() {
+    if (drafts.isEmpty()) {
+      return ownFeed.getFrontier();
+    }
+    long sequence = ownFeed.getNextSequence() - 1 + drafts.size() - recoveredCount;
+    return List.of(
+        new Dependency(channel.getId(), Math.max(1, sequence), drafts.getLast().getTag()));
+  }
+
+  /** Returns the clock of a post made now, or 0 if only a comparison with peers can tell it. */
+  long getDraftClock(long timestampMillis) {
+    return channel.isCaughtUp()
+        ? MessageHeader.computeClock(timestampMillis, findNewestHeader())
+        : 0;
+  }
+
+  /** Publishes {@code draft}, which has just been added to the outbox, once that is synced. */
+  void addDraft(Post draft) {
+    drafts.add(draft);
+    unsyncedCount++;
+    context
+        .getStore()
+        .syncWrites(
+            failure -> {
+              unsyncedCount--;
+              // A post that survives a failed sync is published too, as after a restart.
+              if (!context.getStore().getOutbox().isPending(channel.getId(), draft.id())) {
+                drafts.remove(draft);
+              }
+              sequenceAlarm.scheduleWithin(0);
+            });
+  }
+
+  /** Gives the next drafts their positions, if the own feed is known to be complete. */
+  void sequencePosts() {
+    raiseWatermark();
+    if (!guard.checkFeed(host.getMissingOwnSequence())
+        || drafts.size() == unsyncedCount
+        || !channel.isWritable()) {
+      return;
+    }
+    long delayMillis = lastSequencedMillis + WINDOW_TIMEOUT_MILLIS - context.getTimeMillis();
+    if (saves.isWindowFull() && delayMillis > 0) {
+      sequenceAlarm.scheduleWithin(delayMillis);
+      return;
+    }
+    Map<FeedPosition, List<Post>> batches = new LinkedHashMap<>();
+    List<Post> newPosts = new ArrayList<>();
+    selectDrafts(batches, newPosts);
+    int postCount = batches.size() + newPosts.size();
+    List<ChannelPeer> holders = saves.selectHolders();
+    VerifiedRange range =
+        newPosts.isEmpty() ? null : ownFeed.appendPosts(newPosts, findNewestHeader());
+    boolean isPushed = range == null || !saves.isBursting();
+    if (range != null) {
+      isPushed &= host.spreadOwnRange(range, isPushed ? holders : List.of());
+      batches.put(range.getEnd(), newPosts);
+      publisher.onOwnRangeAppended(channel.getId(), range.range());
+    }
+    if (!batches.isEmpty()) {
+      for (int index = 0; index < postCount; index++) {
+        drafts.removeFirst();
+      }
+      recoveredCount = range == null ? Math.max(0, recoveredCount - postCount) : 0;
+      lastSequencedMillis = context.getTimeMillis();
+      publisher.invalidateFrontier(this);
+      saves.addBatches(batches, holders, isPushed);
+      sequenceAlarm.scheduleWithin(0);
+    }
+  }
+
+  /** Takes a prefix of the synced drafts: either posts that the log has, or new ones. */
+  private void selectDrafts(Map<FeedPosition, List<Post>> knownPosts, List<Post> newPosts) {
+    int maxCount = Math.min(MAX_BATCH_COUNT, drafts.size() - unsyncedCount);
+    int payloadBytes = 0;
+    int headerBytes = 0;
+    Iterator<Post> iterator = drafts.iterator();
+    while (knownPosts.size() + newPosts.size() < maxCount) {
+      Post draft = iterator.next();
+      FeedPosition position = channel.getLog().findOwnPost(draft.id());
+      Post stored = position == null ? null : channel.getLog().readPost(position);
+      // An id that is reused after a restore must not pass another payload off as saved.
+      boolean isKnown = stored != null && stored.payload().equals(draft.payload());
+      payloadBytes += draft.payload().remaining();
+      headerBytes += draft.getHeaderBytes();
+      if (position != null && stored == null) {
+        return;
+      } else if (isKnown && newPosts.isEmpty()) {
+        knownPosts.put(position, List.of(draft));
+      } else if (!isKnown
+          && knownPosts.isEmpty()
+          && payloadBytes <= Post.MAX_PAYLOAD_BYTES
+          && (headerBytes <= MAX_BATCH_HEADER_BYTES || newPosts.isEmpty())) {
+        newPosts.add(draft);
+      } else {
+        return;
+      }
+    }
+  }
+
+  /**
+   * A device that is behind also considers what its peers report. Their reports are unsigned, so it
+   * disregards the highest if there are several.
+   */
+  private @Nullable MessageHeader findNewestHeader() {
+    MessageHeader newest = channel.getLog().getNewestHeader();
+    List<MessageHeader> reports = new ArrayList<>();
+    for (ChannelPeer peer : channel.getPeers()) {
+      StatusFrame status = peer.getStatus();
+      if (!channel.isCaughtUp() && peer.isCompared() && status != null && status.newest() != null) {
+        reports.add(status.newest());
+      }
+    }
+    if (reports.isEmpty()) {
+      return newest;
+    }
+    reports.sort(Comparator.comparingLong(MessageHeader::clock));
+    MessageHeader reported = reports.get(Math.max(0, reports.size() - 2));
+    return newest == null || reported.clock() > newest.clock() ? reported : newest;
+  }
+
+  /** Every own message that is not pending has been saved, or was fetched from a peer. */
+  private void raiseWatermark() {
+    watermark.raiseLength(ownFeed.getLength() - saves.getPostCount() - recoveredCount);
+  }
+
+  private void onSaved(long postId, List<MemberId> holders) {
+    host.onSaved(postId, holders);
+    if (!drafts.isEmpty()) {
+      sequenceAlarm.scheduleWithin(0);
+    }
+  }
+
+  /** Takes a range of the own feed that a peer has supplied, after a restore or damage. */
+  void onOwnRangeFetched(MessageRange range) {
+    guard.onOwnMessagesFetched();
+    publisher.invalidateFrontier(this);
+    publisher.onOwnRangeFetched(channel.getId(), range);
+  }
+
+  void removePeer(ChannelPeer peer) {
+    guard.onPeerRemoved();
+    saves.removePeer(peer);
+  }
+
+  /** Starts over with the unsaved posts after the log has lost messages, perhaps own ones. */
+  void onLogDamaged() {
+    List<Post> posts = saves.removePosts();
+    Collections.reverse(posts);
+    posts.forEach(drafts::addFirst);
+    recoveredCount += posts.size();
+    ownFeed.onLogDamaged();
+    guard.onLogDamaged();
+  }
+
+  /** Called once a second. */
+  void runMaintenance() {
+    watermark.flush();
+    saves.replaceRevokedHolders();
+  }
+
+  void close() {
+    watermark.flush();
+    sequenceAlarm.cancel();
+    saves.removePosts();
+  }
+}

@@ -1,0 +1,109 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StoredValue;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The order in which this device has posted in its channels, from which each post gets its
+ * dependencies: the frontier of every other channel that has advanced since its channel's previous
+ * post.
+ *
+ * <p>The stored order may be stale. A frontier that differs from the stored one counts as advanced,
+ * so a stale or lost value adds redundant dependencies and omits none.
+ */
+final class PostOrder {
+  /** Leaves the rest of a header to the dependencies on the feed's other branches. */
+  private static final int MAX_DEPENDENCY_COUNT =
+      MessageHeader.MAX_DEPENDENCY_COUNT - ChannelLog.MAX_BRANCH_COUNT;
+
+  private final StoredValue storedValue;
+
+  /** In ascending order of {@link Entry#advanceIndex}. */
+  private final Map<ChannelId, Entry> entries = new LinkedHashMap<>();
+
+  private long lastIndex;
+
+  /**
+   * One channel, with indexes from a counter of the device.
+   *
+   * @param advanceIndex the index of the last change of {@code frontier}
+   * @param postIndex the index of the last post, or 0 if that is unknown
+   */
+  private record Entry(List<Dependency> frontier, long advanceIndex, long postIndex) {}
+
+  PostOrder(NodeContext context) {
+    storedValue = new StoredValue(context, "post-order", this::writeTo);
+    storedValue.readEntries(this::readEntry);
+  }
+
+  /** Returns the dependencies of a new post in {@code channel}. */
+  List<Dependency> getDependencies(ChannelId channel) {
+    Entry own = entries.get(channel);
+    long postIndex = own == null ? 0 : own.postIndex();
+    List<Dependency> dependencies = new ArrayList<>();
+    if (postIndex < lastIndex) {
+      entries.forEach(
+          (id, entry) -> {
+            if (entry.advanceIndex() > postIndex && !id.equals(channel)) {
+              dependencies.addAll(entry.frontier());
+            }
+          });
+    }
+    int count = dependencies.size();
+    return dependencies.subList(Math.max(0, count - MAX_DEPENDENCY_COUNT), count);
+  }
+
+  /** Records a post with the dependencies of {@link #getDependencies}. */
+  void recordPost(ChannelId channel, List<Dependency> frontier) {
+    entries.remove(channel);
+    storedValue.markDirty();
+    lastIndex++;
+    entries.put(channel, new Entry(frontier, lastIndex, lastIndex));
+  }
+
+  /** Records what the log and the outbox have. A post keeps its tag when it is sequenced. */
+  void updateFrontier(ChannelId channel, List<Dependency> frontier) {
+    Entry previous = entries.getOrDefault(channel, new Entry(List.of(), 0, 0));
+    Set<Integer> newTags = new HashSet<>();
+    frontier.forEach(dependency -> newTags.add(dependency.tag()));
+    previous.frontier().forEach(dependency -> newTags.remove(dependency.tag()));
+    if (frontier.isEmpty() || !newTags.isEmpty()) {
+      entries.remove(channel);
+    }
+    if (!frontier.isEmpty()) {
+      long advanceIndex = newTags.isEmpty() ? previous.advanceIndex() : ++lastIndex;
+      entries.put(channel, new Entry(frontier, advanceIndex, previous.postIndex()));
+    }
+    storedValue.markDirty();
+  }
+
+  void flush() {
+    storedValue.flush();
+  }
+
+  private void readEntry(WireReader reader) {
+    List<Dependency> frontier = reader.readList(ChannelLog.MAX_BRANCH_COUNT, Dependency::readFrom);
+    lastIndex = reader.readVarint();
+    entries.put(frontier.get(0).channel(), new Entry(frontier, lastIndex, reader.readVarint()));
+  }
+
+  private void writeTo(WireWriter writer) {
+    for (Entry entry : entries.values()) {
+      writer.writeList(entry.frontier(), Dependency::writeTo);
+      writer.writeVarint(entry.advanceIndex());
+      writer.writeVarint(entry.postIndex());
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.message.FeedPosition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Acknowledges positions once they are in the log and synced, and relays between an author and
+ * holders that it is not linked to.
+ */
+final class ReplicaAcknowledger {
+  private final Channel channel;
+  private final NodeContext context;
+  private final ChannelReplication.Host host;
+  private final Map<ChannelPeer, Set<FeedPosition>> awaitedPositions = new LinkedHashMap<>();
+
+  ReplicaAcknowledger(Channel channel, ChannelReplication.Host host) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.host = host;
+  }
+
+  void onRequest(ChannelPeer peer, ReplicateRequest request) {
+    List<FeedPosition> stored = new ArrayList<>();
+    FeedPosition lastMissing = null;
+    for (FeedPosition position : request.positions()) {
+      if (channel.getLog().contains(position)) {
+        stored.add(position);
+        continue;
+      }
+      lastMissing = position;
+      Set<FeedPosition> awaited =
+          awaitedPositions.computeIfAbsent(peer, unused -> new LinkedHashSet<>());
+      awaited.add(position);
+      if (awaited.size() > Acknowledgement.MAX_POSITION_COUNT) {
+        // The author repeats its oldest requests.
+        awaited.remove(awaited.iterator().next());
+      }
+    }
+    acknowledgeAfterSync(peer, stored);
+    if (request.isOffer() && lastMissing != null) {
+      host.fetchPosition(peer, lastMissing);
+    }
+    if (request.isForwardable()) {
+      forwardRequest(peer, stored);
+    }
+  }
+
+  private void forwardRequest(ChannelPeer author, List<FeedPosition> stored) {
+    List<FeedPosition> positions = new ArrayList<>(stored);
+    positions.removeIf(position -> !position.author().equals(author.getId()));
+    List<ChannelPeer> peers = new ArrayList<>(channel.getPeers());
+    peers.removeIf(peer -> peer == author || peer.getLink().isLiveLaneFull());
+    Collections.shuffle(peers, context.getRandom());
+    if (!positions.isEmpty()) {
+      for (ChannelPeer peer : peers.subList(0, Math.min(Publisher.HOLDER_COUNT, peers.size()))) {
+        peer.sendFrame(new ReplicateRequest(channel.getId(), positions, true, false));
+      }
+    }
+  }
+
+  /** Relays a holder's own acknowledgement to the author, if that is a peer. */
+  void relayAcknowledgement(ChannelPeer sender, Acknowledgement acknowledgement) {
+    if (acknowledgement.positions().isEmpty()
+        || !acknowledgement.holder().getMemberId().equals(sender.getId())) {
+      return;
+    }
+    for (ChannelPeer peer : channel.getPeers()) {
+      if (peer.getId().equals(acknowledgement.positions().get(0).author())
+          && !peer.getLink().isLiveLaneFull()
+          && acknowledgement.isAuthentic(context.getAuthenticator())) {
+        peer.sendFrame(acknowledgement);
+      }
+    }
+  }
+
+  void onAppended(FeedPosition end) {
+    if (awaitedPositions.isEmpty()) {
+      return;
+    }
+    awaitedPositions.forEach(
+        (peer, awaited) -> {
+          List<FeedPosition> stored = new ArrayList<>();
+          for (FeedPosition position : awaited) {
+            if (position.sequence() <= end.sequence()
+                && position.author().equals(end.author())
+                && channel.getLog().contains(position)) {
+              stored.add(position);
+            }
+          }
+          stored.forEach(awaited::remove);
+          acknowledgeAfterSync(peer, stored);
+        });
+    awaitedPositions.values().removeIf(Set::isEmpty);
+  }
+
+  void removePeer(ChannelPeer peer) {
+    awaitedPositions.remove(peer);
+  }
+
+  private void acknowledgeAfterSync(ChannelPeer peer, List<FeedPosition> positions) {
+    if (!positions.isEmpty()) {
+      context
+          .getStore()
+          .syncWrites(
+              failure -> {
+                if (failure == null && peer.isOpen() && !peer.getLink().isLiveLaneFull()) {
+                  sendAcknowledgement(peer, positions);
+                }
+              });
+    }
+  }
+
+  private void sendAcknowledgement(ChannelPeer peer, List<FeedPosition> positions) {
+    List<FeedPosition> held = new ArrayList<>(positions);
+    held.removeIf(position -> !channel.getLog().contains(position));
+    if (!held.isEmpty()) {
+      peer.sendFrame(
+          Acknowledgement.signPositions(context.getAuthenticator(), channel.getId(), held));
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.RateLimiter;
+import io.balticrelay.protocol.overlay.CongestionLevel;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Recruits carriers for a channel that has too few: holders for unsaved posts, and laptops that
+ * keep the messages available between phones that are not online together. On a replica, it decides
+ * when the channel no longer needs this device.
+ */
+final class ReplicaPlacement {
+  /** How long the membership may search for an existing carrier before a neighbor is recruited. */
+  private static final int SEARCH_MILLIS = 1_500;
+
+  /** How long any other shortage must last, and the interval between requests to one neighbor. */
+  private static final int SHORTAGE_MILLIS = 15_000;
+
+  /** How long a replica must be redundant, or empty, before it stops carrying the channel. */
+  private static final int REDUNDANT_MILLIS = 60_000;
+
+  /** How long a replica carries a channel in which it sees no follower and no new message. */
+  private static final int IDLE_MILLIS = 3_600_000;
+
+  /** More laptops than replicas alone would provide, so that the channel has many followers. */
+  private static final int LARGE_LAPTOP_COUNT = Publisher.HOLDER_COUNT + 2;
+
+  /** The neighbors that are asked during one stall before the device's rate limit applies. */
+  private static final int UNTHROTTLED_REQUEST_COUNT = 3 * Publisher.HOLDER_COUNT;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final SaveTracker saves;
+  private final ArchiveClient archives;
+  private final RateLimiter rateLimiter;
+  private final Map<MemberId, Long> requestedMillis = new HashMap<>();
+  private long laptopDeadlineMillis;
+  private long neededMillis;
+  private long activeMillis;
+  private int requestCount;
+
+  /**
+   * In a large channel a replica is the last resort. It fetches a long history, and the cause of a
+   * shortage is more likely the device's own link.
+   */
+  private boolean isLarge;
+
+  /** Takes the {@code rateLimiter} that all channels of the device share. */
+  ReplicaPlacement(
+      Channel channel, SaveTracker saves, ArchiveClient archives, RateLimiter rateLimiter) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.saves = saves;
+    this.archives = archives;
+    this.rateLimiter = rateLimiter;
+    this.neededMillis = context.getTimeMillis();
+    this.activeMillis = neededMillis;
+    this.laptopDeadlineMillis = neededMillis + SHORTAGE_MILLIS;
+  }
+
+  /** Returns the limit on requests that are unlikely to help: 6 at once, then 2 a minute. */
+  static RateLimiter createRateLimiter() {
+    return new RateLimiter(2.0 / 60, 6);
+  }
+
+  void onAppended() {
+    activeMillis = context.getTimeMillis();
+  }
+
+  /** Returns whether a replica should stop carrying the channel. */
+  boolean isReplicaRedundant() {
+    long nowMillis = context.getTimeMillis();
+    return nowMillis - neededMillis > REDUNDANT_MILLIS || nowMillis - activeMillis > IDLE_MILLIS;
+  }
+
+  /** Called once a second. */
+  void runMaintenance() {
+    long nowMillis = context.getTimeMillis();
+    boolean isEmpty = channel.getLog().getMessageCount() == 0;
+    boolean isReplica = channel.getRole() == Channel.Role.REPLICA;
+    int successorCount =
+        channel.countPeers(
+            peer -> isFollower(peer) && peer.isCaughtUp() && peer.getLink().isLaptop());
+    if (!isReplica || (!isEmpty && successorCount < Publisher.HOLDER_COUNT)) {
+      neededMillis = nowMillis;
+    }
+    if (!isReplica || channel.countPeers(ReplicaPlacement::isFollower) > 0) {
+      activeMillis = nowMillis;
+    }
+    int laptopCount = estimateLaptopCount();
+    isLarge |= laptopCount >= LARGE_LAPTOP_COUNT;
+    if (!channel.isCaughtUp() || isEmpty || laptopCount >= Publisher.HOLDER_COUNT) {
+      laptopDeadlineMillis = nowMillis + SHORTAGE_MILLIS;
+    }
+    long stallMillis = saves.getStallMillis();
+    requestCount = stallMillis < SEARCH_MILLIS ? 0 : requestCount;
+    if (channel.getRole() == Channel.Role.ARCHIVE) {
+      return;
+    }
+    if (stallMillis >= 0) {
+      recruitHolders(stallMillis);
+    } else if (nowMillis > laptopDeadlineMillis && nowMillis - activeMillis < IDLE_MILLIS / 2) {
+      // Idle replicas recruit no successors, or an abandoned channel would be carried for ever.
+      isLarge = false;
+      recruitNeighbors(1, true);
+      laptopDeadlineMillis = nowMillis + context.addJitter(SHORTAGE_MILLIS);
+    }
+  }
+
+  private void recruitHolders(long stallMillis) {
+    int carrierCount = channel.countPeers(peer -> !archives.isArchive(peer.getLink()));
+    int shortage = Publisher.HOLDER_COUNT - carrierCount;
+    if (shortage > 0) {
+      context.getOverlay().requestLink(channel.getId());
+      if (isLarge
+          ? stallMillis > SHORTAGE_MILLIS
+          : stallMillis > SEARCH_MILLIS || (carrierCount == 0 && channel.isSettled())) {
+        recruitNeighbors(shortage, false);
+      }
+    } else if (stallMillis > SHORTAGE_MILLIS / 3
+        && carrierCount < UNTHROTTLED_REQUEST_COUNT
+        && context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL) {
+      // The carriers may have full disks.
+      context.getOverlay().requestLink(channel.getId());
+      if (stallMillis > SHORTAGE_MILLIS) {
+        recruitNeighbors(1, false);
+      }
+    }
+  }
+
+  private static boolean isFollower(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return status != null && status.isFollower();
+  }
+
+  /** Returns the most laptops that this device or a peer is linked to, counting itself. */
+  private int estimateLaptopCount() {
+    int laptopCount = channel.countLaptopPeers() + (context.isLaptop() ? 1 : 0);
+    for (ChannelPeer peer : channel.getPeers()) {
+      StatusFrame status = peer.getStatus();
+      if (status != null && !archives.isArchive(peer.getLink())) {
+        int peerLaptopCount = status.laptopPeerCount() + (peer.getLink().isLaptop() ? 1 : 0);
+        laptopCount = Math.max(laptopCount, peerLaptopCount);
+      }
+    }
+    return laptopCount;
+  }
+
+  /** Prefers laptops, then those that have part of the history, then those with few channels. */
+  private void recruitNeighbors(int count, boolean isLaptopRequired) {
+    long nowMillis = context.getTimeMillis();
+    requestedMillis.values().removeIf(millis -> nowMillis - millis > SHORTAGE_MILLIS);
+    List<Link> candidates = new ArrayList<>();
+    for (Link link : context.getLinks()) {
+      if ((channel.findPeer(link) == null || archives.isArchive(link))
+          && !link.getNeighbor().isSuspected()
+          && !requestedMillis.containsKey(link.getId())
+          && (link.isLaptop() || !isLaptopRequired)) {
+        candidates.add(link);
+      }
+    }
+    candidates.sort(
+        Comparator.comparing((Link link) -> !link.isLaptop())
+            .thenComparing(link -> !archives.isArchive(link))
+            .thenComparingInt(link -> link.getNeighbor().getDescriptor().channels().size()));
+    for (Link link : candidates.subList(0, Math.min(count, candidates.size()))) {
+      if ((isLarge || ++requestCount > UNTHROTTLED_REQUEST_COUNT)
+          && !rateLimiter.tryAcquire(nowMillis, true)) {
+        return;
+      }
+      requestedMillis.put(link.getId(), nowMillis);
+      link.sendFrame(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes()));
+    }
+  }
+}

@@ -1,0 +1,303 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.StoreException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+
+/**
+ * Collects the acknowledgements of a channel's own messages until each is saved. It asks three
+ * peers first, all peers if those are late, and then their peers too.
+ */
+final class SaveTracker {
+  /** The unsaved batches at which further posts wait, and so coalesce into larger batches. */
+  private static final int WINDOW_BATCH_COUNT = 4;
+
+  /** The time beyond a round trip after which an acknowledgement is late. */
+  private static final int HEDGE_MARGIN_MILLIS = 90;
+
+  private static final int RETRY_MILLIS = 1_000;
+
+  /** Holders remember requests, so only the oldest batches need to be requested again. */
+  private static final int MAX_RETRY_BATCH_COUNT = 32;
+
+  private static final Comparator<ChannelPeer> HOLDER_ORDER =
+      Comparator.comparing(
+              (ChannelPeer peer) ->
+                  !peer.isCaughtUp() || peer.getLink().getNeighbor().isCongested())
+          .thenComparing(peer -> !peer.getLink().isLaptop())
+          .thenComparing(peer -> peer.getLink().isScarce())
+          .thenComparing(peer -> !peer.isEager())
+          .thenComparingInt(peer -> peer.getLink().getNeighbor().getRoundTripMillis());
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final Watermark watermark;
+  private final BiConsumer<Long, List<MemberId>> savedListener;
+  private final Alarm retryAlarm;
+
+  /** By the position of the last message, oldest first. */
+  private final Map<FeedPosition, Batch> batches = new LinkedHashMap<>();
+
+  private int postCount;
+  private long lastSavedMillis;
+
+  /** Consecutive own messages that are acknowledged together. */
+  private static final class Batch {
+    final ArrayDeque<Post> posts;
+    final long startMillis;
+
+    /** Each holder, and the peer that delivered its acknowledgement. */
+    final Map<MemberId, ChannelPeer> holders = new LinkedHashMap<>();
+
+    long retryMillis;
+    boolean isSynced;
+
+    Batch(List<Post> posts, long startMillis, long retryMillis) {
+      this.posts = new ArrayDeque<>(posts);
+      this.startMillis = startMillis;
+      this.retryMillis = retryMillis;
+    }
+
+    boolean needsHolder(MemberId member) {
+      return holders.size() < Publisher.HOLDER_COUNT && !holders.containsKey(member);
+    }
+  }
+
+  /** Takes the {@code savedListener} that receives the id and the holders of each saved post. */
+  SaveTracker(
+      Channel channel, Watermark watermark, BiConsumer<Long, List<MemberId>> savedListener) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.watermark = watermark;
+    this.savedListener = savedListener;
+    this.retryAlarm = context.createAlarm(this::retryBatches);
+  }
+
+  int getPostCount() {
+    return postCount;
+  }
+
+  /** Returns the number of holders so far, by post id. */
+  Map<Long, Integer> getHolderCounts() {
+    Map<Long, Integer> counts = new HashMap<>();
+    for (Batch batch : batches.values()) {
+      batch.posts.forEach(post -> counts.put(post.id(), batch.holders.size()));
+    }
+    return counts;
+  }
+
+  /** Returns members that hold every saved own message. */
+  List<MemberId> getLatestHolders() {
+    return watermark.getHolders();
+  }
+
+  /** Returns how long batches have been waiting without any being saved, or -1 if none waits. */
+  long getStallMillis() {
+    if (batches.isEmpty()) {
+      return -1;
+    }
+    long startMillis = batches.values().iterator().next().startMillis;
+    return context.getTimeMillis() - Math.max(startMillis, lastSavedMillis);
+  }
+
+  boolean isWindowFull() {
+    return batches.size() >= WINDOW_BATCH_COUNT;
+  }
+
+  /** Returns whether batches overlap. Copies for the holders would then only delay later posts. */
+  boolean isBursting() {
+    return batches.size() >= WINDOW_BATCH_COUNT / 2;
+  }
+
+  /** Prefers caught-up laptops, and among them tree neighbors, which get the push anyway. */
+  List<ChannelPeer> selectHolders() {
+    List<ChannelPeer> peers = new ArrayList<>(channel.getPeers());
+    peers.removeIf(peer -> peer.getLink().getNeighbor().isSuspected());
+    peers.sort(HOLDER_ORDER);
+    return peers.subList(0, Math.min(Publisher.HOLDER_COUNT, peers.size()));
+  }
+
+  /**
+   * Requests acknowledgements from {@code holders}.
+   *
+   * @param postsByEnd the posts of each batch, by the position of its last message
+   * @param isOffer false if the holders are to wait for the tree
+   */
+  void addBatches(
+      Map<FeedPosition, List<Post>> postsByEnd, List<ChannelPeer> holders, boolean isOffer) {
+    int roundTripMillis = 0;
+    for (ChannelPeer peer : holders) {
+      roundTripMillis = Math.max(roundTripMillis, peer.getLink().getBaseRoundTripMillis());
+    }
+    long nowMillis = context.getTimeMillis();
+    long hedgeMillis = nowMillis + roundTripMillis + HEDGE_MARGIN_MILLIS;
+    postsByEnd.forEach(
+        (end, posts) -> {
+          batches.put(end, new Batch(posts, nowMillis, hedgeMillis));
+          postCount += posts.size();
+        });
+    requestAcknowledgements(new ArrayList<>(postsByEnd.keySet()), holders, isOffer, false);
+    retryAlarm.scheduleWithin(hedgeMillis - nowMillis);
+  }
+
+  /** Saves the last saved message again if one of its holders has been revoked. */
+  void replaceRevokedHolders() {
+    FeedPosition position = watermark.getPosition();
+    if (position != null
+        && batches.isEmpty()
+        && watermark.getHolders().stream().anyMatch(context.getOverlay()::isRevoked)
+        && channel.getLog().contains(position)) {
+      addBatches(Map.of(position, List.of()), selectHolders(), true);
+    }
+  }
+
+  private void retryBatches() {
+    long nowMillis = context.getTimeMillis();
+    List<FeedPosition> lateEnds = new ArrayList<>();
+    for (FeedPosition end : getOldestEnds(MAX_RETRY_BATCH_COUNT)) {
+      Batch batch = Objects.requireNonNull(batches.get(end));
+      if (batch.retryMillis <= nowMillis) {
+        // No link tells whether the sender of a relayed acknowledgement still has the same disk.
+        batch
+            .holders
+            .entrySet()
+            .removeIf(entry -> !entry.getKey().equals(entry.getValue().getId()));
+        // Aligned, so that the retries of all batches share their frames.
+        batch.retryMillis = (nowMillis / RETRY_MILLIS + 1) * RETRY_MILLIS;
+        lateEnds.add(end);
+      }
+      retryAlarm.scheduleWithin(batch.retryMillis - nowMillis);
+    }
+    if (!lateEnds.isEmpty() && !channel.getPeers().isEmpty()) {
+      boolean isStalled = getStallMillis() >= RETRY_MILLIS;
+      requestAcknowledgements(
+          lateEnds, channel.getPeers(), isStalled || batches.size() == 1, isStalled);
+    }
+  }
+
+  private List<FeedPosition> getOldestEnds(int maxCount) {
+    List<FeedPosition> ends = new ArrayList<>();
+    Iterator<FeedPosition> iterator = batches.keySet().iterator();
+    while (iterator.hasNext() && ends.size() < maxCount) {
+      ends.add(iterator.next());
+    }
+    return ends;
+  }
+
+  private void requestAcknowledgements(
+      List<FeedPosition> ends, List<ChannelPeer> peers, boolean isOffer, boolean isForwardable) {
+    for (ChannelPeer peer : peers) {
+      List<FeedPosition> requested = new ArrayList<>(ends);
+      requested.removeIf(
+          end ->
+              !isForwardable
+                  && !Objects.requireNonNull(batches.get(end)).needsHolder(peer.getId()));
+      if (!requested.isEmpty() && !peer.getLink().isLiveLaneFull()) {
+        peer.sendFrame(new ReplicateRequest(channel.getId(), requested, isOffer, isForwardable));
+      }
+    }
+    for (FeedPosition end : ends) {
+      Batch batch = Objects.requireNonNull(batches.get(end));
+      if (!batch.isSynced) {
+        context
+            .getStore()
+            .syncWrites(
+                failure -> {
+                  batch.isSynced |= failure == null;
+                  saveIfHeld(end);
+                });
+      }
+    }
+  }
+
+  void onAcknowledgement(ChannelPeer sender, Acknowledgement acknowledgement) {
+    MemberId holder = acknowledgement.holder().getMemberId();
+    Map<FeedPosition, Batch> acknowledged = new LinkedHashMap<>();
+    for (FeedPosition end : acknowledgement.positions()) {
+      Batch batch = batches.get(end);
+      if (batch != null && batch.needsHolder(holder)) {
+        acknowledged.put(end, batch);
+      }
+    }
+    if (acknowledged.isEmpty() || holder.equals(context.getSelf())) {
+      return;
+    }
+    if (!acknowledgement.isAuthentic(context.getAuthenticator())) {
+      context.rejectPeer(sender.getLink(), "forged acknowledgement of member " + holder);
+      return;
+    }
+    acknowledged.forEach(
+        (end, batch) -> {
+          batch.holders.put(holder, sender);
+          saveIfHeld(end);
+        });
+  }
+
+  private void saveIfHeld(FeedPosition end) {
+    Batch batch = batches.get(end);
+    if (batch == null) {
+      return;
+    }
+    batch.holders.keySet().removeIf(context.getOverlay()::isRevoked);
+    if (!batch.isSynced || batch.holders.size() < Publisher.HOLDER_COUNT) {
+      return;
+    }
+    List<MemberId> holders = new ArrayList<>(batch.holders.keySet());
+    while (!batch.posts.isEmpty()) {
+      long postId = batch.posts.getFirst().id();
+      try {
+        context.getStore().getOutbox().markSaved(channel.getId(), postId, holders);
+      } catch (StoreException e) {
+        context.incrementCounter(Counter.STORE_FAILURES);
+        batch.isSynced = false;
+        return;
+      }
+      batch.posts.removeFirst();
+      postCount--;
+      context.incrementCounter(Counter.POSTS_SAVED);
+      savedListener.accept(postId, holders);
+    }
+    batches.remove(end);
+    watermark.recordSaved(end, holders);
+    lastSavedMillis = context.getTimeMillis();
+    context.requestSync();
+    if (batches.size() >= MAX_RETRY_BATCH_COUNT) {
+      retryAlarm.scheduleWithin(0);
+    }
+  }
+
+  void onPeerAdded(ChannelPeer peer) {
+    requestAcknowledgements(
+        getOldestEnds(Acknowledgement.MAX_POSITION_COUNT), List.of(peer), true, false);
+  }
+
+  /** Forgets the acknowledgements from {@code peer}, since it may return with another disk. */
+  void removePeer(ChannelPeer peer) {
+    batches.values().forEach(batch -> batch.holders.values().removeIf(peer::equals));
+  }
+
+  /** Abandons all batches, and returns their posts in order. */
+  List<Post> removePosts() {
+    List<Post> posts = new ArrayList<>();
+    batches.values().forEach(batch -> posts.addAll(batch.posts));
+    batches.clear();
+    postCount = 0;
+    return posts;
+  }
+}

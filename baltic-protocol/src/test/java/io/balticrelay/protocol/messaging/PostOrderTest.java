@@ -1,0 +1,211 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The headers that an author writes: timestamps, clocks, dependencies and their releases. */
+class PostOrderTest {
+  private static final ChannelId CHAT = FakeFleet.CHANNEL;
+  private static final ChannelId JOBS = ChannelId.fromName("jobs");
+
+  private final FakeFleet fleet = new FakeFleet(1);
+  private final FakeDevice author = fleet.addDevice(DeviceClass.PHONE);
+  private final List<FakeDevice> chatHolders = fleet.addMesh(3);
+  private final List<FakeDevice> jobHolders = fleet.addBystanders(3, DeviceClass.LAPTOP);
+
+  @BeforeEach
+  void followChannels() {
+    jobHolders.forEach(holder -> holder.service.followChannel(JOBS));
+    author.service.followChannel(CHAT);
+    author.service.followChannel(JOBS);
+    fleet.advanceTime(4_000);
+  }
+
+  @Test
+  void namesOtherChannelOnlyIfItHasAdvanced() {
+    linkToAllHolders();
+    long jobId = postMessage(JOBS);
+    long firstId = postMessage(CHAT);
+    long secondId = postMessage(CHAT);
+    long nextJobId = postMessage(JOBS);
+    fleet.advanceTime(1_000);
+
+    assertThat(readHeader(JOBS, jobId).dependencies()).isEmpty();
+    assertThat(readHeader(CHAT, firstId).dependencies())
+        .containsExactly(getDependency(JOBS, jobId));
+    assertThat(readHeader(CHAT, secondId).dependencies()).isEmpty();
+    assertThat(readHeader(JOBS, nextJobId).dependencies())
+        .containsExactly(getDependency(CHAT, secondId));
+  }
+
+  @Test
+  void keepsOrderAndTimeOfOfflinePostsAcrossRestartsAndLossOfState() {
+    long postedMillis = fleet.scheduler.getWallTimeMillis();
+    List<Long> ids = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      ids.add(postMessage(index % 2 == 0 ? JOBS : CHAT));
+      fleet.advanceTime(10);
+      if (index == 4) {
+        author.store.states.clear();
+      }
+      author.restartProcess();
+      followChannels();
+    }
+    linkToAllHolders();
+
+    assertThat(readHeader(JOBS, ids.get(0)).timestampMillis()).isEqualTo(postedMillis);
+    for (int index = 1; index < ids.size(); index++) {
+      assertThat(readHeader(index % 2 == 0 ? JOBS : CHAT, ids.get(index)).dependencies())
+          .containsExactly(getDependency(index % 2 == 0 ? CHAT : JOBS, ids.get(index - 1)));
+    }
+  }
+
+  @Test
+  void namesChannelThatWasUnfollowedBeforeRestart() {
+    linkToAllHolders();
+    long jobId = postMessage(JOBS);
+    author.service.unfollowChannel(JOBS);
+    fleet.advanceTime(3_000);
+    author.restartProcess();
+    author.service.followChannel(CHAT);
+    long chatId = postMessage(CHAT);
+    linkToAllHolders();
+
+    assertThat(readHeader(CHAT, chatId).dependencies()).containsExactly(getDependency(JOBS, jobId));
+  }
+
+  @Test
+  void savesPostWhosePredecessorInOtherChannelIsNotSequenced() {
+    linkToAllHolders();
+    postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    author.disconnect();
+    author.store.openLog(JOBS).truncateRanges(0);
+    author.store.damageListener.accept(JOBS);
+    fleet.linkToAll(author, chatHolders);
+    long jobId = postMessage(JOBS);
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    assertThat(author.getHolders(chatId)).hasSize(3);
+    assertThat(author.store.openLog(JOBS).getMessageCount()).isZero();
+
+    linkToAllHolders();
+
+    Dependency dependency = readHeader(CHAT, chatId).dependencies().get(0);
+    FakeLog log = jobHolders.get(0).store.openLog(JOBS);
+    assertThat(log.findMessage(author.id, dependency.sequence(), dependency.tag()))
+        .isEqualTo(author.store.openLog(JOBS).findOwnPost(jobId))
+        .matches(position -> position.sequence() == 2);
+    assertThat(jobHolders.get(0).service.findRelease(author.id, dependency)).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesDependencyThatWasLostWithItsDisk(boolean isRestartedDuringRecovery) {
+    linkToAllHolders();
+    long survivorId = postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    author.links.forEach(
+        link ->
+            link.filter = frame -> ((ChannelFrame) frame).channel().equals(JOBS) ? null : frame);
+    postMessage(JOBS);
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(500);
+    Dependency lost = readHeader(CHAT, chatId).dependencies().get(0);
+
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHAT);
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(300);
+    if (isRestartedDuringRecovery) {
+      author.restartProcess();
+    }
+    author.service.followChannel(CHAT);
+    author.service.followChannel(JOBS);
+    linkToAllHolders();
+
+    Messaging reader = jobHolders.get(0).service;
+    assertThat(reader.findRelease(author.id, lost)).isEqualTo(1);
+    assertThat(reader.findRelease(author.id, getDependency(JOBS, survivorId))).isEqualTo(-1);
+    assertThat(reader.findRelease(chatHolders.get(0).id, lost)).isEqualTo(-1);
+  }
+
+  @Test
+  void namesRecoveredBranchOnceAndSortsAfterIt() {
+    fleet.linkToAll(author, chatHolders);
+    long lostId = postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    author.restartWithEmptyDisk();
+    author.wallClockOffsetMillis = -3_600_000;
+    author.service.followChannel(CHAT);
+    fleet.linkToAll(author, jobHolders);
+    postMessage(CHAT);
+    fleet.advanceTime(3_000);
+    linkToAllHolders();
+    long firstId = postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    long secondId = postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    FakeDevice reader = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(reader, jobHolders.get(0));
+    fleet.advanceTime(3_000);
+
+    assertThat(author.getLog().getHeads()).hasSize(2);
+    assertThat(readHeader(CHAT, firstId).dependencies())
+        .containsExactly(getDependency(CHAT, lostId));
+    assertThat(readHeader(CHAT, firstId).clock()).isGreaterThan(readHeader(CHAT, lostId).clock());
+    assertThat(readHeader(CHAT, secondId).dependencies()).isEmpty();
+    assertThat(reader.getLog().getPostIds()).hasSize(4).endsWith(firstId, secondId);
+  }
+
+  @Test
+  void sortsPostAfterBacklogThatIsNotYetFetched() {
+    chatHolders.get(0).postMessage();
+    fleet.advanceTime(1_000);
+    long newestClock = chatHolders.get(0).getLog().getNewestHeader().clock();
+    author.wallClockOffsetMillis = -3_600_000;
+    long postId = postMessage(CHAT);
+    fleet.linkToAll(author, chatHolders);
+    author.links.forEach(link -> link.reverse.stallBulkLane(5_000));
+    fleet.advanceTime(500);
+
+    assertThat(author.getLog().getPostIds()).containsExactly(postId);
+    assertThat(readHeader(CHAT, postId).clock()).isGreaterThan(newestClock);
+  }
+
+  private void linkToAllHolders() {
+    fleet.linkToAll(author, chatHolders);
+    fleet.linkToAll(author, jobHolders);
+    fleet.advanceTime(4_000);
+  }
+
+  private long postMessage(ChannelId channel) {
+    Post post = fleet.createPost(10);
+    author.service.postMessage(channel, post, failure -> {});
+    return post.id();
+  }
+
+  private MessageHeader readHeader(ChannelId channel, long postId) {
+    FakeLog log = author.store.openLog(channel);
+    return log.readPost(log.findOwnPost(postId)).header();
+  }
+
+  private Dependency getDependency(ChannelId channel, long postId) {
+    FakeLog log = author.store.openLog(channel);
+    FeedPosition position = log.findOwnPost(postId);
+    return new Dependency(channel, position.sequence(), log.readPost(position).getTag());
+  }
+}
