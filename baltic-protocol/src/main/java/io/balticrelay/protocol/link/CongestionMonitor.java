@@ -51,20 +51,23 @@ public final class CongestionMonitor {
     }
   }
 
-  /** A silent peer may be dead, so it is evidence only once it recovers. */
+  /** Silent peers may be dead, so they count as delayed only if many of the others are. */
   private static boolean areMostDelayed(Collection<Session> sessions) {
-    int aliveCount = 0;
+    int timelyCount = 0;
     int delayedCount = 0;
     for (Session session : sessions) {
-      if (session.isAlive()) {
-        aliveCount++;
-        PathStatistics path = session.getConnection().getPathStatistics();
-        if (session.getFailureDetector().hasJustRecovered()
-            || path.roundTripMillis() - path.minRoundTripMillis() > MAX_QUEUE_MILLIS) {
-          delayedCount++;
-        }
+      PathStatistics path = session.getConnection().getPathStatistics();
+      int queueMillis =
+          Math.max(path.inboundQueueMillis(), path.roundTripMillis() - path.minRoundTripMillis());
+      if (session.getFailureDetector().hasJustRecovered()
+          || (session.isAlive() && queueMillis > MAX_QUEUE_MILLIS)) {
+        delayedCount++;
+      } else if (!session.getFailureDetector().isOverdue()) {
+        timelyCount++;
       }
     }
-    return delayedCount > 1 && 3 * delayedCount > 2 * aliveCount;
+    return sessions.size() > 1
+        && 3 * timelyCount < sessions.size()
+        && 2 * delayedCount > timelyCount;
   }
 }

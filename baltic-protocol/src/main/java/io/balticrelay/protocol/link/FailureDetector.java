@@ -101,9 +101,15 @@ public final class FailureDetector {
             && (isUnconfirmed || hasPassed(receiveMillis + MIN_LEASE_MILLIS)));
   }
 
+  /** Returns whether a frame is overdue, without allowing for the measured delay. */
+  boolean isOverdue() {
+    return clock.getRunningMillis() > dueMillis + SUSPICION_MARGIN_MILLIS;
+  }
+
   /** Returns whether an overdue frame has just arrived. */
   boolean hasJustRecovered() {
-    return clock.getRunningMillis() - recoveryMillis < MIN_INTERVAL_MILLIS;
+    return clock.getRunningMillis() - recoveryMillis
+        < MIN_INTERVAL_MILLIS + SUSPICION_MARGIN_MILLIS / 2;
   }
 
   /** Returns by how much the network may delay the next frame. */

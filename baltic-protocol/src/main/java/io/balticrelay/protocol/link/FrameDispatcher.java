@@ -4,6 +4,7 @@ import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.protocol.wire.UnknownFrame;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -106,7 +107,8 @@ public final class FrameDispatcher implements Transport.Listener {
       return;
     }
     session.getFailureDetector().recordFrame();
-    if (!dispatchFrame(session, frame)) {
+    // The lane of an unknown frame is unknown too, so the limits of the control lane do not apply.
+    if (!(frame instanceof UnknownFrame) && !dispatchFrame(session, frame)) {
       sessions.closeSession(session);
     }
   }

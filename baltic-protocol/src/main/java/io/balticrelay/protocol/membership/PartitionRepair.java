@@ -499,7 +499,11 @@ final class PartitionRepair {
         if (discovery == null || getRegistration(discovery).attemptCount == 0) {
           continue;
         }
-        Outcome outcome = Outcome.LINKED;
+        Outcome outcome =
+            activeView.getLinks().stream()
+                    .anyMatch(link -> !link.isAnnounced && link.isInScope(channel))
+                ? Outcome.PENDING
+                : Outcome.LINKED;
         for (SearchReply.Entry entry : reply.entries()) {
           if (entry.channel().equals(channel)) {
             outcome =

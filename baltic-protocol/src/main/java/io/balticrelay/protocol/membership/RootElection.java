@@ -34,7 +34,7 @@ final class RootElection {
   private static final int TIMEOUT_MARGIN_MILLIS = 4000;
 
   /**
-   * The same once a neighbor has given the root up. Counters reach members at different times, and
+   * The same once neighbors have given the root up. Counters reach members at different times, and
    * each member that expired the root alone would take itself for a component.
    */
   private static final int CONFIRMED_MARGIN_MILLIS = 500;
@@ -223,7 +223,8 @@ final class RootElection {
       if (election.ownChain != null
           || certificate.isFromSameProcess(current.certificate())
           || !isAcceptable
-          || !isOverdue(election, CONFIRMED_MARGIN_MILLIS)) {
+          || !isOverdue(election, CONFIRMED_MARGIN_MILLIS)
+          || !haveNeighborsGivenUp(election.scope)) {
         return true;
       }
       expireRoot(election, current);
@@ -244,6 +245,14 @@ final class RootElection {
     election.nextHop = link;
     setRoot(election, candidate);
     return true;
+  }
+
+  /** Two neighbors must agree, unless there is only one, so that a faulty one deposes no root. */
+  private boolean haveNeighborsGivenUp(ChannelId scope) {
+    List<ActiveLink> links =
+        activeView.selectLinks(link -> link.peerRoots.containsKey(scope) && !link.isSuspected());
+    return links.stream().filter(link -> !hasSameRoot(scope, link)).count()
+        >= Math.min(2, links.size());
   }
 
   private static void recordPeerRoot(Election election, ActiveLink link, Beacon beacon) {

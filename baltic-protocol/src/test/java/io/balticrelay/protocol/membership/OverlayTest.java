@@ -51,9 +51,9 @@ class OverlayTest {
         .allMatch(group -> countComponents(group) == 1);
 
     network.runFor(600_000);
-    long offerCount = sumCounter(network, "offers_sent");
+    long offerCount = network.sumCounter("offers_sent");
     network.runFor(60_000);
-    assertThat(sumCounter(network, "offers_sent") - offerCount).isLessThan(network.members.size());
+    assertThat(network.sumCounter("offers_sent") - offerCount).isLessThan(network.members.size());
     assertThat(List.of(network.members, alpha, bravo))
         .allMatch(group -> countComponents(group) == 1);
   }
@@ -124,8 +124,8 @@ class OverlayTest {
     }
     network.runFor(ISOLATION_LIMIT_MILLIS);
     assertThat(crews).allMatch(crew -> countComponents(crew) == 1);
-    assertThat(sumCounter(network, "searches_forwarded"))
-        .isLessThan(10 * sumCounter(network, "searches_sent"));
+    assertThat(network.sumCounter("searches_forwarded"))
+        .isLessThan(10 * network.sumCounter("searches_sent"));
   }
 
   @Test
@@ -247,9 +247,5 @@ class OverlayTest {
     revoked.start();
     network.runFor(ISOLATION_LIMIT_MILLIS);
     assertThat(network.members).noneMatch(member -> member.getPeers().contains(revoked.id));
-  }
-
-  private static long sumCounter(TestNetwork network, String name) {
-    return network.members.stream().mapToLong(member -> member.getCounter(name)).sum();
   }
 }

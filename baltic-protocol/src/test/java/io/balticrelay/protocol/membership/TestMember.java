@@ -48,6 +48,10 @@ final class TestMember
   Ports ports;
   boolean isRunning;
   int partition;
+
+  /** Delays every frame that this member sends. */
+  int queueMillis;
+
   int resumeEventCount;
   final FakeRevocationStore revocations = new FakeRevocationStore();
   final List<MemberId> duplicatedMembers = new ArrayList<>();
@@ -198,6 +202,7 @@ final class TestMember
   public void onNeighborUp(Neighbor neighbor) {
     neighbors.add(neighbor);
     events.add("up " + neighbor.getDescriptor().id());
+    neighbor.sendFrame(new DataFrame());
   }
 
   @Override

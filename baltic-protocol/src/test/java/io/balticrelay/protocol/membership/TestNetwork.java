@@ -17,6 +17,7 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
 /** Members on an in-memory network in virtual time. Every frame passes through the codec. */
 final class TestNetwork {
@@ -85,6 +86,23 @@ final class TestNetwork {
       added.add(addMember(natType, deviceClass, channels));
     }
     return added;
+  }
+
+  TestMember findMember(MemberId id) {
+    return members.stream().filter(member -> member.id.equals(id)).findFirst().orElseThrow();
+  }
+
+  long sumCounter(String name) {
+    return members.stream().mapToLong(member -> member.getCounter(name)).sum();
+  }
+
+  void runUntil(BooleanSupplier condition, int timeoutMillis) {
+    for (int elapsedMillis = 0; !condition.getAsBoolean(); elapsedMillis++) {
+      if (elapsedMillis == timeoutMillis) {
+        throw new AssertionError("the condition is false after " + timeoutMillis + " ms");
+      }
+      runFor(1);
+    }
   }
 
   long getTimeMillis() {

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
@@ -131,6 +132,8 @@ final class TestTransport implements Transport {
   private final class TestConnection implements Connection {
     private TestConnection remote;
     private boolean isClosed;
+    private long lastArrivalMillis;
+    private int measuredQueueMillis;
     private Candidate relay;
     private Consumer<List<Candidate>> pathRacer = candidates -> {};
 
@@ -168,8 +171,12 @@ final class TestTransport implements Transport {
 
     private void deliver(Consumer<Listener> event) {
       if (!isClosed && remote != null && canReachRemote()) {
+        lastArrivalMillis =
+            Math.max(
+                lastArrivalMillis,
+                network.getTimeMillis() + TestNetwork.DELAY_MILLIS + owner.queueMillis);
         network.schedule(
-            TestNetwork.DELAY_MILLIS,
+            lastArrivalMillis - network.getTimeMillis(),
             () -> {
               if (!remote.isClosed && remote.getTransport().isRunning()) {
                 remote
@@ -197,7 +204,14 @@ final class TestTransport implements Transport {
 
     @Override
     public void sendFrame(Frame frame) {
-      if (network.frameFilter.test(owner, frame)) {
+      int queueMillis = owner.queueMillis + remote.getTransport().owner.queueMillis;
+      if (queueMillis != measuredQueueMillis) {
+        network.schedule(
+            2 * TestNetwork.DELAY_MILLIS + queueMillis, () -> measuredQueueMillis = queueMillis);
+      }
+      if (frame instanceof DataFrame) {
+        deliver(receiver -> receiver.onFrame(remote, frame));
+      } else if (network.frameFilter.test(owner, frame)) {
         ByteBuffer bytes = ByteBuffer.allocate(FrameCodec.getEncodedSize(frame));
         FrameCodec.encodeFrame(frame, bytes);
         deliver(receiver -> receiver.onFrame(remote, FrameCodec.decodeFrame(bytes.flip())));
@@ -211,7 +225,12 @@ final class TestTransport implements Transport {
 
     @Override
     public int getRoundTripMillis() {
-      return 2 * TestNetwork.DELAY_MILLIS;
+      return 2 * TestNetwork.DELAY_MILLIS + measuredQueueMillis;
+    }
+
+    @Override
+    public PathStatistics getPathStatistics() {
+      return new PathStatistics(getRoundTripMillis(), 2 * TestNetwork.DELAY_MILLIS, 0, 0, 0);
     }
 
     @Override

@@ -1,0 +1,179 @@
+package io.balticrelay.protocol.membership;
+
+import static io.balticrelay.protocol.identity.DeviceClass.LAPTOP;
+import static io.balticrelay.protocol.identity.DeviceClass.PHONE;
+import static io.balticrelay.protocol.overlay.NatType.CONE;
+import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.LocalMember;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RootElectionTest {
+  private static final ChannelId ALPHA = ChannelId.fromName("alpha");
+
+  private final TestNetwork network = new TestNetwork(1);
+  private final TestMember contact = network.addMember(PUBLIC, LAPTOP, "alpha");
+  private final List<TestMember> laptops = network.addMembers(20, CONE, LAPTOP, "alpha");
+  private final TestMember phone = network.addMembers(20, CONE, PHONE, "alpha").get(0);
+  private TestMember root;
+
+  @BeforeEach
+  void electRoot() {
+    network.runFor(40_000);
+    root = findCommonRoot();
+  }
+
+  private TestMember findCommonRoot() {
+    Set<MemberId> roots =
+        network.members.stream()
+            .filter(member -> member.isRunning)
+            .map(member -> member.membership.getRoot(ALPHA))
+            .collect(Collectors.toSet());
+    assertThat(roots).hasSize(1);
+    return network.findMember(roots.iterator().next());
+  }
+
+  private void sendBeacon(TestMember sender, Beacon beacon) {
+    Heartbeat heartbeat = new Heartbeat(Heartbeat.Kind.UNSOLICITED, 0, false, List.of(beacon));
+    sender.neighbors.forEach(neighbor -> neighbor.sendFrame(heartbeat));
+  }
+
+  @Test
+  void rootIsALaptopAndOutlastsItsHashChains() {
+    long changeCount = network.sumCounter("root_changes");
+
+    network.runFor(5L * HashChain.LENGTH * 1000);
+
+    assertThat(root).isIn(laptops);
+    assertThat(network.sumCounter("root_changes")).isEqualTo(changeCount);
+  }
+
+  @Test
+  void deadRootIsReplacedWithFewMerges() {
+    long mergeCount = network.sumCounter("merges_started");
+    root.isRunning = false;
+
+    network.runFor(14_000);
+
+    assertThat(findCommonRoot()).isNotEqualTo(root).isIn(laptops);
+    assertThat(network.sumCounter("merges_started") - mergeCount).isLessThan(5);
+  }
+
+  @Test
+  void restartedRootIsElectedAgain() {
+    root.start();
+
+    network.runFor(20_000);
+
+    assertThat(findCommonRoot()).isEqualTo(root);
+  }
+
+  @Test
+  void overloadedRootStepsDown() {
+    root.queueMillis = 500;
+
+    network.runFor(25_000);
+
+    assertThat(findCommonRoot()).isNotEqualTo(root);
+  }
+
+  @Test
+  void forgedCounterChangesNoRootAndCostsItsSenderItsLinks() {
+    List<Beacon> beacons = new ArrayList<>();
+    network.frameFilter =
+        (sender, frame) -> {
+          if (frame instanceof Heartbeat heartbeat) {
+            heartbeat.beacons().stream()
+                .filter(beacon -> beacon.scope().equals(ALPHA))
+                .forEach(beacons::add);
+          }
+          return true;
+        };
+    network.runFor(2000);
+    long changeCount = contact.getCounter("root_changes");
+
+    sendBeacon(
+        phone, new Beacon(ALPHA, beacons.get(0).anchor(), HashChain.LENGTH, 1, 1, true, null));
+    network.runFor(100);
+    assertThat(network.sumCounter("peers_rejected")).isGreaterThan(3);
+    network.runFor(30_000);
+
+    assertThat(findCommonRoot()).isEqualTo(root);
+    assertThat(contact.getCounter("root_changes")).isEqualTo(changeCount);
+  }
+
+  /** Returns a beacon that {@code signer} has signed, with the lowest penalty. */
+  private static Beacon createBeacon(TestMember signer, Credential candidate) {
+    RootCertificate signed =
+        RootCertificate.signCertificate(new LocalMember(signer.ports, LAPTOP), ALPHA, 1, 1, 0);
+    return new Beacon(
+        ALPHA,
+        1,
+        0,
+        1,
+        0,
+        true,
+        new RootCertificate(candidate, signed.incarnation(), 1, 0, signed.signature()));
+  }
+
+  private TestMember findOtherLaptop() {
+    return laptops.get(laptops.get(0).equals(root) ? 1 : 0);
+  }
+
+  @Test
+  void rootThatAdvancesIsKeptWhateverANeighborDeclaresAboutItself() {
+    TestMember faulty = findOtherLaptop();
+    long changeCount = network.sumCounter("root_changes");
+
+    for (int index = 0; index < 100; index++) {
+      sendBeacon(faulty, createBeacon(faulty, faulty.getCredential()));
+      network.runFor(300);
+    }
+
+    assertThat(network.sumCounter("root_changes")).isEqualTo(changeCount);
+  }
+
+  @Test
+  void silentRootIsReplacedAsSoonAsTwoNeighborsHaveReplacedIt() {
+    TestMember successor = findOtherLaptop();
+    Beacon beacon = createBeacon(successor, successor.getCredential());
+    network.frameFilter =
+        (sender, frame) ->
+            !(frame instanceof Heartbeat heartbeat) || heartbeat.beacons().contains(beacon);
+    network.runFor(3000);
+    List<TestMember> neighbors =
+        contact.neighbors.stream()
+            .map(link -> network.findMember(link.getDescriptor().id()))
+            .toList();
+
+    sendBeacon(neighbors.get(0), beacon);
+    network.runFor(TestNetwork.DELAY_MILLIS);
+    assertThat(contact.membership.getRoot(ALPHA)).isEqualTo(root.id);
+    sendBeacon(neighbors.get(1), beacon);
+    network.runFor(TestNetwork.DELAY_MILLIS);
+
+    assertThat(contact.membership.getRoot(ALPHA)).isEqualTo(successor.id);
+  }
+
+  @Test
+  void candidacyInTheNameOfADeadRootIsRejected() {
+    root.isRunning = false;
+    network.runFor(20_000);
+    TestMember successor = findCommonRoot();
+
+    sendBeacon(phone, createBeacon(phone, root.getCredential()));
+    network.runFor(100);
+
+    assertThat(findCommonRoot()).isEqualTo(successor);
+    assertThat(network.sumCounter("peers_rejected")).isPositive();
+  }
+}
