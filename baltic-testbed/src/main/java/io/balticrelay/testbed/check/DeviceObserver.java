@@ -29,6 +29,19 @@ public interface DeviceObserver {
   void onDelivered(
       long nowMicros, int channel, long offset, int author, long sequence, long postId, int size);
 
+  /**
+   * The app starts to read the device stream after its stored cursor, or after a disk loss from 0.
+   */
+  void onDeviceStreamOpened(long nowMicros, long afterOffset);
+
+  /**
+   * The app has received a message in the device stream.
+   *
+   * @param prefixHash with {@code offset}, the cursor from which the app resumes
+   * @param postId 0 if the payload is wrong
+   */
+  void onDeviceStreamDelivered(long nowMicros, long offset, int prefixHash, long postId);
+
   /** The node has acknowledged an own post as durable on this device. */
   void onPostStored(long nowMicros, long postId);
 

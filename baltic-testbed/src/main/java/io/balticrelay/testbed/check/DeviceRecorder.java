@@ -27,6 +27,7 @@ final class DeviceRecorder implements DeviceObserver {
   private final long endMicros;
   private final int[] channels;
   private final StreamRecorder[] streams;
+  private final DeviceStreamChecker deviceStream;
   private final List<Long> processStartTimes = new ArrayList<>();
   private final Map<Long, OwnPost> posts = new HashMap<>();
   private final List<Link> links = new ArrayList<>();
@@ -39,6 +40,7 @@ final class DeviceRecorder implements DeviceObserver {
 
   DeviceRecorder(RecorderContext context) {
     this.context = context;
+    deviceStream = new DeviceStreamChecker(context);
     endMicros = context.workload().getDurationMicros();
     channels = context.timeline().getChannels();
     streams =
@@ -74,6 +76,20 @@ final class DeviceRecorder implements DeviceObserver {
           nowMicros,
           channel,
           "a delivery in a channel that the device never follows");
+    }
+  }
+
+  @Override
+  public void onDeviceStreamOpened(long nowMicros, long afterOffset) {
+    if (nowMicros <= endMicros) {
+      deviceStream.recordOpen(afterOffset);
+    }
+  }
+
+  @Override
+  public void onDeviceStreamDelivered(long nowMicros, long offset, int prefixHash, long postId) {
+    if (nowMicros <= endMicros) {
+      deviceStream.recordDelivery(nowMicros, offset, postId);
     }
   }
 
@@ -161,6 +177,8 @@ final class DeviceRecorder implements DeviceObserver {
       long livePayloadCount) {
     if (nowMicros > 0 && nowMicros <= endMicros) {
       checkPendingHandshakes(nowMicros, pendingHandshakeCount);
+      deviceStream.recordChannelStreams(
+          nowMicros, channel -> streams[Arrays.binarySearch(channels, channel)].getDelivered());
       Traffic traffic = context.traffic();
       traffic.receivedBytes += receivedBytes;
       traffic.sentBytes += sentBytes;
@@ -190,6 +208,7 @@ final class DeviceRecorder implements DeviceObserver {
 
   DeviceRecord finishRecord() {
     endProcess(Micros.NEVER);
+    deviceStream.checkCompleteness();
     List<DeviceRecord.Session> sessions = new ArrayList<>();
     List<DeviceRecord.MessageEvent> skips = new ArrayList<>();
     Stream.of(streams).forEach(stream -> stream.finishStream(sessions, skips));

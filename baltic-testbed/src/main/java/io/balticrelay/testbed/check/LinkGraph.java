@@ -20,9 +20,9 @@ import java.util.stream.Stream;
 final class LinkGraph {
   /**
    * A link that ends this soon after a rebind is taken to have failed at the rebind. The longest
-   * lease is 16 s, and is checked once a second.
+   * lease is 24 s, and is checked once a second.
    */
-  private static final long REBIND_MICROS = 17 * Micros.SECOND;
+  private static final long REBIND_MICROS = 25 * Micros.SECOND;
 
   /** The same for a link that ends with its process, which is no sign of an expired lease. */
   private static final long REBIND_BEFORE_KILL_MICROS = 10 * Micros.SECOND;

@@ -152,6 +152,10 @@ final class StreamRecorder {
     return session != null && !session.isCaughtUpSince(sinceMicros);
   }
 
+  DeliveredSet getDelivered() {
+    return delivered;
+  }
+
   List<DeviceRecord.MessageEvent> getRefetches() {
     return refetches;
   }

@@ -33,6 +33,7 @@ public final class Demo {
   private final Workload workload;
   private final CatchUpProgress progress;
   private final FleetView view;
+  private final Narrator narrator;
 
   /**
    * Creates the demo.
@@ -47,6 +48,7 @@ public final class Demo {
     }
     this.httpPort = httpPort;
     this.output = output;
+    narrator = new Narrator(output);
     workload = DemoWorkload.createWorkload(durationSeconds);
     progress = new CatchUpProgress(workload.getMessages(DemoWorkload.HISTORY_CHANNEL));
     view = new FleetView(workload, progress);
@@ -60,7 +62,7 @@ public final class Demo {
    */
   public boolean runDemo(@Nullable Path keptDirectory) throws IOException, InterruptedException {
     Path temporaryDirectory = Files.createTempDirectory("baltic-demo-");
-    try (LiveViewServer server = new LiveViewServer(httpPort, view)) {
+    try (LiveViewServer server = new LiveViewServer(httpPort, view, narrator)) {
       output.println("Live view: " + server.getUrl());
       Path outputDirectory = Objects.requireNonNullElse(keptDirectory, temporaryDirectory);
       Path workloadFile = temporaryDirectory.resolve("demo.jsonl");
@@ -71,7 +73,15 @@ public final class Demo {
           FleetReport.writeReport(List.of(outputDirectory), outputDirectory, output);
       FleetView.Snapshot snapshot = Objects.requireNonNull(view.takeSnapshot());
       output.println(Narrator.describeCatchUp(snapshot));
-      return hasPassed && snapshot.catchUpSeconds() != null && progress.getWrongCount() == 0;
+      boolean isSuccess =
+          hasPassed && snapshot.catchUpSeconds() != null && progress.getWrongCount() == 0;
+      String promises =
+          hasPassed
+              ? "Every promise was kept. "
+              : "A promise was violated or a process crashed; the terminal has the details. ";
+      server.publishVerdict(
+          new LiveViewServer.Verdict(isSuccess, promises + Narrator.describeCatchUp(snapshot)));
+      return isSuccess;
     } finally {
       FileTrees.deleteTree(temporaryDirectory);
     }
@@ -85,7 +95,7 @@ public final class Demo {
             Math.max(
                 MIN_WARM_UP_SECONDS,
                 WARM_UP_CORE_SECONDS / Runtime.getRuntime().availableProcessors()));
-    Narrator narrator = new Narrator(output);
+
     Runnable narration =
         () -> Optional.ofNullable(view.takeSnapshot()).ifPresent(narrator::printChanges);
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();

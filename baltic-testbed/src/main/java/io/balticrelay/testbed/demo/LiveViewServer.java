@@ -9,8 +9,11 @@ import java.net.BindException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the demo's page and its state on loopback. It only reads. */
@@ -22,10 +25,24 @@ final class LiveViewServer implements AutoCloseable {
           "demo.js", "text/javascript; charset=utf-8",
           "demo.css", "text/css; charset=utf-8");
 
-  private final FleetView view;
-  private final HttpServer server;
+  /** How long the server outlives the verdict for a page that has not fetched it. */
+  private static final long VERDICT_TIMEOUT_SECONDS = 3;
 
-  LiveViewServer(int port, FleetView view) throws IOException {
+  record Verdict(boolean passed, String text) {}
+
+  /** The content of state.json. {@code fleet} is null while the devices are being prepared. */
+  record State(
+      FleetView.@Nullable Snapshot fleet, List<String> events, @Nullable Verdict verdict) {}
+
+  private final FleetView view;
+  private final Narrator narrator;
+  private final CountDownLatch verdictFetched = new CountDownLatch(1);
+  private final HttpServer server;
+  private volatile boolean hasViewer;
+  private volatile @Nullable Verdict verdict;
+
+  LiveViewServer(int port, FleetView view, Narrator narrator) throws IOException {
+    this.narrator = narrator;
     this.view = view;
     try {
       server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
@@ -40,6 +57,14 @@ final class LiveViewServer implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort() + "/";
   }
 
+  /** Shows {@code result}, and waits briefly until an open page has fetched it. */
+  void publishVerdict(Verdict result) throws InterruptedException {
+    verdict = result;
+    if (hasViewer) {
+      verdictFetched.await(VERDICT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
@@ -48,7 +73,13 @@ final class LiveViewServer implements AutoCloseable {
       if (!isOwnHost(exchange.getRequestHeaders().getFirst("Host"))) {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_FORBIDDEN, -1);
       } else if (name.equals("state.json")) {
-        sendBody(exchange, "application/json", MAPPER.writeValueAsBytes(view.takeSnapshot()));
+        hasViewer = true;
+        State state = new State(view.takeSnapshot(), narrator.getLines(), verdict);
+        sendBody(exchange, "application/json", MAPPER.writeValueAsBytes(state));
+        if (state.verdict() != null) {
+          exchange.getResponseBody().flush();
+          verdictFetched.countDown();
+        }
       } else if (name.equals("favicon.ico")) {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_NO_CONTENT, -1);
       } else if (contentType != null) {

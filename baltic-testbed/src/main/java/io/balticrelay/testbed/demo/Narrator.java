@@ -8,13 +8,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 
-/** Prints what has changed between successive snapshots of the demo. Not thread-safe. */
+/**
+ * Prints what has changed between successive snapshots of the demo. Only {@link #getLines} is
+ * thread-safe.
+ */
 final class Narrator {
   private static final int BAR_WIDTH = 30;
 
   private final PrintWriter output;
-  private long previousOnlineCount;
+  private final List<String> lines = new CopyOnWriteArrayList<>();
+  private List<String> previousOnlineIds = List.of();
   private boolean hasAnnouncedReturn;
   private boolean hasAnnouncedCatchUp;
   private boolean isHealing;
@@ -28,7 +34,11 @@ final class Narrator {
       return;
     }
     List<FleetView.DeviceSnapshot> devices = snapshot.devices();
-    long onlineCount = devices.stream().filter(FleetView.DeviceSnapshot::online).count();
+    List<String> onlineIds =
+        devices.stream()
+            .filter(FleetView.DeviceSnapshot::online)
+            .map(FleetView.DeviceSnapshot::id)
+            .toList();
     long linkCount = devices.stream().mapToLong(device -> device.peers().size()).sum() / 2;
     if (!hasAnnouncedReturn) {
       hasAnnouncedReturn = true;
@@ -39,19 +49,28 @@ final class Narrator {
           devices.get(DemoWorkload.RETURNING_PHONE).id(),
           snapshot.expectedCount(),
           DemoWorkload.AUTHOR_COUNT);
-    } else if (onlineCount < previousOnlineCount) {
+    } else if (onlineIds.size() < previousOnlineIds.size()) {
       isHealing = true;
-      printLine(snapshot, "Killed %d devices.", previousOnlineCount - onlineCount);
+      printLine(snapshot, "Killed %s.", formatDifference(previousOnlineIds, onlineIds));
     } else if (isHealing && hasHealed(devices)) {
       isHealing = false;
-      printLine(snapshot, "Healed: %d devices, %d links, none dead.", onlineCount, linkCount);
-    } else if (hasAnnouncedCatchUp && onlineCount > previousOnlineCount) {
-      printLine(snapshot, "Restarted %d devices.", onlineCount - previousOnlineCount);
+      printLine(snapshot, "Healed: %d devices, %d links, none dead.", onlineIds.size(), linkCount);
+    } else if (hasAnnouncedCatchUp && onlineIds.size() > previousOnlineIds.size()) {
+      printLine(snapshot, "Restarted %s.", formatDifference(onlineIds, previousOnlineIds));
     }
-    previousOnlineCount = onlineCount;
+    previousOnlineIds = onlineIds;
     if (!hasAnnouncedCatchUp) {
       printProgress(snapshot);
     }
+  }
+
+  /** Returns the lines so far, without the progress bars. */
+  List<String> getLines() {
+    return List.copyOf(lines);
+  }
+
+  private static String formatDifference(List<String> ids, List<String> excludedIds) {
+    return ids.stream().filter(id -> !excludedIds.contains(id)).collect(Collectors.joining(", "));
   }
 
   /** Returns whether links join all online devices, and none leads to a dead one. */
@@ -71,9 +90,10 @@ final class Narrator {
 
   private void printProgress(FleetView.Snapshot snapshot) {
     int filledWidth = BAR_WIDTH * snapshot.verifiedCount() / snapshot.expectedCount();
-    printLine(
-        snapshot,
-        "[%s%s] %,d of %,d messages",
+    output.printf(
+        Locale.ROOT,
+        "%5.1f s  [%s%s] %,d of %,d messages%n",
+        snapshot.timeSeconds(),
         "#".repeat(filledWidth),
         ".".repeat(BAR_WIDTH - filledWidth),
         snapshot.verifiedCount(),
@@ -107,7 +127,10 @@ final class Narrator {
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
   private void printLine(FleetView.Snapshot snapshot, String format, Object... arguments) {
-    output.printf(Locale.ROOT, "%5.1f s  ", snapshot.timeSeconds());
-    output.println(String.format(Locale.ROOT, format, arguments));
+    String line =
+        String.format(Locale.ROOT, "%5.1f s  ", snapshot.timeSeconds())
+            + String.format(Locale.ROOT, format, arguments);
+    lines.add(line);
+    output.println(line);
   }
 }

@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.fleet;
 
+import io.balticrelay.node.Cursor;
 import io.balticrelay.testbed.fleet.child.Command;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,8 @@ final class ClientState extends PartialObserver {
   private final Map<Integer, Position> positionsByChannel = new HashMap<>();
   private final List<Command.Post> posts = new ArrayList<>();
   private final Set<Long> savedPostIds = new HashSet<>();
+  private Cursor deviceStreamCursor = Cursor.START;
+  private long deviceStreamMicros;
 
   @Override
   public synchronized void onStreamOpened(
@@ -26,6 +29,17 @@ final class ClientState extends PartialObserver {
   public synchronized void onDelivered(
       long nowMicros, int channel, long offset, int author, long sequence, long postId, int size) {
     positionsByChannel.put(channel, new Position(offset, nowMicros));
+  }
+
+  @Override
+  public synchronized void onDeviceStreamDelivered(
+      long nowMicros, long offset, int prefixHash, long postId) {
+    deviceStreamCursor = new Cursor(offset, prefixHash);
+    deviceStreamMicros = nowMicros;
+  }
+
+  synchronized Cursor getDeviceStreamCursor() {
+    return deviceStreamCursor;
   }
 
   @Override
@@ -45,6 +59,9 @@ final class ClientState extends PartialObserver {
   /** Forgets the offsets of a store that was replaced at {@code timeMicros}. */
   synchronized void resetOffsets(long timeMicros) {
     positionsByChannel.values().removeIf(position -> position.timeMicros() < timeMicros);
+    if (deviceStreamMicros < timeMicros) {
+      deviceStreamCursor = Cursor.START;
+    }
   }
 
   synchronized void addPost(Command.Post post) {

@@ -30,6 +30,7 @@ final class DeviceRunner {
   private final Set<Integer> channels;
   private AccessLink link;
   private @Nullable AddressSet blocked;
+  private int priorityChannel = -1;
   private boolean isActivated;
   private boolean isRunning;
   private boolean isConnected = true;
@@ -147,7 +148,9 @@ final class DeviceRunner {
   private void goOnline(Event.Online online) throws IOException {
     isConnected = true;
     isSilent = false;
+    priorityChannel = workload.findPriorityChannel(online).orElse(-1);
     if (isRunning) {
+      sendCommand(new Command.SetPriority(priorityChannel));
       sendCommand(isSuspended ? Command.Action.WAKE : Command.Action.GO_ONLINE);
       isSuspended = false;
       return;
@@ -194,7 +197,20 @@ final class DeviceRunner {
             /* sharesThreads= */ !isEverFrozen,
             blocked,
             channels.stream().map(this::createFollowCommand).toList(),
+            priorityChannel,
+            readsDeviceStream() ? client.getDeviceStreamCursor() : null,
             client.getUnsavedPosts()));
+  }
+
+  /**
+   * Selects, of the devices that start online, each that returns later and a tenth of the others.
+   * The rest would merge their initial history during a measured catch-up.
+   */
+  private boolean readsDeviceStream() {
+    return device.isOnline()
+        && (device.index() % 10 == 0
+            || workload.getEvents(device.index()).stream()
+                .anyMatch(Event.Online.class::isInstance));
   }
 
   private Command.Follow createFollowCommand(int channel) {

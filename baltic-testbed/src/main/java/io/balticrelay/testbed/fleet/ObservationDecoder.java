@@ -54,6 +54,11 @@ final class ObservationDecoder {
                 reader.readLong(),
                 reader.readVarint());
         case DELIVERED -> decodeDeliveries(time, reader, observer);
+        case DEVICE_STREAM_OPENED -> observer.onDeviceStreamOpened(time, reader.readVarint());
+        case DEVICE_STREAM_DELIVERED ->
+            observer.onDeviceStreamDelivered(
+                time, reader.readVarint(), reader.readInt(), reader.readLong());
+        case PREVIEWED -> observer.onPreviewed(time, readChannel(reader), reader.readLong());
         case POST_STORED -> observer.onPostStored(time, reader.readLong());
         case POST_SAVED ->
             observer.onPostSaved(time, reader.readLong(), readIndexes(reader, this::readDevice));

@@ -16,6 +16,12 @@ public class PartialObserver implements DeviceObserver {
       long nowMicros, int channel, long offset, int author, long sequence, long postId, int size) {}
 
   @Override
+  public void onDeviceStreamOpened(long nowMicros, long afterOffset) {}
+
+  @Override
+  public void onDeviceStreamDelivered(long nowMicros, long offset, int prefixHash, long postId) {}
+
+  @Override
   public void onPostStored(long nowMicros, long postId) {}
 
   @Override

@@ -55,6 +55,16 @@ final class TraceWriter implements DeviceObserver {
   }
 
   @Override
+  public void onDeviceStreamOpened(long nowMicros, long afterOffset) {
+    writeLine(nowMicros, "device_stream", afterOffset);
+  }
+
+  @Override
+  public void onDeviceStreamDelivered(long nowMicros, long offset, int prefixHash, long postId) {
+    writeLine(nowMicros, "device_stream_delivered", offset, postId);
+  }
+
+  @Override
   public void onPostStored(long nowMicros, long postId) {
     writeLine(nowMicros, "stored", postId);
   }

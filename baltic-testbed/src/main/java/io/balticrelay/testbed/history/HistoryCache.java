@@ -8,7 +8,6 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.store.SharedLog;
 import io.balticrelay.testbed.workload.ChannelMessages;
-import io.balticrelay.testbed.workload.Payloads;
 import io.balticrelay.testbed.workload.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,7 +28,11 @@ import java.util.concurrent.ConcurrentHashMap;
  * whatever their {@code synced_until_s}. Every machine writes the same bytes for the same seed.
  */
 public final class HistoryCache {
+  /** A fixed time in the past, which stands for {@code t} = 0. */
+  private static final long EPOCH_MILLIS = 1_750_000_000_000L;
+
   private final Workload workload;
+  private final HistoryHeaders headers;
   private final Authority authority;
   private final Path directory;
   private final Map<Integer, DeviceIdentity> identities = new ConcurrentHashMap<>();
@@ -39,6 +42,7 @@ public final class HistoryCache {
 
   private HistoryCache(Workload workload, Authority authority, Path directory) {
     this.workload = workload;
+    headers = new HistoryHeaders(workload, EPOCH_MILLIS);
     this.authority = authority;
     this.directory = directory;
   }
@@ -96,7 +100,10 @@ public final class HistoryCache {
         long postId = messages.getPostId(index);
         Post post =
             new Post(
-                postId, ByteBuffer.wrap(Payloads.createPayload(postId, messages.getSize(index))));
+                postId,
+                headers.createHeader(channel, index),
+                ByteBuffer.wrap(
+                    workload.getPayloadKind().createPayload(postId, messages.getSize(index))));
         VerifiedRange range =
             identities
                 .computeIfAbsent(author, this::deriveIdentity)

@@ -10,7 +10,7 @@ final class DeliveryStream {
   private final int channel;
   private final List<StoredMessage> initialMessages;
 
-  /** Whether read messages are kept, because a restored snapshot is read again from the start. */
+  /** Whether read messages are kept, for the device stream or for a restored snapshot. */
   private final boolean keepsReadMessages;
 
   /** The stream's last messages. */
@@ -75,7 +75,11 @@ final class DeliveryStream {
     }
   }
 
-  private StoredMessage getMessage(long offset) {
+  long getMessageCount() {
+    return messageCount;
+  }
+
+  StoredMessage getMessage(long offset) {
     return offset <= initialMessages.size()
         ? initialMessages.get((int) offset - 1)
         : tail.get(tail.size() - 1 - (int) (messageCount - offset));

@@ -1,18 +1,27 @@
 package io.balticrelay.testbed.simulator;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.testbed.simulator.disk.DeliveryListener;
 import io.balticrelay.testbed.simulator.disk.SimulatedDisk;
 import io.balticrelay.testbed.simulator.disk.StoredMessage;
 import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.Workload;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A device's disk, the application's streams from it, and its last snapshot. */
 final class DeviceStorage implements DeliveryListener {
+  /** The device stream keeps and searches every message, so only small simulations read it. */
+  private static final int MAX_MERGING_DEVICE_COUNT = 100;
+
+  private static final int MAX_MERGED_MESSAGE_COUNT = 5_000;
+
   private record Contents(SimulatedDisk disk, Map<Integer, DeliveryStream> streams) {
     Contents copy() {
       Map<Integer, DeliveryStream> copies = new HashMap<>();
@@ -22,20 +31,30 @@ final class DeviceStorage implements DeliveryListener {
   }
 
   private final DeviceContext context;
-  private final boolean takesSnapshots;
+  private final boolean keepsReadMessages;
+  private final boolean readsDeviceStream;
 
   /** The channels that the device follows at some time. Others it only replicates. */
   private final Map<ChannelId, Integer> readChannels = new HashMap<>();
 
   private Contents contents;
   private @Nullable Contents snapshot;
+  private @Nullable SimulatedDeviceStream deviceStream;
 
   DeviceStorage(DeviceContext context) {
     this.context = context;
     Directory directory = context.directory();
     int device = context.device().index();
     List<Event.DeviceEvent> events = directory.getWorkload().getEvents(device);
-    takesSnapshots = events.stream().anyMatch(Event.Snapshot.class::isInstance);
+    Workload workload = directory.getWorkload();
+    readsDeviceStream =
+        workload.getDevices().size() <= MAX_MERGING_DEVICE_COUNT
+            && IntStream.of(workload.getTimeline(device).getChannels())
+                    .map(channel -> workload.getMessages(channel).getCount())
+                    .sum()
+                <= MAX_MERGED_MESSAGE_COUNT;
+    keepsReadMessages =
+        readsDeviceStream || events.stream().anyMatch(Event.Snapshot.class::isInstance);
     for (Event event : events) {
       if (event instanceof Event.Follow follow) {
         readChannels.put(directory.getChannelId(follow.channel()), follow.channel());
@@ -46,7 +65,7 @@ final class DeviceStorage implements DeliveryListener {
       List<StoredMessage> messages = directory.getInitialMessages(device, channel);
       readChannels.put(directory.getChannelId(channel), channel);
       contents.disk().preloadHistory(directory.getChannelId(channel), messages.size());
-      contents.streams().put(channel, new DeliveryStream(channel, messages, takesSnapshots));
+      contents.streams().put(channel, new DeliveryStream(channel, messages, keepsReadMessages));
     }
   }
 
@@ -59,6 +78,9 @@ final class DeviceStorage implements DeliveryListener {
   }
 
   void replaceDisk(Event.Disk disk) {
+    if (disk != Event.Disk.INTACT) {
+      deviceStream = null;
+    }
     contents =
         switch (disk) {
           case INTACT -> contents;
@@ -67,16 +89,39 @@ final class DeviceStorage implements DeliveryListener {
         };
   }
 
+  /** Resumes the device stream in a new process. */
+  void openDeviceStream(Collection<Integer> followedChannels, Messaging messaging) {
+    if (readsDeviceStream) {
+      if (deviceStream == null) {
+        deviceStream =
+            new SimulatedDeviceStream(
+                context, channel -> getStream(context.directory().findChannel(channel)));
+      }
+      deviceStream.open(followedChannels, messaging);
+    }
+  }
+
   void openStream(int channel) {
     getStream(channel).open(context.getTimeMicros(), context.observer(), context.directory());
+    setMerged(channel, true);
   }
 
   void closeStream(int channel) {
     getStream(channel).close();
+    setMerged(channel, false);
+  }
+
+  void onReleased() {
+    if (deviceStream != null) {
+      deviceStream.onReleased();
+    }
   }
 
   void closeStreams() {
     contents.streams().values().forEach(DeliveryStream::close);
+    if (deviceStream != null) {
+      deviceStream.close();
+    }
   }
 
   @Override
@@ -86,13 +131,23 @@ final class DeviceStorage implements DeliveryListener {
       DeliveryStream stream = getStream(channel);
       stream.add(message);
       stream.readMessages(context.getTimeMicros(), context.observer(), context.directory());
+      if (deviceStream != null) {
+        deviceStream.readMessages();
+      }
+    }
+  }
+
+  private void setMerged(int channel, boolean isFollowed) {
+    if (deviceStream != null) {
+      deviceStream.setFollowed(channel, isFollowed);
+      deviceStream.readMessages();
     }
   }
 
   private DeliveryStream getStream(int channel) {
     DeliveryStream stream = contents.streams().get(channel);
     if (stream == null) {
-      stream = new DeliveryStream(channel, List.of(), takesSnapshots);
+      stream = new DeliveryStream(channel, List.of(), keepsReadMessages);
       contents.streams().put(channel, stream);
     }
     return stream;

@@ -3,12 +3,14 @@ package io.balticrelay.testbed.simulator;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.messaging.Messaging;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** Passes a node's events to the checker, with indexes in place of identifiers. */
 final class ObserverAdapter implements Membership.Listener, Messaging.Listener {
@@ -17,11 +19,19 @@ final class ObserverAdapter implements Membership.Listener, Messaging.Listener {
 
   private final DeviceContext context;
   private final DeviceTap tap;
+  private final DeviceStorage storage;
+  private final Supplier<Messaging> currentMessaging;
 
   /** The channel of each own post that is stored but not known to be saved. */
   private final Map<Long, Integer> unsavedPosts = new LinkedHashMap<>();
 
-  ObserverAdapter(DeviceContext context, DeviceTap tap) {
+  ObserverAdapter(
+      DeviceContext context,
+      DeviceTap tap,
+      DeviceStorage storage,
+      Supplier<Messaging> currentMessaging) {
+    this.storage = storage;
+    this.currentMessaging = currentMessaging;
     this.context = context;
     this.tap = tap;
   }
@@ -57,6 +67,23 @@ final class ObserverAdapter implements Membership.Listener, Messaging.Listener {
     tap.traceLine(() -> "caughtUp " + isCaughtUp + " in " + channel);
     int index = context.directory().findChannel(channel);
     context.observer().onCaughtUpChanged(context.getTimeMicros(), index, isCaughtUp);
+  }
+
+  @Override
+  public void onPreviewChanged(ChannelId channel) {
+    int index = context.directory().findChannel(channel);
+    for (VerifiedRange verified : currentMessaging.get().getPreview(channel)) {
+      verified
+          .range()
+          .posts()
+          .forEach(
+              post -> context.observer().onPreviewed(context.getTimeMicros(), index, post.id()));
+    }
+  }
+
+  @Override
+  public void onReleased(ChannelId channel, MemberId author) {
+    storage.onReleased();
   }
 
   void onUnticketedLink(MemberId peer) {

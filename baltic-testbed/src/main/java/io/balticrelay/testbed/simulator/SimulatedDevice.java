@@ -1,9 +1,11 @@
 package io.balticrelay.testbed.simulator;
 
 import io.balticrelay.protocol.ProtocolNode;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.membership.MembershipConfig;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.firewall.TicketAuditor;
@@ -47,12 +49,13 @@ public final class SimulatedDevice {
   private @Nullable VirtualProcess process;
   private @Nullable Instance instance;
 
-  /** The application's calls while its process is still starting. */
+  /** The application's calls while its process is starting or frozen. */
   private final List<Consumer<ProtocolNode>> earlyCalls = new ArrayList<>();
 
   /** The first process's counters at {@code t} = 0, which the report leaves out. */
   private Map<String, Long> warmUpCounters = Map.of();
 
+  private int priorityChannel = -1;
   private long sampledReceivedBytes;
   private long sampledSentBytes;
 
@@ -63,7 +66,7 @@ public final class SimulatedDevice {
     this.context = context;
     tap = new DeviceTap(context, statistics);
     storage = new DeviceStorage(context);
-    adapter = new ObserverAdapter(context, tap);
+    adapter = new ObserverAdapter(context, tap, storage, this::getMessaging);
     random = new Random(seed);
     followedChannels = new LinkedHashSet<>(context.device().channels());
   }
@@ -84,6 +87,13 @@ public final class SimulatedDevice {
   /** Returns the current process's store, into which a test can inject faults. */
   public SimulatedStore getStore() {
     return getInstance().store();
+  }
+
+  /** Returns a signer of this device's statements, for use outside its processes. */
+  public Authenticator createAuthenticator() {
+    return new SimulatedAuthenticator(
+        context.directory().getCredential(context.device().index()),
+        new VirtualProcess(context.loop(), 0));
   }
 
   public SimulatedDisk getDisk() {
@@ -199,6 +209,10 @@ public final class SimulatedDevice {
 
   private void goOnline(Event.Online online) {
     context.host().setReachable(true);
+    priorityChannel = context.directory().getWorkload().findPriorityChannel(online).orElse(-1);
+    if (!online.startsProcess()) {
+      applyPriorities();
+    }
     if (online.startsProcess()) {
       storage.replaceDisk(online.disk());
       startProcess(context.options().processStartMicros());
@@ -228,9 +242,12 @@ public final class SimulatedDevice {
 
   private void startProcess(long delayMicros) {
     process = new VirtualProcess(context.loop(), random.nextInt(MAX_CLOCK_ORIGIN_MILLIS));
+    List<Integer> initialChannels = List.copyOf(followedChannels);
+    earlyCalls.add(node -> storage.openDeviceStream(initialChannels, node.getMessaging()));
     for (int channel : followedChannels) {
       earlyCalls.add(node -> followChannel(node, channel));
     }
+    applyPriorities();
     earlyCalls.add(node -> adapter.querySavedPosts(node.getMessaging()));
     earlyCalls.add(node -> node.getMembership().connect());
     process.scheduleMicros(delayMicros, this::createNode);
@@ -284,8 +301,9 @@ public final class SimulatedDevice {
   private void callNode(Consumer<ProtocolNode> call) {
     if (instance == null) {
       earlyCalls.add(call);
-    } else if (getProcess().isFrozen()) {
-      getProcess().schedule(0, () -> call.accept(getInstance().node()));
+    } else if (getProcess().isFrozen() || !earlyCalls.isEmpty()) {
+      earlyCalls.add(call);
+      getProcess().schedule(0, () -> earlyCalls.remove(0).accept(getInstance().node()));
     } else {
       call.accept(instance.node());
     }
@@ -294,6 +312,16 @@ public final class SimulatedDevice {
   private void followChannel(ProtocolNode node, int channel) {
     storage.openStream(channel);
     node.getMessaging().followChannel(context.directory().getChannelId(channel));
+  }
+
+  private void applyPriorities() {
+    for (int channel : followedChannels) {
+      FetchPriority priority =
+          channel == priorityChannel ? FetchPriority.HIGH : FetchPriority.NORMAL;
+      callNode(
+          node ->
+              node.getMessaging().setPriority(context.directory().getChannelId(channel), priority));
+    }
   }
 
   private void unfollowChannel(ProtocolNode node, int channel) {

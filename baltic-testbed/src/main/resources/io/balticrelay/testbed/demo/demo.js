@@ -88,6 +88,19 @@ function drawState(state) {
   setText("catch-up", state.catchUpSeconds === null ? counts : `${counts} in ${state.catchUpSeconds.toFixed(1)} s`);
 }
 
+function drawEvents(events) {
+  const list = document.getElementById("events");
+  for (const textContent of events.slice(list.childElementCount)) {
+    list.prepend(Object.assign(document.createElement("li"), { textContent }));
+  }
+}
+
+function drawVerdict({ passed, text }) {
+  Object.assign(document.getElementById("verdict"), { hidden: false, className: passed ? "passed" : "failed" });
+  setText("verdict", `${passed ? "Passed" : "Failed"}. ${text}`);
+  setText("status", "The demo has ended");
+}
+
 async function pollState() {
   let state;
   try {
@@ -96,10 +109,15 @@ async function pollState() {
     setText("status", "The demo has ended");
     return;
   }
-  if (state !== null) {
-    drawState(state);
+  if (state.fleet !== null) {
+    drawState(state.fleet);
   }
-  setTimeout(pollState, POLL_PERIOD_MS);
+  drawEvents(state.events);
+  if (state.verdict === null) {
+    setTimeout(pollState, POLL_PERIOD_MS);
+  } else {
+    drawVerdict(state.verdict);
+  }
 }
 
 pollState();

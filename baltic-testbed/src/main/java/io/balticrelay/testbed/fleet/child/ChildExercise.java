@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.fleet.child;
 
+import io.balticrelay.node.Cursor;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.firewall.Firewall;
 import io.balticrelay.testbed.workload.AccessLink;
@@ -33,6 +34,8 @@ public final class ChildExercise {
             false,
             null,
             List.of(new Command.Follow(0, channel, 0)),
+            0,
+            Cursor.START,
             List.of());
     ObservationOutput output = new ObservationOutput(new RunClock(RunClock.readEpochMicros()));
     client = new DeviceClient(start, null, new DeviceReporter(output, 0, start.payloadKind()));

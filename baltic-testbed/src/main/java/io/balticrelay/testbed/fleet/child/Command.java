@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.fleet.child;
 
+import io.balticrelay.node.Cursor;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.PayloadKind;
@@ -18,6 +19,8 @@ public sealed interface Command {
    * @param isSilent whether the device's network has vanished
    * @param sharesThreads whether the node runs on the process's shared threads
    * @param blocked the addresses beyond a partition, or null without one
+   * @param priorityChannel the channel on the screen, or -1
+   * @param deviceStreamCursor null if the application does not read the device stream
    * @param unsavedPosts the earlier posts whose {@code saved} the client has not seen
    */
   record Start(
@@ -33,6 +36,8 @@ public sealed interface Command {
       boolean sharesThreads,
       @Nullable AddressSet blocked,
       List<Follow> channels,
+      int priorityChannel,
+      @Nullable Cursor deviceStreamCursor,
       List<Post> unsavedPosts)
       implements Command {}
 
@@ -41,6 +46,9 @@ public sealed interface Command {
 
   /** Follows a channel and reads it after {@code afterOffset}. */
   record Follow(int channel, String name, long afterOffset) implements Command {}
+
+  /** Gives a channel the high fetch priority, and the others the normal one. */
+  record SetPriority(int channel) implements Command {}
 
   /** Stops following a channel. */
   record Unfollow(int channel) implements Command {}

@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.fleet.child;
 
+import io.balticrelay.node.Cursor;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.PayloadKind;
@@ -22,6 +23,7 @@ public final class CommandCodec {
   private static final int SET_LINK = 4;
   private static final int SET_PARTITION = 5;
   private static final int ACTION = 6;
+  private static final int SET_PRIORITY = 7;
 
   private CommandCodec() {}
 
@@ -42,6 +44,9 @@ public final class CommandCodec {
     } else if (command instanceof Command.Unfollow unfollow) {
       output.writeByte(UNFOLLOW);
       output.writeInt(unfollow.channel());
+    } else if (command instanceof Command.SetPriority priority) {
+      output.writeByte(SET_PRIORITY);
+      output.writeInt(priority.channel());
     } else if (command instanceof Command.SetLink change) {
       output.writeByte(SET_LINK);
       writeLink(change.link(), output);
@@ -61,6 +66,7 @@ public final class CommandCodec {
       case POST -> new Command.Post(input.readInt(), input.readLong(), input.readInt());
       case FOLLOW -> new Command.Follow(input.readInt(), input.readUTF(), input.readLong());
       case UNFOLLOW -> new Command.Unfollow(input.readInt());
+      case SET_PRIORITY -> new Command.SetPriority(input.readInt());
       case SET_LINK -> new Command.SetLink(readLink(input));
       case SET_PARTITION -> new Command.SetPartition(readBlocked(input));
       case ACTION -> Command.Action.valueOf(input.readUTF());
@@ -85,6 +91,13 @@ public final class CommandCodec {
     output.writeBoolean(start.sharesThreads());
     writeBlocked(start.blocked(), output);
     writeCommands(start.channels(), output);
+    output.writeInt(start.priorityChannel());
+    Cursor cursor = start.deviceStreamCursor();
+    output.writeBoolean(cursor != null);
+    if (cursor != null) {
+      output.writeLong(cursor.offset());
+      output.writeInt(cursor.prefixHash());
+    }
     writeCommands(start.unsavedPosts(), output);
   }
 
@@ -106,6 +119,8 @@ public final class CommandCodec {
         input.readBoolean(),
         readBlocked(input),
         readCommands(Command.Follow.class, input),
+        input.readInt(),
+        input.readBoolean() ? new Cursor(input.readLong(), input.readInt()) : null,
         readCommands(Command.Post.class, input));
   }
 

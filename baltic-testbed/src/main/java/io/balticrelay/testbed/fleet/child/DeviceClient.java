@@ -1,14 +1,19 @@
 package io.balticrelay.testbed.fleet.child;
 
 import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.ChannelOptions;
 import io.balticrelay.node.ChannelProgress;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.NodeBuilder;
 import io.balticrelay.node.NodeListener;
 import io.balticrelay.node.NodeRuntime;
 import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.PostReceipt;
+import io.balticrelay.node.Subscription;
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
@@ -36,13 +41,19 @@ import org.jspecify.annotations.Nullable;
 final class DeviceClient {
   private static final long WAKE_DRAIN_MILLIS = 5;
 
+  /** Has room for the 50 newest messages from before a return, and for those since. */
+  private static final HistoryQuery PREVIEW_QUERY =
+      HistoryQuery.NEWEST.withPreview().withLimit(100);
+
   private final DeviceReporter reporter;
   private final Firewall firewall;
   private final NodeSampler sampler;
   private final BalticNode node;
+  private final SuspendableClock clock = new SuspendableClock();
   private final PayloadKind payloadKind;
   private final Map<Integer, String> channelNames = new HashMap<>();
 
+  private int priorityChannel;
   private volatile CompletableFuture<Void> pauseEnd = CompletableFuture.completedFuture(null);
 
   private volatile CompletableFuture<Void> suspensionEnd = CompletableFuture.completedFuture(null);
@@ -54,6 +65,7 @@ final class DeviceClient {
     NodeBuilder builder = BalticNode.builder(start.dataDirectory());
     this.reporter = reporter;
     payloadKind = start.payloadKind();
+    priorityChannel = start.priorityChannel();
     InetSocketAddress address = start.ports().firstAddress();
     firewall =
         new Firewall(
@@ -72,15 +84,16 @@ final class DeviceClient {
         .setReachability(
             start.natType() == NatType.PUBLIC ? Reachability.PUBLIC : Reachability.FIREWALLED)
         .setOffline(true)
+        .setMonotonicClock(clock)
         .setPacketHandler(firewall.createHandler())
         .setTransportDecorator(
             transport ->
                 sampler.attachAuditor(
                     new TicketAuditor(transport, self, reporter::reportUnticketedLink, ticketGate)))
-        .addListener(new EventReporter(reporter));
+        .addListener(new EventReporter());
     start.contacts().forEach(builder::addContact);
     for (Command.Follow follow : start.channels()) {
-      builder.addChannel(follow.name());
+      builder.addChannel(follow.name(), createOptions(follow.channel()));
       channelNames.put(follow.channel(), follow.name());
     }
     if (runtime != null) {
@@ -106,6 +119,11 @@ final class DeviceClient {
         node.unfollowChannel(name).join();
       }
     }
+    Cursor cursor = start.deviceStreamCursor();
+    if (cursor != null) {
+      reporter.reportDeviceStreamOpened(cursor);
+      readDeviceStream(node.subscribeAll(cursor));
+    }
     for (Command.Post post : start.unsavedPosts()) {
       String name = channelNames.get(post.channel());
       if (name != null) {
@@ -123,6 +141,8 @@ final class DeviceClient {
       openStream(follow, node.getStatus().join());
     } else if (command instanceof Command.Unfollow unfollow) {
       node.unfollowChannel(Objects.requireNonNull(channelNames.remove(unfollow.channel()))).join();
+    } else if (command instanceof Command.SetPriority priority) {
+      setPriorityChannel(priority.channel());
     } else if (command instanceof Command.SetLink change) {
       firewall.setLink(change.link());
     } else if (command instanceof Command.SetPartition partition) {
@@ -145,6 +165,7 @@ final class DeviceClient {
       case SUSPEND -> {
         firewall.setSuspended(true);
         suspensionEnd = blockEventLoop();
+        clock.stopClock();
       }
       case WAKE -> wakeNode();
       case REPORT_FIRST_STATUS ->
@@ -184,6 +205,7 @@ final class DeviceClient {
   /** The app makes no call but the status, so the node must notice the suspension by itself. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task cannot fail.
   private void wakeNode() {
+    clock.resumeClock();
     executeAction(Command.Action.REPORT_FIRST_STATUS);
     // The packets that the kernel has buffered during the suspension are read and dropped first.
     firewall
@@ -213,6 +235,30 @@ final class DeviceClient {
     new ChannelConsumer(node, follow, progress.messageCount(), reporter).startReading();
   }
 
+  private void readDeviceStream(Subscription subscription) {
+    Failures.handleResult(
+        subscription.readNext(),
+        batch -> {
+          batch.forEach(reporter::reportDeviceStreamDelivered);
+          readDeviceStream(subscription);
+        });
+  }
+
+  private void setPriorityChannel(int newChannel) {
+    if (newChannel != priorityChannel) {
+      priorityChannel = newChannel;
+      channelNames.forEach(
+          (channel, name) ->
+              Failures.handleResult(
+                  node.followChannel(name, createOptions(channel)), unused -> {}));
+    }
+  }
+
+  private ChannelOptions createOptions(int channel) {
+    return ChannelOptions.DEFAULT.withPriority(
+        channel == priorityChannel ? FetchPriority.HIGH : FetchPriority.NORMAL);
+  }
+
   private void submitPost(Command.Post post) {
     String name = Objects.requireNonNull(channelNames.get(post.channel()));
     PostReceipt receipt =
@@ -230,11 +276,12 @@ final class DeviceClient {
     Failures.handleResult(saved, holders -> reporter.reportPostSaved(post.postId(), holders));
   }
 
-  private static final class EventReporter implements NodeListener {
-    private final DeviceReporter reporter;
-
-    EventReporter(DeviceReporter reporter) {
-      this.reporter = reporter;
+  private final class EventReporter implements NodeListener {
+    @Override
+    public void onPreviewChanged(String channel) {
+      Failures.handleResult(
+          node.readHistory(channel, PREVIEW_QUERY),
+          page -> page.messages().forEach(reporter::reportPreviewed));
     }
 
     @Override

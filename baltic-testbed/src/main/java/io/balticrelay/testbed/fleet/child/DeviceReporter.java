@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.fleet.child;
 
+import io.balticrelay.node.Cursor;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.NodeStatus;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -68,6 +69,35 @@ final class DeviceReporter {
     writer.writeVarint(message.sequence());
     writer.writeLong(message.id().postId());
     writer.writeVarint(isIntact ? message.payload().remaining() + 1 : 0);
+  }
+
+  void reportDeviceStreamOpened(Cursor cursor) {
+    reportEvent(
+        ObservationType.DEVICE_STREAM_OPENED, writer -> writer.writeVarint(cursor.offset()));
+  }
+
+  void reportDeviceStreamDelivered(Message message) {
+    long postId = message.id().postId();
+    boolean isIntact = payloadKind.matchesPayload(postId, message.payload());
+    reportEvent(
+        ObservationType.DEVICE_STREAM_DELIVERED,
+        writer -> {
+          writer.writeVarint(message.cursor().offset());
+          writer.writeInt(message.cursor().prefixHash());
+          writer.writeLong(isIntact ? postId : 0);
+        });
+  }
+
+  /** Reports a message of a history page, if its payload is intact. */
+  void reportPreviewed(Message message) {
+    if (payloadKind.matchesPayload(message.id().postId(), message.payload())) {
+      reportEvent(
+          ObservationType.PREVIEWED,
+          writer -> {
+            ChannelId.fromName(message.channel()).writeTo(writer);
+            writer.writeLong(message.id().postId());
+          });
+    }
   }
 
   void reportPostStored(long postId) {

@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator.faults;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.simulator.Simulation;
@@ -20,10 +21,21 @@ final class FaultyMember {
       Simulation simulation, int device, long endMicros, Random random) {
     List<MemberId> members =
         IntStream.range(0, device).mapToObj(simulation.getDirectory()::getMemberId).toList();
+    List<ChannelId> channels =
+        simulation.getWorkload().getChannelNames().stream().map(ChannelId::fromName).toList();
     int selection = random.nextInt();
     // A new fault goes last, so that each seed keeps its selection of the others.
     List<UnaryOperator<Frame>> allFaults =
-        List.of(new FalseHeads(members, random), new EndlessRefusals(), new FalseRoutes());
+        List.of(
+            new FalseHeads(members, random),
+            new EndlessRefusals(),
+            new FalseRoutes(),
+            new FalseRanks(random),
+            new FalseContactRecords(
+                simulation.getDevice(device).createAuthenticator(),
+                simulation.getDevice(0).createAuthenticator(),
+                channels,
+                random));
     List<UnaryOperator<Frame>> faults =
         IntStream.range(0, allFaults.size())
             .filter(index -> ((selection >>> index) & 1) == 1)

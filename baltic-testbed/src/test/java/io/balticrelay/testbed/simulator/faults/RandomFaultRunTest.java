@@ -18,6 +18,12 @@ class RandomFaultRunTest {
     assertThat(new RandomFaultRun(seed).findProblems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @MethodSource("listFirstSeeds")
+  void keepsThePromisesWithAFaultyMember(long seed) {
+    assertThat(new RandomFaultRun(seed, FaultSet.EXTENDED).findProblems()).isEmpty();
+  }
+
   @ParameterizedTest(name = "seed {0}: {1}")
   @CsvSource({
     "207, an author whose log had lost its own messages forked its feed",
@@ -35,6 +41,8 @@ class RandomFaultRunTest {
     "459, the simulated window of a relayed link stayed at its minimum",
     "124502, a link that survived a rebind until a kill counted as half done",
     "124160, 27 members behind symmetric NATs caught up too slowly through one contact",
+    "314313, an announced message that no log had kept caughtUp false for 5 minutes",
+    "321660, an announced own message that no log had blocked posting for 5 minutes",
     "33, a symmetric NAT with one contact was never detected and punched for ever",
     "597, a member with only relayed links found no holders",
     "672, a member with only relayed links advertised its old address after a rebind",

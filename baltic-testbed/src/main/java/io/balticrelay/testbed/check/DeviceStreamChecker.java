@@ -1,0 +1,173 @@
+package io.balticrelay.testbed.check;
+
+import io.balticrelay.testbed.workload.ChannelMessages;
+import io.balticrelay.testbed.workload.DeviceState;
+import io.balticrelay.testbed.workload.Interval;
+import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testbed.workload.Workload;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Checks the device stream: each author's order across channels, no duplicate, and no message held
+ * without cause.
+ */
+final class DeviceStreamChecker {
+  /**
+   * A message whose predecessors were all delivered this long before the end must be in the stream
+   * by then.
+   */
+  private static final long MERGE_MICROS = 10 * Micros.SECOND;
+
+  /** An author knows its earlier messages only within one disk. */
+  private record AuthorDisk(int author, int generation) {}
+
+  private record Message(int channel, int index, long postMicros) {}
+
+  private final RecorderContext context;
+  private final Workload workload;
+  private final Map<Integer, BitSet> mergedByChannel = new HashMap<>();
+  private final Map<Integer, BitSet> expectedByChannel = new TreeMap<>();
+  private final Map<AuthorDisk, Message> newestMessages = new HashMap<>();
+  private boolean isOpen;
+  private long lastOffset;
+
+  DeviceStreamChecker(RecorderContext context) {
+    this.context = context;
+    workload = context.workload();
+  }
+
+  void recordOpen(long afterOffset) {
+    isOpen = true;
+    lastOffset = afterOffset;
+    if (afterOffset == 0) {
+      mergedByChannel.clear();
+      newestMessages.clear();
+    }
+  }
+
+  void recordDelivery(long nowMicros, long offset, long postId) {
+    int channel = workload.getPostIds().getChannel(postId);
+    int index =
+        channel >= 0 && channel < workload.getChannelNames().size()
+            ? workload.getMessages(channel).findIndex(postId)
+            : -1;
+    if (offset != lastOffset + 1) {
+      reportFinding(
+          offset > lastOffset ? Finding.GAP : Finding.ORDER,
+          nowMicros,
+          Findings.NO_CHANNEL,
+          "offset " + offset + " follows offset " + lastOffset);
+    }
+    lastOffset = offset;
+    if (index < 0) {
+      reportFinding(
+          Finding.CORRUPT,
+          nowMicros,
+          Findings.NO_CHANNEL,
+          "nobody posted the message at offset " + offset);
+    } else if (getMerged(channel).get(index)) {
+      reportFinding(
+          Finding.DUPLICATE,
+          nowMicros,
+          channel,
+          workload.describeMessage(channel, index) + " arrived again");
+    } else {
+      getMerged(channel).set(index);
+      checkOrder(
+          nowMicros,
+          new Message(channel, index, workload.getMessages(channel).getTimeMicros(index)));
+    }
+  }
+
+  /** Shortly before the end, notes the messages of the channels' streams that nothing may hold. */
+  void recordChannelStreams(long nowMicros, IntFunction<DeliveredSet> getDelivered) {
+    long dueMicros = workload.getDurationMicros() - MERGE_MICROS;
+    DeviceState state = context.timeline().getState(workload.getDurationMicros());
+    if (!isOpen
+        || !expectedByChannel.isEmpty()
+        || !new Interval(dueMicros - MERGE_MICROS, dueMicros).contains(nowMicros)
+        || state.startMicros() > nowMicros
+        || !state.isExecuting()) {
+      return;
+    }
+    Map<Integer, Long> firstMissingTimes = new HashMap<>();
+    for (int channel : state.channels()) {
+      ChannelMessages messages = workload.getMessages(channel);
+      getDelivered
+          .apply(channel)
+          .streamMissing(messages.getCount())
+          .forEach(
+              index ->
+                  firstMissingTimes.merge(
+                      messages.getAuthor(index), messages.getTimeMicros(index), Math::min));
+    }
+    for (int channel : state.channels()) {
+      ChannelMessages messages = workload.getMessages(channel);
+      BitSet expected = new BitSet();
+      IntStream.range(0, messages.getCount())
+          .filter(
+              index ->
+                  messages.getTimeMicros(index)
+                      < firstMissingTimes.getOrDefault(messages.getAuthor(index), Micros.NEVER))
+          .forEach(expected::set);
+      expectedByChannel.put(channel, expected);
+    }
+  }
+
+  void checkCompleteness() {
+    expectedByChannel.forEach(
+        (channel, held) -> {
+          held.andNot(getMerged(channel));
+          if (!held.isEmpty()) {
+            reportFinding(
+                Finding.GAP,
+                workload.getDurationMicros(),
+                channel,
+                workload.describeMessage(channel, held.nextSetBit(0))
+                    + " lacks no predecessor, and never arrived");
+          }
+        });
+  }
+
+  /**
+   * A message from a time in which the reader did not follow its channel has channel order only.
+   */
+  private void checkOrder(long nowMicros, Message message) {
+    int author = workload.getMessages(message.channel()).getAuthor(message.index());
+    AuthorDisk disk =
+        new AuthorDisk(
+            author, workload.getTimeline(author).getState(message.postMicros()).diskGeneration());
+    Message newest = newestMessages.get(disk);
+    if (newest == null || newest.postMicros() <= message.postMicros()) {
+      newestMessages.put(disk, message);
+    } else if (context
+            .timeline()
+            .findTime(message.postMicros(), state -> !state.channels().contains(message.channel()))
+        > nowMicros) {
+      reportFinding(
+          Finding.ORDER,
+          nowMicros,
+          message.channel(),
+          workload.describeMessage(message.channel(), message.index())
+              + " arrived after "
+              + workload.describeMessage(newest.channel(), newest.index())
+              + " of "
+              + workload.getChannelNames().get(newest.channel()));
+    }
+  }
+
+  private BitSet getMerged(int channel) {
+    return mergedByChannel.computeIfAbsent(channel, unused -> new BitSet());
+  }
+
+  private void reportFinding(Finding finding, long nowMicros, int channel, String detail) {
+    context
+        .findings()
+        .add(finding, nowMicros, context.device(), channel, "in the device stream, " + detail);
+  }
+}
