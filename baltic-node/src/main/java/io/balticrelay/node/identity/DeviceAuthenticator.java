@@ -83,6 +83,11 @@ public final class DeviceAuthenticator implements Authenticator {
   }
 
   @Override
+  public boolean isTrusted(Credential member) {
+    return identity.isTrusted(member);
+  }
+
+  @Override
   public boolean isSignedByAuthority(String kind, byte[] subject, byte[] signature) {
     return identity.isSignedByAuthority(kind, subject, signature);
   }

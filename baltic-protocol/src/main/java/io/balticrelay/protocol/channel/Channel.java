@@ -195,4 +195,19 @@ public final class Channel {
     }
     return highest;
   }
+
+  /** Like {@link #getFeedLength}, but also counts the messages below a floor. */
+  public long getFeedEnd(MemberId author) {
+    FeedFloor floor = findHighestFloor(author);
+    return Math.max(getFeedLength(author), floor == null ? 0 : floor.sequence());
+  }
+
+  public boolean isFloor(FeedPosition position) {
+    for (FeedFloor floor : log.getFloors(position.author())) {
+      if (floor.getPosition().equals(position)) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

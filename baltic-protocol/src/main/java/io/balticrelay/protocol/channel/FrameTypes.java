@@ -21,5 +21,9 @@ public final class FrameTypes {
 
   public static final int PREVIEW_REQUEST = 96;
 
+  public static final int CLOCK = 112;
+  public static final int FLOOR_REQUEST = 113;
+  public static final int FLOOR_RESPONSE = 114;
+
   private FrameTypes() {}
 }

@@ -32,6 +32,9 @@ import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.Acknowledgement;
 import io.balticrelay.protocol.replication.ChannelReplication;
 import io.balticrelay.protocol.replication.ReplicateRequest;
+import io.balticrelay.protocol.retention.FloorNegotiator;
+import io.balticrelay.protocol.retention.FloorRequest;
+import io.balticrelay.protocol.retention.FloorResponse;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects the broadcast, catch-up and replication of one carried channel. */
 final class ChannelSession
     implements ChannelReplication.Host,
+        FloorNegotiator.Host,
         ChannelCatchUp.Listener,
         AntiEntropy.Listener,
         Plumtree.Receiver,
@@ -53,6 +57,7 @@ final class ChannelSession
   private final StatementSet statements;
   private final AntiEntropy antiEntropy;
   private final ChannelReplication replication;
+  private final FloorNegotiator floors;
   private final DigestExchange digestExchange;
   private boolean isReportedCaughtUp;
 
@@ -61,8 +66,10 @@ final class ChannelSession
     this.context = channel.getContext();
     this.shared = shared;
     tree = new Plumtree(channel, shared.childBudget(), shared.treeMode(), this);
-    catchUp = new ChannelCatchUp(channel, shared.fetchScheduler(), this);
     statements = new StatementSet(channel.getId(), context.getStore(), context.getAuthenticator());
+    floors = new FloorNegotiator(channel, statements, this);
+    catchUp = new ChannelCatchUp(channel, shared.fetchScheduler(), floors, this);
+
     antiEntropy = new AntiEntropy(channel, statements, this);
     digestExchange = new DigestExchange(channel, this);
     replication = new ChannelReplication(channel, this, shared.publisher());
@@ -74,6 +81,37 @@ final class ChannelSession
 
   ChannelCatchUp getCatchUp() {
     return catchUp;
+  }
+
+  void setSince(long sinceMillis) {
+    if (floors.setSinceMillis(sinceMillis)) {
+      catchUp.restartComparisons();
+    }
+  }
+
+  @Override
+  public void addAdmittedOffer(ChannelPeer peer, FeedPosition head) {
+    catchUp.addAdmittedOffer(peer, head);
+  }
+
+  @Override
+  public boolean isPenalized(ChannelPeer peer) {
+    return catchUp.isPenalized(peer);
+  }
+
+  @Override
+  public void onFloorAdded(MemberId author) {
+    catchUp.onFloorAdded(author);
+  }
+
+  @Override
+  public void onOffersReleased() {
+    catchUp.updateState();
+  }
+
+  @Override
+  public boolean isHistoryExcluded(MemberId author) {
+    return floors.isHistoryExcluded(author);
   }
 
   ChannelReplication getReplication() {
@@ -116,6 +154,7 @@ final class ChannelSession
       tree.onNeighborUp(peer);
       digestExchange.addPeer(peer);
       replication.onPeerAdded(peer);
+      floors.onPeerAdded();
       catchUp.onPeerChanged(peer);
     }
     return peer;
@@ -146,6 +185,7 @@ final class ChannelSession
   void close() {
     new ArrayList<>(channel.getPeers()).forEach(this::leavePeer);
     catchUp.close();
+    floors.close();
     tree.close();
   }
 
@@ -172,6 +212,8 @@ final class ChannelSession
       case FrameTypes.ROUTE -> tree.onRoute(peer, (RouteFrame) frame);
       case FrameTypes.GRAFT -> tree.onGraft(peer, (GraftFrame) frame);
       case FrameTypes.PRUNE -> tree.onPrune(peer, (PruneFrame) frame);
+      case FrameTypes.FLOOR_REQUEST -> floors.onRequest(peer, (FloorRequest) frame);
+      case FrameTypes.FLOOR_RESPONSE -> floors.onResponse(peer, (FloorResponse) frame);
       case FrameTypes.REPLICATE -> replication.onRequest(peer, (ReplicateRequest) frame);
       case FrameTypes.ACKNOWLEDGEMENT ->
           replication.onAcknowledgement(peer, (Acknowledgement) frame);
@@ -207,7 +249,7 @@ final class ChannelSession
 
   @Override
   public boolean isExpectingMessages(ChannelPeer peer) {
-    return catchUp.hasOffers(peer) || catchUp.isVerifyingPushes();
+    return catchUp.hasOffers(peer) || floors.hasWithheldOffers() || catchUp.isVerifyingPushes();
   }
 
   @Override
@@ -232,7 +274,7 @@ final class ChannelSession
 
   @Override
   public boolean hasWithheldOffers() {
-    return digestExchange.isCatchingUp();
+    return digestExchange.isCatchingUp() || floors.hasWithheldOffers();
   }
 
   @Override
@@ -287,7 +329,7 @@ final class ChannelSession
 
   @Override
   public long getMissingOwnSequence() {
-    return catchUp.getOfferedSequence(context.getSelf());
+    return Math.max(catchUp.getOfferedSequence(context.getSelf()), floors.getWithheldOwnSequence());
   }
 
   @Override
@@ -355,6 +397,7 @@ final class ChannelSession
   void runMaintenance() {
     catchUp.runMaintenance();
     antiEntropy.runMaintenance();
+    floors.runMaintenance();
     tree.updateTree();
   }
 

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.sync.Digest;
@@ -67,6 +68,19 @@ public interface Messaging {
    * number.
    */
   long findRelease(MemberId author, Dependency dependency);
+
+  /**
+   * Sets the timestamp of the oldest history to fetch in a followed channel, or 0 for all. A lower
+   * value extends the history, and a higher one deletes nothing. The caller persists it.
+   */
+  void setSince(ChannelId channel, long sinceMillis);
+
+  /**
+   * Stores and spreads the retention policy of a followed channel.
+   *
+   * @throws IllegalArgumentException unless the authority has signed it and it is the latest
+   */
+  void applyRetention(ChannelId channel, Statement policy);
 
   ChannelStatus getChannelStatus(ChannelId channel);
 

@@ -21,6 +21,7 @@ import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.reconciliation.FetchScheduler;
 import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
+import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.ArchiveFrame;
 import io.balticrelay.protocol.replication.ChannelReplication;
@@ -28,6 +29,9 @@ import io.balticrelay.protocol.replication.ChannelTable;
 import io.balticrelay.protocol.replication.Publisher;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.replication.UnsavedPost;
+import io.balticrelay.protocol.retention.ClockFrame;
+import io.balticrelay.protocol.retention.LogPruner;
+import io.balticrelay.protocol.retention.RetentionPolicy;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.wire.Frame;
 import java.util.LinkedHashMap;
@@ -45,6 +49,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   private final NodeContext context;
   private final SharedServices shared;
   private final ChannelTable table;
+  private final LogPruner pruner;
   private final Map<ChannelId, ChannelSession> sessions = new LinkedHashMap<>();
 
   private long nextReopenMillis;
@@ -69,6 +74,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
             listener);
     ports.store().setDamageListener(this::onLogDamaged);
     table = new ChannelTable(context, this);
+    pruner = new LogPruner(context, table);
     table.restoreChannels();
   }
 
@@ -161,6 +167,16 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
+  public void setSince(ChannelId channel, long sinceMillis) {
+    getFollowedSession(channel).setSince(sinceMillis);
+  }
+
+  @Override
+  public void applyRetention(ChannelId channel, Statement policy) {
+    RetentionPolicy.addPolicy(getFollowedSession(channel).getStatements(), policy);
+  }
+
+  @Override
   public void setMetered(boolean isMetered) {
     shared.rangeServer().setMetered(isMetered);
   }
@@ -216,6 +232,8 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
     ChannelSession session = sessions.get(channelFrame.channel());
     if (frame instanceof RecruitFrame recruit) {
       table.onRecruit(link, recruit);
+    } else if (frame instanceof ClockFrame clock) {
+      pruner.onClock(link, clock);
     } else if (frame instanceof ArchiveFrame archive) {
       table.onArchive(link, archive);
     } else if (session != null) {
@@ -246,6 +264,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   public ChannelReplication openSession(ChannelId channel, Channel.Role role) {
     ChannelSession session = new ChannelSession(new Channel(context, channel, role), shared);
     sessions.put(channel, session);
+    session.getStatements().addListener(pruner::onStatement);
     return session.getReplication();
   }
 
@@ -265,6 +284,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
     shared.fetchScheduler().runMaintenance();
     sessions.values().forEach(ChannelSession::runMaintenance);
     table.runMaintenance();
+    pruner.runMaintenance();
     shared.publisher().runMaintenance();
   }
 

@@ -27,6 +27,11 @@ public interface Authenticator {
 
   boolean isAuthentic(Revocation revocation);
 
+  /** Returns whether the authority is known to have signed {@code member}. */
+  default boolean isTrusted(Credential member) {
+    return false;
+  }
+
   /**
    * Returns this device's signature of {@code subject}.
    *

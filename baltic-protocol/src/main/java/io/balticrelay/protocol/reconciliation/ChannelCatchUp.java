@@ -48,27 +48,26 @@ public final class ChannelCatchUp {
     /** Begins a new comparison, and discards one that is under way. */
     void startComparison(ChannelPeer peer);
 
-    /** Reports that {@code peer} has pruned the messages that lead to {@code head}. */
-    default void onPruned(ChannelPeer peer, FeedPosition head) {}
-
     /** Returns whether announced heads have yet to be passed to {@link #addOffers}. */
     default boolean hasWithheldOffers() {
       return false;
     }
   }
 
-  public ChannelCatchUp(Channel channel, FetchScheduler scheduler, Listener listener) {
+  public ChannelCatchUp(
+      Channel channel, FetchScheduler scheduler, OfferFilter filter, Listener listener) {
     this.channel = channel;
     this.context = channel.getContext();
     this.scheduler = scheduler;
     this.listener = listener;
     pushTimeout = new PushTimeout(channel);
     missingFeeds =
-        new MissingFeeds(channel, scheduler.getMemory(), pushTimeout, scheduler::scheduleRequests);
+        new MissingFeeds(
+            channel, filter, scheduler.getMemory(), pushTimeout, scheduler::scheduleRequests);
     verifier = new RangeVerifier(channel, missingFeeds, this::onAppended, this::onDetached);
     download =
         new Download(
-            channel, missingFeeds, verifier, pushTimeout, this::updateState, listener::onPruned);
+            channel, missingFeeds, verifier, pushTimeout, this::updateState, filter::onPruned);
     evidence = new BacklogEvidence(channel, missingFeeds);
     preview = new PreviewFetcher(download, scheduler);
     state =
@@ -146,6 +145,20 @@ public final class ChannelCatchUp {
       listener.onProgress();
     }
     return isComplete;
+  }
+
+  /** Records an offer that the {@link OfferFilter} has withheld. */
+  public void addAdmittedOffer(ChannelPeer peer, FeedPosition head) {
+    missingFeeds.addAdmittedOffer(peer, head);
+  }
+
+  public void onFloorAdded(MemberId author) {
+    missingFeeds.refreshFeed(author);
+  }
+
+  /** Returns whether {@code peer} has failed to deliver what it offered. */
+  public boolean isPenalized(ChannelPeer peer) {
+    return peer.isOpen() && missingFeeds.getAnnouncer(peer).isPenalized(context.getTimeMillis());
   }
 
   /** Fetches {@code position} ahead of other feeds, because {@code peer} waits for that. */

@@ -24,7 +24,7 @@ final class MissingFeed {
   /** A random factor in the fetch order, so that returning devices start with different feeds. */
   final float orderWeight;
 
-  /** The length of the longest branch in the log. */
+  /** The length of the longest branch in the log, or its highest floor. */
   long storedSequence;
 
   /** The sequence number that must be stored by {@link #dueMillis}, or else is requested. */
@@ -157,7 +157,7 @@ final class MissingFeed {
       if (!claims.isEmpty()) {
         return null;
       }
-      ForkResolver resolver = getForkResolver(offer);
+      ForkResolver resolver = getForkResolver(offer, storedSequence);
       return new Claim(offer, resolver.getNextSpan(maxMessageCount), resolver);
     }
     long first = findUnclaimedSequence();
@@ -201,7 +201,7 @@ final class MissingFeed {
   }
 
   /** Peers that offer the same head share one search. */
-  private ForkResolver getForkResolver(Offer offer) {
+  ForkResolver getForkResolver(Offer offer, long afterSequence) {
     for (Offer other : offers) {
       if (offer.forkResolver == null
           && other.forkResolver != null
@@ -210,7 +210,7 @@ final class MissingFeed {
       }
     }
     if (offer.forkResolver == null) {
-      offer.forkResolver = new ForkResolver(offer.head, storedSequence);
+      offer.forkResolver = new ForkResolver(offer.head, afterSequence);
     }
     return offer.forkResolver;
   }

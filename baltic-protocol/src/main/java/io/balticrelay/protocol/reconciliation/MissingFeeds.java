@@ -42,6 +42,7 @@ final class MissingFeeds {
 
   private final Channel channel;
   private final NodeContext context;
+  private final OfferFilter filter;
   private final FetchMemory memory;
   private final PushTimeout pushTimeout;
   private final LongConsumer requestTimer;
@@ -56,10 +57,15 @@ final class MissingFeeds {
 
   /** Takes a {@code requestTimer} that receives the delay after which a feed can be claimed. */
   MissingFeeds(
-      Channel channel, FetchMemory memory, PushTimeout pushTimeout, LongConsumer requestTimer) {
+      Channel channel,
+      OfferFilter filter,
+      FetchMemory memory,
+      PushTimeout pushTimeout,
+      LongConsumer requestTimer) {
     this.channel = channel;
     this.context = channel.getContext();
     this.memory = memory;
+    this.filter = filter;
     this.pushTimeout = pushTimeout;
     this.requestTimer = requestTimer;
   }
@@ -120,9 +126,12 @@ final class MissingFeeds {
 
   /** Returns whether the log lacks {@code position} and would accept it. */
   boolean isMissing(FeedPosition position) {
+    return !channel.getLog().contains(position) && isAcceptable(position);
+  }
+
+  private boolean isAcceptable(FeedPosition position) {
     ChannelLog log = channel.getLog();
-    return !log.contains(position)
-        && !log.isBelowFloor(position)
+    return (!log.isBelowFloor(position) || filter.getStartSequence(position) > 0)
         && (log.canAddBranch(position.author())
             || position.sequence() > channel.getFeedLength(position.author()));
   }
@@ -138,7 +147,7 @@ final class MissingFeeds {
     boolean isComplete = true;
     for (int index = 0; index < heads.size(); index++) {
       FeedPosition head = heads.get(index);
-      if (isMissing(head)) {
+      if (isAdmitted(peer, head)) {
         boolean isForked =
             (index > 0 && heads.get(index - 1).author().equals(head.author()))
                 || (index + 1 < heads.size()
@@ -152,10 +161,21 @@ final class MissingFeeds {
 
   /** Records that {@code peer} has {@code position}, which need not be one of its heads. */
   @Nullable MissingFeed addPosition(ChannelPeer peer, FeedPosition position, int delayMillis) {
-    if (peer.isOpen() && isMissing(position)) {
+    if (peer.isOpen() && isAdmitted(peer, position)) {
       addOffer(peer, position, true, false, delayMillis);
     }
     return feeds.get(position.author());
+  }
+
+  private boolean isAdmitted(ChannelPeer peer, FeedPosition head) {
+    return !channel.getLog().contains(head) && filter.admitOffer(peer, head) && isAcceptable(head);
+  }
+
+  /** Records an offer that the filter has withheld. */
+  void addAdmittedOffer(ChannelPeer peer, FeedPosition head) {
+    if (peer.isOpen() && isMissing(head)) {
+      addOffer(peer, head, false, true, 0);
+    }
   }
 
   private boolean addOffer(
@@ -197,7 +217,7 @@ final class MissingFeeds {
     float orderWeight = 1 + (MAX_ORDER_WEIGHT - 1) * context.getRandom().nextFloat();
     MissingFeed feed = new MissingFeed(head.author(), orderWeight);
     feed.isUrgent = head.author().equals(context.getSelf());
-    feed.storedSequence = channel.getFeedLength(feed.author);
+    feed.storedSequence = channel.getFeedEnd(feed.author);
     return feed;
   }
 
@@ -229,6 +249,10 @@ final class MissingFeeds {
     }
     announcer.offerCount++;
     MissingFeed.Offer offer = feed.addOffer(peer, head);
+    long startSequence = filter.getStartSequence(head);
+    if (startSequence > 0) {
+      feed.getForkResolver(offer, startSequence - 1);
+    }
     setExpired(offer, announcer.isPenalized(context.getTimeMillis()));
     return offer;
   }
@@ -239,7 +263,7 @@ final class MissingFeeds {
     if (feed == null) {
       return;
     }
-    feed.storedSequence = channel.getFeedLength(author);
+    feed.storedSequence = channel.getFeedEnd(author);
     removeOffers(
         feed, offer -> offer.head.sequence() <= feed.storedSequence && !isMissing(offer.head));
     for (MissingFeed.Offer offer : feed.offers) {

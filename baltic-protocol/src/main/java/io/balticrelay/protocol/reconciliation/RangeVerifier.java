@@ -219,10 +219,10 @@ final class RangeVerifier {
   }
 
   private boolean hasPredecessor(MessageRange range) {
+    FeedPosition predecessor =
+        new FeedPosition(range.author(), range.firstSequence() - 1, range.previousHash());
     return range.firstSequence() == 1
-        || channel
-            .getLog()
-            .contains(
-                new FeedPosition(range.author(), range.firstSequence() - 1, range.previousHash()));
+        || channel.getLog().contains(predecessor)
+        || channel.isFloor(predecessor);
   }
 }

@@ -39,6 +39,9 @@ public final class ChannelReplication {
 
     void startComparison(ChannelPeer peer);
 
+    /** Returns whether the log lacks messages of {@code author} that retention has not ended. */
+    boolean isHistoryExcluded(MemberId author);
+
     void onSaved(long postId, List<MemberId> holders);
 
     void onReleased(MemberId author);

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.channel.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.retention.LogPruner;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +29,7 @@ import java.util.TreeMap;
  * opened for each neighbor that carries it. The store's directories are the record of that, so the
  * stored roles only save a replica from being recruited again.
  */
-public final class ChannelTable {
+public final class ChannelTable implements LogPruner.Host {
   /** The role byte of a replica. Release 0.1.0 also stored former followers, as 0 and 2. */
   private static final int STORED_REPLICA = 1;
 
@@ -216,16 +217,37 @@ public final class ChannelTable {
     openChannels.remove(id);
     recruiters.remove(id);
     storedReplicas.markDirty();
+    archiveLog(id);
+  }
+
+  private void archiveLog(ChannelId id) {
+    boolean isEmpty = context.getStore().openLog(id).getMessageCount() == 0;
     context.getStore().closeLog(id);
-    addArchive(id);
+    if (isEmpty) {
+      archivedBytes.remove(id);
+    } else {
+      addArchive(id);
+    }
   }
 
   private void addArchive(ChannelId id) {
     long logBytes = context.getStore().getLogBytes(id);
     if (logBytes > 0) {
       archivedBytes.put(id, logBytes);
-    } else {
-      archivedBytes.remove(id);
+    }
+  }
+
+  @Override
+  public boolean isOpen(ChannelId id) {
+    return openChannels.containsKey(id);
+  }
+
+  @Override
+  public void closeArchive(ChannelId id) {
+    int previousCount = archivedBytes.size();
+    archiveLog(id);
+    if (archivedBytes.size() != previousCount) {
+      publishChannels();
     }
   }
 

@@ -151,7 +151,7 @@ final class FeedWriter {
     }
     Map<FeedPosition, List<Post>> batches = new LinkedHashMap<>();
     List<Post> newPosts = new ArrayList<>();
-    selectDrafts(batches, newPosts);
+    context.tryStoreOperation(() -> selectDrafts(batches, newPosts));
     int postCount = batches.size() + newPosts.size();
     List<ChannelPeer> holders = saves.selectHolders();
     VerifiedRange range =

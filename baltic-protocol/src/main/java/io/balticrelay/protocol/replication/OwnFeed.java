@@ -55,8 +55,7 @@ final class OwnFeed {
 
   /** Returns the length of the longest branch, pruned messages included. */
   long getLength() {
-    FeedFloor floor = channel.findHighestFloor(self);
-    return Math.max(channel.getFeedLength(self), floor == null ? 0 : floor.sequence());
+    return channel.getFeedEnd(self);
   }
 
   boolean isStoredOrPruned(FeedPosition position) {

@@ -121,7 +121,9 @@ final class ReplicaAcknowledger {
 
   private void sendAcknowledgement(ChannelPeer peer, List<FeedPosition> positions) {
     List<FeedPosition> held = new ArrayList<>(positions);
-    held.removeIf(position -> !channel.getLog().contains(position));
+    held.removeIf(
+        position ->
+            !channel.getLog().contains(position) || host.isHistoryExcluded(position.author()));
     if (!held.isEmpty()) {
       peer.sendFrame(
           Acknowledgement.signPositions(context.getAuthenticator(), channel.getId(), held));

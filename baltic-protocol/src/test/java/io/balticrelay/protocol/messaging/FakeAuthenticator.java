@@ -65,6 +65,11 @@ record FakeAuthenticator(Credential credential, Scheduler scheduler) implements 
   }
 
   @Override
+  public boolean isTrusted(Credential member) {
+    return true;
+  }
+
+  @Override
   public boolean isSignedByAuthority(String kind, byte[] subject, byte[] signature) {
     return Arrays.equals(signature, FakeSignatures.signAsAuthority(kind, subject));
   }

@@ -85,7 +85,9 @@ final class FakeDevice implements Overlay {
     return new Scheduler() {
       @Override
       public long getWallTimeMillis() {
-        return fleet.scheduler.getWallTimeMillis() + wallClockOffsetMillis;
+        return fleet.scheduler.getWallTimeMillis()
+            + fleet.wallClockOffsetMillis
+            + wallClockOffsetMillis;
       }
 
       @Override

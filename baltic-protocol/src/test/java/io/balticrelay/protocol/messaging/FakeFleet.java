@@ -17,6 +17,7 @@ final class FakeFleet {
 
   final VirtualScheduler scheduler = new VirtualScheduler();
   final Random random;
+  long wallClockOffsetMillis;
   TreeMode treeMode = TreeMode.ROOTED;
   final List<FakeDevice> devices = new ArrayList<>();
   private long nextPostId = 1;

@@ -1,0 +1,19 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.message.FeedPosition;
+
+/** Withholds offers from the catch-up until it is decided where their feeds start. */
+public interface OfferFilter {
+  /**
+   * Returns whether to fetch {@code head}, which the log lacks. If not, the filter may pass it to
+   * {@link ChannelCatchUp#addAdmittedOffer} later.
+   */
+  boolean admitOffer(ChannelPeer peer, FeedPosition head);
+
+  /** Returns where to start fetching an admitted head that is not above the feed's end, or 0. */
+  long getStartSequence(FeedPosition head);
+
+  /** Reports that {@code peer} has pruned the messages that lead to {@code head}. */
+  void onPruned(ChannelPeer peer, FeedPosition head);
+}

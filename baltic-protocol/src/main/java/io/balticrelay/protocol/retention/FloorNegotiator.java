@@ -1,0 +1,408 @@
+package io.balticrelay.protocol.retention;
+
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.reconciliation.OfferFilter;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where a log starts a feed whose beginning it will not fetch, because peers have pruned it
+ * or because it is older than the application needs.
+ *
+ * <p>It withholds such a head from catch-up, polls several peers, and takes the second highest
+ * floor that they report, so no single peer can raise it. The lowest would not do: each new device
+ * would inherit the oldest copy and hold it for another period. A floor that only one peer can
+ * report is provisional, and is lowered if a later peer has more. Adding a floor deletes nothing.
+ */
+public final class FloorNegotiator implements OfferFilter {
+  private static final int MAX_POLLED_PEER_COUNT = 4;
+
+  /** How long a poll waits for peers to be linked. */
+  private static final int PEER_TIMEOUT_MILLIS = 2_000;
+
+  private static final int ANSWER_TIMEOUT_MILLIS = 5_000;
+
+  /** The limit on withheld heads. Further ones are offered again by the next comparison. */
+  private static final int MAX_QUERY_COUNT = 32_768;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final ChannelLog log;
+  private final Host host;
+  private final StatementSet statements;
+  private final ProvisionalFloors provisionalFloors;
+  private final FloorServer server;
+  private final Alarm alarm;
+  private final Map<FeedPosition, Query> queries = new LinkedHashMap<>();
+  private final Set<FeedPosition> ownPositions = new HashSet<>();
+
+  /** The first sequence number to fetch, for each owed head that is not above the log's floors. */
+  private final Map<FeedPosition, Long> startSequences = new HashMap<>();
+
+  /** The peers that have been asked about the provisional floors. */
+  private final Set<ChannelPeer> consultedPeers = new HashSet<>();
+
+  private final Set<ChannelPeer> overflowedPeers = new LinkedHashSet<>();
+  private long sinceMillis;
+
+  /** Whether the authority allows pruning, or has in the past. */
+  private boolean hasRetentionPolicy;
+
+  private @Nullable FloorPoll poll;
+  private long pollCount;
+  private long pollDeadlineMillis;
+  private long firstPeerMillis;
+
+  /** What the negotiator needs from the channel's catch-up. */
+  public interface Host {
+    /** Adds an offer that the filter has withheld. */
+    void addAdmittedOffer(ChannelPeer peer, FeedPosition head);
+
+    /** Returns whether {@code peer} has failed to deliver what it offered. */
+    boolean isPenalized(ChannelPeer peer);
+
+    void onFloorAdded(MemberId author);
+
+    void startComparison(ChannelPeer peer);
+
+    /** Reports that {@link #hasWithheldOffers} may have changed. */
+    void onOffersReleased();
+  }
+
+  /** A position whose floor is to be decided. */
+  private static final class Query {
+    final List<ChannelPeer> announcers = new ArrayList<>(1);
+
+    /** The announcers that have refused a request for it as pruned. */
+    final List<ChannelPeer> refusers = new ArrayList<>(0);
+
+    /** Not null if the position is itself a floor of the log. */
+    ProvisionalFloors.@Nullable Entry entry;
+  }
+
+  public FloorNegotiator(Channel channel, StatementSet statements, Host host) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.log = channel.getLog();
+    this.host = host;
+    this.statements = statements;
+    this.provisionalFloors = new ProvisionalFloors(channel);
+    this.server = new FloorServer(channel, provisionalFloors);
+    this.alarm = context.createAlarm(this::advancePoll);
+    hasRetentionPolicy = RetentionPolicy.findPolicy(statements) != null;
+    statements.addListener(
+        statement -> hasRetentionPolicy |= RetentionPolicy.fromStatement(statement) != null);
+  }
+
+  /**
+   * Excludes the older history of feeds that the log lacks. Returns true for a lower value, which
+   * extends the history.
+   */
+  public boolean setSinceMillis(long newSinceMillis) {
+    boolean isExtended = newSinceMillis < sinceMillis;
+    if (newSinceMillis != sinceMillis) {
+      sinceMillis = newSinceMillis;
+      consultedPeers.clear();
+      poll = null;
+      alarm.scheduleWithin(0);
+      runMaintenance();
+    }
+    return isExtended;
+  }
+
+  /** Returns whether the log lacks messages of {@code author} that retention has not ended. */
+  public boolean isHistoryExcluded(MemberId author) {
+    return provisionalFloors.getSinceMillis(author) > 0;
+  }
+
+  @Override
+  public boolean admitOffer(ChannelPeer peer, FeedPosition head) {
+    if (log.isBelowFloor(head)) {
+      if (!startSequences.containsKey(head) && !channel.isFloor(head)) {
+        addQuery(peer, head);
+      }
+      return startSequences.containsKey(head);
+    }
+    boolean mayHaveFloor =
+        hasRetentionPolicy || getSinceMillis(head) > 0 || hasOtherStatements(peer);
+    if (mayHaveFloor && log.getCredential(head.author()) == null) {
+      addQuery(peer, head);
+      return false;
+    }
+    return true;
+  }
+
+  /** A peer's heads can overtake the policy, which a new device does not have yet. */
+  private boolean hasOtherStatements(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return !peer.isCompared()
+        && status != null
+        && status.statementHash() != statements.summarizeItems(0, -1).hash();
+  }
+
+  @Override
+  public long getStartSequence(FeedPosition head) {
+    return startSequences.getOrDefault(head, 0L);
+  }
+
+  @Override
+  public void onPruned(ChannelPeer peer, FeedPosition head) {
+    addQuery(peer, head).refusers.add(peer);
+  }
+
+  public boolean hasWithheldOffers() {
+    return !queries.isEmpty() || !overflowedPeers.isEmpty();
+  }
+
+  /** Returns the highest own sequence number in a withheld offer, or 0. */
+  public long getWithheldOwnSequence() {
+    ownPositions.removeIf(position -> !queries.containsKey(position));
+    long sequence = 0;
+    for (FeedPosition position : ownPositions) {
+      sequence = Math.max(sequence, position.sequence());
+    }
+    return sequence;
+  }
+
+  public void onRequest(ChannelPeer peer, FloorRequest request) {
+    server.onRequest(peer, request);
+  }
+
+  public void onResponse(ChannelPeer peer, FloorResponse response) {
+    if (poll != null) {
+      poll.onResponse(peer, response);
+      alarm.scheduleWithin(0);
+    }
+  }
+
+  public void onPeerAdded() {
+    if (channel.getPeers().size() == 1) {
+      firstPeerMillis = context.getTimeMillis();
+    }
+    if (!queries.isEmpty()) {
+      alarm.scheduleWithin(0);
+    }
+    runMaintenance();
+  }
+
+  /** Asks each new peer for the history below those provisional floors that may be too high. */
+  public void runMaintenance() {
+    startSequences.keySet().removeIf(log::contains);
+    consultedPeers.removeIf(peer -> !peer.isOpen());
+    for (ChannelPeer peer : channel.getPeers()) {
+      if (channel.isWritable() && consultedPeers.add(peer)) {
+        provisionalFloors.getEntries().forEach(entry -> consultPeer(peer, entry));
+      }
+    }
+  }
+
+  private void consultPeer(ChannelPeer peer, ProvisionalFloors.Entry entry) {
+    if (!channel.isFloor(entry.position())) {
+      context.tryStoreOperation(() -> provisionalFloors.removeEntry(entry.position()));
+    } else if (entry.sinceMillis() > sinceMillis
+        || (entry.soleWitness() != null && !peer.getId().equals(entry.soleWitness()))) {
+      addQuery(peer, entry.position()).entry = entry;
+    }
+  }
+
+  /** The own feed is never excluded: idempotent posts and acknowledgements need all of it. */
+  private long getSinceMillis(FeedPosition position) {
+    return position.author().equals(context.getSelf()) ? 0 : sinceMillis;
+  }
+
+  private Query addQuery(ChannelPeer peer, FeedPosition position) {
+    Query query = queries.getOrDefault(position, new Query());
+    if (!query.announcers.contains(peer)) {
+      query.announcers.add(peer);
+    }
+    if (queries.size() >= MAX_QUERY_COUNT) {
+      overflowedPeers.add(peer);
+    } else if (channel.getRole() != Channel.Role.ARCHIVE) {
+      queries.put(position, query);
+      alarm.scheduleWithin(0);
+      if (position.author().equals(context.getSelf())) {
+        ownPositions.add(position);
+      }
+    }
+    return query;
+  }
+
+  private void advancePoll() {
+    FloorPoll finished = poll;
+    if (finished != null) {
+      if (!finished.isComplete() && context.getTimeMillis() < pollDeadlineMillis) {
+        alarm.scheduleWithin(pollDeadlineMillis - context.getTimeMillis());
+        return;
+      }
+      poll = null;
+      for (int index = 0; index < finished.getRequest().positions().size(); index++) {
+        finishQuery(finished, index);
+      }
+      context.requestSync();
+    }
+    long waitMillis = firstPeerMillis + PEER_TIMEOUT_MILLIS - context.getTimeMillis();
+    if (queries.isEmpty()) {
+      for (ChannelPeer peer : channel.getPeers()) {
+        if (overflowedPeers.contains(peer)) {
+          peer.setCompared(false);
+          host.startComparison(peer);
+        }
+      }
+      overflowedPeers.clear();
+    } else if (!channel.isWritable()) {
+      alarm.scheduleWithin(PEER_TIMEOUT_MILLIS);
+    } else if (channel.countPeers() < MAX_POLLED_PEER_COUNT - 1 && waitMillis > 0) {
+      alarm.scheduleWithin(waitMillis);
+    } else {
+      startPoll();
+    }
+    host.onOffersReleased();
+  }
+
+  /** Polls about the oldest query, and about those that one of the same peers has announced. */
+  private void startPoll() {
+    queries.values().forEach(query -> query.announcers.removeIf(peer -> !peer.isOpen()));
+    queries.values().removeIf(query -> query.announcers.isEmpty());
+    if (queries.isEmpty()) {
+      return;
+    }
+    Map.Entry<FeedPosition, Query> oldest = queries.entrySet().iterator().next();
+    Set<ChannelPeer> peers = new LinkedHashSet<>(oldest.getValue().announcers.subList(0, 1));
+    List<ChannelPeer> others = new ArrayList<>(channel.getPeers());
+    others.sort(
+        Comparator.comparing(
+            peer -> !peer.isCaughtUp() || peer.getLink().getNeighbor().isSuspected()));
+    for (int index = 0; index < others.size() && peers.size() < MAX_POLLED_PEER_COUNT; index++) {
+      peers.add(others.get(index));
+    }
+    long pollSinceMillis = getSinceMillis(oldest.getKey());
+    List<FeedPosition> positions = new ArrayList<>();
+    queries.forEach(
+        (position, query) -> {
+          if (positions.size() < FloorRequest.MAX_POSITION_COUNT
+              && getSinceMillis(position) == pollSinceMillis
+              && !Collections.disjoint(peers, query.announcers)) {
+            positions.add(position);
+          }
+        });
+    poll =
+        new FloorPoll(
+            new FloorRequest(channel.getId(), ++pollCount, pollSinceMillis, positions),
+            new ArrayList<>(peers));
+    pollDeadlineMillis = context.getTimeMillis() + ANSWER_TIMEOUT_MILLIS;
+    alarm.scheduleWithin(ANSWER_TIMEOUT_MILLIS);
+  }
+
+  private void finishQuery(FloorPoll finished, int index) {
+    FeedPosition position = finished.getRequest().positions().get(index);
+    Query query = Objects.requireNonNull(queries.remove(position));
+    FeedFloor ownFloor = channel.findHighestFloor(position.author());
+    if (ownFloor != null
+        && position.sequence() <= ownFloor.sequence()
+        && !channel.isFloor(position)
+        && finished.getClock(index) <= ownFloor.clock()) {
+      return; // An old message, as opposed to a new branch that reuses its sequence number.
+    }
+    List<FloorPoll.Vote> votes = finished.getVotes(index);
+    votes.removeIf(vote -> !isCredible(vote, query, position));
+    if (!votes.isEmpty() && !context.tryStoreOperation(() -> applyVotes(position, query, votes))) {
+      queries.put(position, query);
+    }
+  }
+
+  private boolean isCredible(FloorPoll.Vote vote, Query query, FeedPosition position) {
+    if (query.refusers.contains(vote.peer()) && isAttachable(vote.floor())) {
+      return false;
+    }
+    return vote.floor() == null || hasRetentionPolicy || getSinceMillis(position) > 0;
+  }
+
+  private boolean isAttachable(@Nullable FeedFloor floor) {
+    return floor == null
+        || log.contains(floor.getPosition())
+        || channel.isFloor(floor.getPosition());
+  }
+
+  private void applyVotes(FeedPosition position, Query query, List<FloorPoll.Vote> votes) {
+    if (!votes.stream().allMatch(vote -> host.isPenalized(vote.peer()))) {
+      votes.removeIf(vote -> host.isPenalized(vote.peer()));
+    }
+    FloorPoll.Vote chosen = votes.get(Math.min(1, votes.size() - 1));
+    MemberId witness = chosen.peer().getId();
+    ProvisionalFloors.Entry entry = query.entry;
+    boolean isConfirmed = votes.size() > 1 || witness.equals(position.author());
+    if (entry != null && chosen.getSequence() >= position.sequence()) {
+      isConfirmed |= entry.sinceMillis() <= sinceMillis && !witness.equals(entry.soleWitness());
+      provisionalFloors.putEntry(
+          new ProvisionalFloors.Entry(
+              position, getSinceMillis(position), isConfirmed ? null : witness));
+      return;
+    }
+    FeedFloor floor = chosen.floor();
+    if (floor != null && isFloorNeeded(position, floor, query, votes)) {
+      if (!context.getAuthenticator().isTrusted(floor.credential())) {
+        context.rejectPeer(
+            chosen.peer().getLink(), "forged credential of author " + position.author());
+        overflowedPeers.addAll(query.announcers);
+        return;
+      }
+      provisionalFloors.putEntry(
+          new ProvisionalFloors.Entry(
+              floor.getPosition(), getSinceMillis(position), isConfirmed ? null : witness));
+      log.addFloor(floor);
+      host.onFloorAdded(position.author());
+    }
+    if (chosen.getSequence() >= position.sequence()) {
+      return;
+    }
+    if (log.isBelowFloor(position)
+        || position.sequence() <= channel.getFeedLength(position.author())) {
+      startSequences.put(position, chosen.getSequence() + 1);
+    }
+    Set<ChannelPeer> sources = new LinkedHashSet<>(entry == null ? query.announcers : List.of());
+    sources.removeAll(query.refusers);
+    for (FloorPoll.Vote vote : votes) {
+      if (vote.isHeld() && vote.getSequence() <= chosen.getSequence()) {
+        sources.add(vote.peer());
+      } else if (getSinceMillis(position) == 0) {
+        sources.remove(vote.peer());
+      }
+    }
+    sources.forEach(peer -> host.addAdmittedOffer(peer, position));
+  }
+
+  /** A floor within the log's length is needed only for another branch, or for older history. */
+  private boolean isFloorNeeded(
+      FeedPosition position, FeedFloor floor, Query query, List<FloorPoll.Vote> votes) {
+    long length = channel.getFeedLength(position.author());
+    return !isAttachable(floor)
+        && (floor.sequence() > length
+            || position.sequence() <= length
+            || votes.stream()
+                .anyMatch(
+                    vote -> vote.getSequence() <= length && query.refusers.contains(vote.peer())));
+  }
+
+  public void close() {
+    alarm.cancel();
+  }
+}

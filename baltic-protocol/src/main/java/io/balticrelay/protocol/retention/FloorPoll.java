@@ -1,0 +1,96 @@
+package io.balticrelay.protocol.retention;
+
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.FeedPosition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One request for floors, sent to several peers, and their answers. */
+final class FloorPoll {
+  private final FloorRequest request;
+  private final Set<ChannelPeer> awaitedPeers;
+  private final Map<ChannelPeer, List<FloorResponse.Answer>> answers = new LinkedHashMap<>();
+
+  /**
+   * One peer's opinion on where a chain starts.
+   *
+   * @param isHeld whether the peer can serve the chain from {@code floor}
+   * @param floor null for the feed's first message
+   */
+  record Vote(ChannelPeer peer, boolean isHeld, @Nullable FeedFloor floor) {
+    long getSequence() {
+      return floor == null ? 0 : floor.sequence();
+    }
+  }
+
+  /** Sends {@code request} to {@code peers}. */
+  FloorPoll(FloorRequest request, List<ChannelPeer> peers) {
+    this.request = request;
+    this.awaitedPeers = new HashSet<>(peers);
+    peers.forEach(peer -> peer.sendFrame(request));
+  }
+
+  FloorRequest getRequest() {
+    return request;
+  }
+
+  void onResponse(ChannelPeer peer, FloorResponse response) {
+    if (response.id() == request.id()
+        && response.answers().size() == request.positions().size()
+        && awaitedPeers.remove(peer)) {
+      answers.put(peer, response.answers());
+    }
+  }
+
+  boolean isComplete() {
+    awaitedPeers.removeIf(peer -> !peer.isOpen());
+    return awaitedPeers.isEmpty();
+  }
+
+  boolean hasAnswered(ChannelPeer peer) {
+    return answers.containsKey(peer);
+  }
+
+  /** Returns the highest clock that a holder reports for the position at {@code index}, or 0. */
+  long getClock(int index) {
+    long clock = 0;
+    for (List<FloorResponse.Answer> peerAnswers : answers.values()) {
+      clock = Math.max(clock, peerAnswers.get(index).clock());
+    }
+    return clock;
+  }
+
+  /**
+   * Returns the votes on the position at {@code index}, highest floor first. A peer that has pruned
+   * beyond the position has no vote if the position is newer than that, and so on another branch.
+   */
+  List<Vote> getVotes(int index) {
+    FeedPosition position = request.positions().get(index);
+    long clock = getClock(index);
+    List<Vote> votes = new ArrayList<>();
+    answers.forEach(
+        (peer, peerAnswers) -> {
+          FloorResponse.Answer answer = peerAnswers.get(index);
+          FeedFloor floor = answer.floor();
+          boolean isValid =
+              floor == null
+                  ? answer.isHeld()
+                  : floor.credential().getMemberId().equals(position.author())
+                      && (answer.isHeld()
+                          ? floor.sequence() <= position.sequence()
+                          : floor.clock() >= clock);
+          if (isValid) {
+            votes.add(new Vote(peer, answer.isHeld(), floor));
+          }
+        });
+    votes.sort(Comparator.comparingLong(Vote::getSequence).reversed());
+    return votes;
+  }
+}

@@ -1,0 +1,78 @@
+package io.balticrelay.protocol.retention;
+
+import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.FrameTypes;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.RetentionSchema;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Has one answer for each position of the {@link FloorRequest} with this {@code id}. */
+public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
+    implements ChannelFrame {
+  /**
+   * What a peer knows about one position.
+   *
+   * @param clock the clock of the message at the position, if it is held
+   * @param floor if the position is held, the last message before it that is pruned or older than
+   *     the request needs; otherwise the floor at or above it to which the peer has pruned
+   */
+  public record Answer(boolean isHeld, long clock, @Nullable FeedFloor floor) {
+    static final Answer UNKNOWN = new Answer(false, 0, null);
+  }
+
+  public static FloorResponse readFrom(ChannelId channel, WireReader reader) {
+    RetentionSchema.FloorResponse fields = reader.readProto(RetentionSchema.FloorResponse.parser());
+    WireReader.requireCount(
+        "answerCount", fields.getAnswersCount(), FloorRequest.MAX_POSITION_COUNT);
+    List<Answer> answers = new ArrayList<>();
+    for (RetentionSchema.FloorResponse.Answer answer : fields.getAnswersList()) {
+      FeedFloor floor = answer.hasFloor() ? decodeFloor(answer.getFloor()) : null;
+      answers.add(new Answer(answer.getIsHeld(), answer.getClock(), floor));
+    }
+    return new FloorResponse(channel, fields.getId(), answers);
+  }
+
+  private static FeedFloor decodeFloor(RetentionSchema.FloorResponse.Floor fields) {
+    return new FeedFloor(
+        WireReader.decodeField(fields.getCredential(), Credential::readFrom),
+        WireReader.requireRange("sequence", fields.getSequence(), 1, MessageHeader.MAX_CLOCK),
+        WireReader.decodeField(fields.getHash(), Hash::readFrom),
+        WireReader.requireRange("clock", fields.getClock(), 0, MessageHeader.MAX_CLOCK));
+  }
+
+  @Override
+  public int getType() {
+    return FrameTypes.FLOOR_RESPONSE;
+  }
+
+  @Override
+  public void writeFields(WireWriter writer) {
+    RetentionSchema.FloorResponse.Builder fields =
+        RetentionSchema.FloorResponse.newBuilder().setId(id);
+    for (Answer answer : answers) {
+      RetentionSchema.FloorResponse.Answer.Builder encoded =
+          RetentionSchema.FloorResponse.Answer.newBuilder()
+              .setIsHeld(answer.isHeld())
+              .setClock(answer.clock());
+      FeedFloor floor = answer.floor();
+      if (floor != null) {
+        encoded.setFloor(
+            RetentionSchema.FloorResponse.Floor.newBuilder()
+                .setCredential(WireWriter.encodeField(floor.credential()::writeTo))
+                .setSequence(floor.sequence())
+                .setHash(WireWriter.encodeField(floor.hash()::writeTo))
+                .setClock(floor.clock()));
+      }
+      fields.addAnswers(encoded);
+    }
+    writer.writeProto(fields.build());
+  }
+}

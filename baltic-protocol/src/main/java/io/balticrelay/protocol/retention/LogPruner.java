@@ -1,0 +1,111 @@
+package io.balticrelay.protocol.retention;
+
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+
+/**
+ * Deletes the messages that a device has held for their channel's retention period, from carried
+ * and archived logs. It also records holding times where there is no such period, so that a new one
+ * frees the disk at once.
+ */
+public final class LogPruner {
+  private static final int INTERVAL_MILLIS = 3_600_000;
+
+  /** Leaves the first seconds online to catch-up, which also brings any newer policy. */
+  private static final int START_DELAY_TICK_COUNT = 15;
+
+  /** The wait for the neighbors' clocks. */
+  private static final int ANSWER_TICK_COUNT = 2;
+
+  private final NodeContext context;
+  private final MessageStore store;
+  private final Host host;
+  private final HoldingClock clock;
+  private int remainingTickCount = START_DELAY_TICK_COUNT;
+  private long lastRunMillis;
+  private long lastRunWallTimeMillis;
+
+  /** What the pruner needs from the table of channels. */
+  public interface Host {
+    /** Returns whether the protocol has the log of {@code channel} open. */
+    boolean isOpen(ChannelId channel);
+
+    /** Closes a log that only the pruner has opened. */
+    void closeArchive(ChannelId channel);
+  }
+
+  public LogPruner(NodeContext context, Host host) {
+    this.context = context;
+    this.store = context.getStore();
+    this.host = host;
+    this.clock = new HoldingClock(context);
+  }
+
+  public void onClock(Link link, ClockFrame frame) {
+    clock.onClock(link, frame);
+  }
+
+  /** Makes a run due if {@code statement} is a new policy. */
+  public void onStatement(Statement statement) {
+    if (RetentionPolicy.fromStatement(statement) != null) {
+      requestRun();
+    }
+  }
+
+  private void requestRun() {
+    if (remainingTickCount == 0) {
+      remainingTickCount = START_DELAY_TICK_COUNT;
+    }
+  }
+
+  /** Called once a second while online. The wall clock makes a run due after a suspension. */
+  public void runMaintenance() {
+    if (context.getTimeMillis() - lastRunMillis >= INTERVAL_MILLIS
+        || context.getWallTimeMillis() - lastRunWallTimeMillis >= INTERVAL_MILLIS) {
+      requestRun();
+    }
+    if (remainingTickCount == 0) {
+      return;
+    }
+    remainingTickCount--;
+    if (remainingTickCount == ANSWER_TICK_COUNT) {
+      clock.askNeighbors();
+    } else if (remainingTickCount == 0) {
+      lastRunMillis = context.getTimeMillis();
+      lastRunWallTimeMillis = context.getWallTimeMillis();
+      HoldingClock.Reading now = clock.takeReading();
+      store.listLogs().forEach(channel -> context.tryStoreOperation(() -> pruneLog(channel, now)));
+    }
+  }
+
+  private void pruneLog(ChannelId channel, HoldingClock.Reading now) {
+    RetentionPolicy policy =
+        RetentionPolicy.findPolicy(new StatementSet(channel, store, context.getAuthenticator()));
+    long periodMillis = policy == null ? 0 : policy.getPeriodMillis();
+    if (periodMillis == 0 && !host.isOpen(channel)) {
+      return;
+    }
+    ChannelLog log = store.openLog(channel);
+    HoldingTimes times = new HoldingTimes(store.getChannelState(channel));
+    times.addCheckpoint(log.getAppendPosition(), now);
+    long expiredPosition = periodMillis == 0 ? 0 : times.findExpiredPosition(now, periodMillis);
+    if (expiredPosition > 0) {
+      log.pruneBefore(expiredPosition);
+    }
+    store.syncWrites(
+        failure -> {
+          if (failure == null) {
+            context.tryStoreOperation(times::flush);
+            context.requestSync();
+          }
+          if (!host.isOpen(channel)) {
+            context.tryStoreOperation(() -> host.closeArchive(channel));
+          }
+        });
+  }
+}

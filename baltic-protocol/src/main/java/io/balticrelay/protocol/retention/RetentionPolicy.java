@@ -1,0 +1,86 @@
+package io.balticrelay.protocol.retention;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.wire.schema.RetentionSchema;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How long each member holds a channel's messages. Only the deployment's authority signs it.
+ *
+ * @param version a policy replaces those with lower versions
+ * @param dayCount 0 for no limit
+ */
+public record RetentionPolicy(long version, int dayCount) {
+  public static final int MAX_DAY_COUNT = 36_500;
+
+  private static final String KIND = "retention 1";
+  private static final long DAY_MILLIS = 86_400_000;
+
+  public RetentionPolicy {
+    if (dayCount < 0 || dayCount > MAX_DAY_COUNT) {
+      throw new IllegalArgumentException(
+          "days must be from 0 to " + MAX_DAY_COUNT + ", got " + dayCount);
+    }
+  }
+
+  /** Returns the policy in {@code statements}, or null. */
+  public static @Nullable RetentionPolicy findPolicy(StatementSet statements) {
+    for (Statement statement : statements.getStatements(KIND)) {
+      RetentionPolicy policy = fromStatement(statement);
+      if (policy != null) {
+        return policy;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Stores an operator's {@code policy} in {@code statements}, from where it spreads.
+   *
+   * @throws IllegalArgumentException if it is invalid, or a later version is known
+   */
+  public static void addPolicy(StatementSet statements, Statement policy) {
+    RetentionPolicy current = findPolicy(statements);
+    if (current != null
+        && policy.version() <= current.version()
+        && !statements.getStatements(KIND).contains(policy)) {
+      throw new IllegalArgumentException(
+          "the policy's version must be above the current "
+              + current.version()
+              + ", got "
+              + policy.version());
+    }
+    if (fromStatement(policy) == null
+        || statements.addStatement(policy) == StatementSet.AddResult.FORGED) {
+      throw new IllegalArgumentException(
+          "the retention policy is not signed for this channel by this deployment's authority");
+    }
+  }
+
+  /** Returns null unless {@code statement} is a policy of the authority. Checks no signature. */
+  public static @Nullable RetentionPolicy fromStatement(Statement statement) {
+    if (!statement.kind().equals(KIND) || statement.signer() != null || statement.key() != 0) {
+      return null;
+    }
+    RetentionSchema.Policy body = statement.parseBody(RetentionSchema.Policy.parser());
+    return body == null || body.getDayCount() < 0 || body.getDayCount() > MAX_DAY_COUNT
+        ? null
+        : new RetentionPolicy(statement.version(), body.getDayCount());
+  }
+
+  /** Takes the function with which the {@code authority} signs a statement's subject. */
+  public Statement signStatement(ChannelId channel, Function<byte[], byte[]> authority) {
+    ByteString body =
+        RetentionSchema.Policy.newBuilder().setDayCount(dayCount).build().toByteString();
+    byte[] signature = authority.apply(Statement.encodeSubject(channel, KIND, 0, version, body));
+    return new Statement(KIND, 0, version, body, null, ByteString.copyFrom(signature));
+  }
+
+  long getPeriodMillis() {
+    return dayCount * DAY_MILLIS;
+  }
+}
