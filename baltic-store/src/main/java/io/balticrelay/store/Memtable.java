@@ -1,5 +1,6 @@
 package io.balticrelay.store;
 
+import java.util.TreeMap;
 import io.balticrelay.store.Rows.OrderRow;
 import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
@@ -81,22 +82,22 @@ final class Memtable implements RowSource {
   /** Returns cursors that together have all rows, some perhaps twice. No row may be added. */
   List<RowCursor> scanRows() {
     // An entry leaves its queue only after its rows are in the set, which is therefore read last.
-    List<Entry> orderEntries = new ArrayList<>(entriesWithoutOrderRows);
-    List<Entry> postEntries = new ArrayList<>();
-    entriesWithoutPostRows.values().forEach(postEntries::addAll);
+    Map<Long, List<Entry>> entriesByAuthor = new TreeMap<>(Long::compareUnsigned);
+    entriesWithoutPostRows.forEach((author, entries) -> entriesByAuthor.put(author, new ArrayList<>(entries)));
+    Queue<List<Entry>> groups = new ArrayDeque<>(entriesByAuthor.values());
+    groups.add(new ArrayList<>(entriesWithoutOrderRows));
+    // Builds one author's POST rows at a time, and then the ORDER rows, so that few rows are live.
     RowCursor missingRows =
         new RowCursor() {
-          // One kind at a time, which halves the temporary memory.
-          private RowCursor current = sortRows(postEntries, Rows.POST);
+          private RowCursor current = () -> null;
 
           @Override
           public long @Nullable [] readRow() throws IOException {
             long[] row = current.readRow();
-            if (row == null && !orderEntries.isEmpty()) {
-              current = () -> null;
-              current = sortRows(orderEntries, Rows.ORDER);
-              orderEntries.clear();
-              return current.readRow();
+            while (row == null && !groups.isEmpty()) {
+              long kind = groups.size() > 1 ? Rows.POST : Rows.ORDER;
+              current = sortRows(groups.remove(), kind);
+              row = current.readRow();
             }
             return row;
           }
@@ -114,25 +115,10 @@ final class Memtable implements RowSource {
     }
   }
 
-  /**
-   * Sorts primitive key prefixes first, after which the exact sort needs about one comparison a
-   * row.
-   */
   private static RowCursor sortRows(List<Entry> entries, long kind) {
-    List<long[]> unsorted = new ArrayList<>();
+    List<long[]> sorted = new ArrayList<>();
     for (Entry entry : entries) {
-      entry.emitRows(kind, unsorted);
-    }
-    long[] keys = new long[unsorted.size()];
-    long indexMask = 2L * Integer.highestOneBit(keys.length) - 1;
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] =
-          ((Rows.abbreviateKey(unsorted.get(index)) + Long.MIN_VALUE) & ~indexMask) | index;
-    }
-    Arrays.sort(keys);
-    List<long[]> sorted = new ArrayList<>(keys.length);
-    for (long key : keys) {
-      sorted.add(unsorted.get((int) (key & indexMask)));
+      entry.emitRows(kind, sorted);
     }
     sorted.sort(RowCursor::compareRows);
     return RowCursor.iterateRows(sorted);

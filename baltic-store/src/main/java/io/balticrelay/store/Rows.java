@@ -37,10 +37,7 @@ final class Rows {
     return row[row[0] == OFFSET ? 2 : row[0] == ORDER ? 6 : 5];
   }
 
-  /** Returns an unsigned word whose high bits usually order POST rows, or ORDER rows. */
-  static long abbreviateKey(long[] row) {
-    return row[0] == ORDER ? row[1] << 20 : (row[1] & (-1L << 44)) | (row[2] >>> 20);
-  }
+  
 
   static long joinWords(int high, int low) {
     return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);

@@ -1,5 +1,7 @@
 package io.balticrelay.testbed.simulator.disk;
 
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
 import java.nio.ByteBuffer;
@@ -13,7 +15,23 @@ public final class Archive {
   private final Map<ChannelId, ChannelArchive> channels = new ConcurrentHashMap<>();
   private final Map<Integer, ByteBuffer> payloadsBySize = new ConcurrentHashMap<>();
 
-  public ChannelArchive getChannel(ChannelId channel) {
+  private volatile LogDecorator logDecorator = (disk, process, channel) -> disk.getLog(channel);
+
+  /** Supplies the log that the protocol uses, so that a test can put another store in front of it. */
+  public interface LogDecorator {
+    ChannelLog openLog(SimulatedDisk disk, Scheduler process, ChannelId channel);
+  }
+
+  /** Sets the decorator of all disks. */
+  public void setLogDecorator(LogDecorator decorator) {
+    logDecorator = decorator;
+  }
+
+  LogDecorator getLogDecorator() {
+    return logDecorator;
+  }
+
+public ChannelArchive getChannel(ChannelId channel) {
     return channels.computeIfAbsent(channel, ChannelArchive::new);
   }
 

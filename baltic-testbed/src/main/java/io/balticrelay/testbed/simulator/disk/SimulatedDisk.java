@@ -61,7 +61,15 @@ public final class SimulatedDisk {
     writeCache.setFull(isFull);
   }
 
-  public ChannelLog getLog(ChannelId channel) {
+  public Archive getArchive() {
+return archive;
+}
+
+public MemberId getOwner() {
+return owner;
+}
+
+public ChannelLog getLog(ChannelId channel) {
     return openLog(channel);
   }
 

@@ -52,7 +52,7 @@ public final class SimulatedStore implements MessageStore {
 
   @Override
   public ChannelLog openLog(ChannelId channel) {
-    return disk.openLog(channel);
+    return disk.getArchive().getLogDecorator().openLog(disk, process, channel);
   }
 
   @Override
