@@ -3,12 +3,12 @@ package io.balticrelay.store;
 import io.balticrelay.protocol.wire.WireReader;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockScanner implements Closeable {
   private static final int BUFFER_BYTES = 64 * 1024;
 
-  private final @Nullable FileChannel channel;
+  private final Source source;
+  private final Closeable resource;
   private final long fileBytes;
-  private final boolean isReplaceable;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long bufferPosition;
 
@@ -29,9 +29,25 @@ final class BlockScanner implements Closeable {
    *     makes a block invalid instead of throwing
    */
   BlockScanner(Disk disk, Path path, boolean isReplaceable) throws IOException {
-    this.isReplaceable = isReplaceable;
-    channel = Files.exists(path) ? disk.openFile(path, StandardOpenOption.READ) : null;
+    FileChannel channel = Files.exists(path) ? disk.openFile(path, StandardOpenOption.READ) : null;
     fileBytes = channel == null ? 0 : channel.size();
+    resource = channel == null ? () -> {} : channel;
+    source =
+        (position, byteCount) -> {
+          ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+          if (isReplaceable) {
+            Disk.readIntactPrefix(Objects.requireNonNull(channel), bytes, position);
+          } else {
+            Disk.readFully(Objects.requireNonNull(channel), bytes, position);
+          }
+          return bytes;
+        };
+  }
+
+  BlockScanner(Source source, long fileBytes) {
+    this.source = source;
+    this.resource = () -> {};
+    this.fileBytes = fileBytes;
   }
 
   long getFileBytes() {
@@ -56,30 +72,28 @@ final class BlockScanner implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (channel != null) {
-      channel.close();
-    }
+    resource.close();
   }
 
   private @Nullable ByteBuffer readBytes(long position, int byteCount) throws IOException {
-    if (channel == null || position + byteCount > fileBytes) {
+    if (position + byteCount > fileBytes) {
       return null;
     }
     if (position < bufferPosition || position + byteCount > bufferPosition + buffer.limit()) {
-      if (buffer.capacity() < byteCount) {
-        buffer = ByteBuffer.allocate((int) Math.min(fileBytes, byteCount + BUFFER_BYTES));
-      }
-      ((Buffer) buffer).clear();
-      if (isReplaceable) {
-        Disk.readIntactPrefix(channel, buffer, position);
-      } else {
-        Disk.readFully(channel, buffer, position);
-      }
+      buffer =
+          source.readBytes(
+              position, (int) Math.min(fileBytes - position, byteCount + BUFFER_BYTES));
       bufferPosition = position;
     }
     int start = (int) (position - bufferPosition);
     return start + byteCount > buffer.limit()
         ? null
         : ByteBuffer.wrap(buffer.array(), start, byteCount);
+  }
+
+  /** The bytes of a file. */
+  interface Source {
+    /** Returns a heap buffer with up to {@code byteCount} bytes. */
+    ByteBuffer readBytes(long position, int byteCount) throws IOException;
   }
 }

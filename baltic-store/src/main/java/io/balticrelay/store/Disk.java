@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** File operations. Tests override {@link #openFile} to inject faults. */
 class Disk {
+  static final String TEMPORARY_SUFFIX = ".tmp";
+
   /** The free space below which any failed write counts as a full disk. */
   private static final long MIN_FREE_BYTES = 1 << 20;
 
@@ -43,7 +45,7 @@ class Disk {
 
   /** Atomically and durably replaces {@code path} with the blocks that {@code source} emits. */
   final long replaceFile(Path path, BlockSource source) throws IOException {
-    Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
+    Path temporary = path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
     long byteCount;
     try {
       try (FileChannel channel =

@@ -197,7 +197,7 @@ public final class DiskStore implements MessageStore, Closeable {
     return channels;
   }
 
-  /** Counts the segments, without the indexes. */
+  /** Counts the segments before compression, without the indexes. */
   @Override
   public long getLogBytes(ChannelId channel) {
     DiskChannelLog log = logs.get(channel);
@@ -355,14 +355,11 @@ public final class DiskStore implements MessageStore, Closeable {
 
   private long measureSegments(ChannelId channel) {
     Path directory = SegmentDirectory.getChannelPath(context.getDirectory(), channel);
-    long byteCount = 0;
-    for (String name : listFileNames(directory)) {
-      byteCount +=
-          name.endsWith(SegmentDirectory.SEGMENT_SUFFIX)
-              ? directory.resolve(name).toFile().length()
-              : 0;
+    try {
+      return new SegmentDirectory(directory, 0).measureSegments();
+    } catch (IOException e) {
+      throw context.reportFailure("list the files", directory, e);
     }
-    return byteCount;
   }
 
   private List<String> listFileNames(Path directory) {

@@ -86,8 +86,7 @@ final class LogRecovery {
   private void replaySegment(boolean isSealed) throws IOException {
     Disk disk = context.disk();
     try (BlockScanner index = new BlockScanner(disk, directory.getIndexPath(startPosition), true);
-        BlockScanner segment =
-            new BlockScanner(disk, directory.getSegmentPath(startPosition), true)) {
+        BlockScanner segment = directory.scanSegment(context, startPosition)) {
       segmentFileBytes = segment.getFileBytes();
       long checkpointBytes = checkpoint.position() - startPosition;
       // An index file that ends before the checkpoint is completed, if the segment's headers allow.

@@ -1,17 +1,16 @@
 package io.balticrelay.store;
 
-import java.util.TreeMap;
 import io.balticrelay.store.Rows.OrderRow;
 import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -83,7 +82,8 @@ final class Memtable implements RowSource {
   List<RowCursor> scanRows() {
     // An entry leaves its queue only after its rows are in the set, which is therefore read last.
     Map<Long, List<Entry>> entriesByAuthor = new TreeMap<>(Long::compareUnsigned);
-    entriesWithoutPostRows.forEach((author, entries) -> entriesByAuthor.put(author, new ArrayList<>(entries)));
+    entriesWithoutPostRows.forEach(
+        (author, entries) -> entriesByAuthor.put(author, new ArrayList<>(entries)));
     Queue<List<Entry>> groups = new ArrayDeque<>(entriesByAuthor.values());
     groups.add(new ArrayList<>(entriesWithoutOrderRows));
     // Builds one author's POST rows at a time, and then the ORDER rows, so that few rows are live.

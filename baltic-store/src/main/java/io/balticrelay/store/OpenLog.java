@@ -315,6 +315,7 @@ final class OpenLog implements Closeable {
             .runInBackground(
                 () -> {
                   checkpoints.deleteUnusedFiles(written);
+                  checkpoints.compressOldSegment();
                   return () -> finishCheckpoint(null);
                 });
       };

@@ -37,8 +37,6 @@ final class Rows {
     return row[row[0] == OFFSET ? 2 : row[0] == ORDER ? 6 : 5];
   }
 
-  
-
   static long joinWords(int high, int low) {
     return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
   }

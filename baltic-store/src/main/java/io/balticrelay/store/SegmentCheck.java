@@ -23,7 +23,7 @@ final class SegmentCheck {
       LogPrefix end)
       throws IOException {
     // The cached descriptor may be of a file that has been deleted.
-    context.files().evictFiles(directory.getSegmentPath(startPosition));
+    context.files().evictFiles(directory.getPath());
     RecordReader records =
         new RecordReader(context.files(), directory, view, (extent, sequence) -> {});
     long endPosition = Math.min(end.position(), directory.findEndPosition(startPosition));

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * The segments of one channel's log. A position is a byte offset in the whole log. A segment is
@@ -22,16 +24,21 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 final class SegmentDirectory {
   static final String CHANNEL_PREFIX = "channel-";
-  static final String SEGMENT_SUFFIX = ".segment";
+  private static final String SEGMENT_SUFFIX = ".segment";
+  private static final String DEFLATED_SUFFIX = ".segment-deflated";
   private static final String INDEX_SUFFIX = ".index";
   private static final String DAMAGE_SUFFIX = ".damaged";
   private static final int POSITION_DIGIT_COUNT = 16;
 
+  /** Returning devices fetch from the newest segments, so those stay as they are. */
+  static final int PLAIN_SEGMENT_COUNT = 8;
+
   private final Path path;
 
-  /** The segments' paths by their start positions. Never empty. */
-  private final ConcurrentNavigableMap<Long, Path> segments = new ConcurrentSkipListMap<>();
+  /** The segments by their start positions. Never empty. */
+  private final ConcurrentNavigableMap<Long, SegmentFile> segments = new ConcurrentSkipListMap<>();
 
+  private final Set<Long> triedSegments = ConcurrentHashMap.newKeySet();
   private final Set<Long> markedSegments = ConcurrentHashMap.newKeySet();
 
   /**
@@ -40,14 +47,25 @@ final class SegmentDirectory {
   SegmentDirectory(Path path, long floorPosition) throws IOException {
     this.path = path;
     addSegment(floorPosition);
-    for (String name : Disk.listFileNames(path)) {
+    Set<String> names = new HashSet<>(Disk.listFileNames(path));
+    List<Long> deflatedSegments = new ArrayList<>();
+    for (String name : names) {
       long position = parsePosition(name);
       String suffix = position < 0 ? "" : name.substring(POSITION_DIGIT_COUNT);
       if (suffix.equals(DAMAGE_SUFFIX)) {
         markedSegments.add(position);
       } else if (suffix.equals(SEGMENT_SUFFIX) || suffix.equals(INDEX_SUFFIX)) {
         addSegment(position);
+      } else if (suffix.equals(DEFLATED_SUFFIX)
+          && !names.contains(name.replace(DEFLATED_SUFFIX, SEGMENT_SUFFIX))) {
+        addSegment(position);
+        deflatedSegments.add(position);
       }
+    }
+    // Without a successor, its size is unknown, and it counts as lost.
+    deflatedSegments.remove(segments.lastKey());
+    for (long start : deflatedSegments) {
+      segments.put(start, createDeflatedSegment(start));
     }
   }
 
@@ -77,7 +95,7 @@ final class SegmentDirectory {
   }
 
   void addSegment(long startPosition) {
-    segments.computeIfAbsent(startPosition, this::getSegmentPath);
+    segments.computeIfAbsent(startPosition, start -> new SegmentFile.Plain(getSegmentPath(start)));
   }
 
   Path getSegmentPath(long startPosition) {
@@ -90,10 +108,48 @@ final class SegmentDirectory {
 
   /** Reads from one segment, as {@link FileCache#readBytes} does. */
   ByteBuffer readBytes(FileCache files, long position, int byteCount) throws IOException {
-    Map.Entry<Long, Path> segment = segments.floorEntry(position);
-    return segment == null
-        ? ByteBuffer.allocate(0)
-        : files.readBytes(segment.getValue(), position - segment.getKey(), byteCount);
+    while (true) {
+      Map.Entry<Long, SegmentFile> segment = segments.floorEntry(position);
+      if (segment == null) {
+        return ByteBuffer.allocate(0);
+      }
+      ByteBuffer bytes =
+          segment.getValue().readBytes(files, position - segment.getKey(), byteCount);
+      // Compression may have replaced the file during the read.
+      if (bytes.remaining() == byteCount
+          || segment.getValue().equals(segments.get(segment.getKey()))) {
+        return bytes;
+      }
+    }
+  }
+
+  BlockScanner scanSegment(StoreContext context, long startPosition) throws IOException {
+    return segments.get(startPosition) instanceof DeflatedSegment segment
+        ? new BlockScanner(
+            (position, byteCount) -> segment.readBytes(context.files(), position, byteCount),
+            findEndPosition(startPosition) - startPosition)
+        : new BlockScanner(context.disk(), getSegmentPath(startPosition), true);
+  }
+
+  /**
+   * Compresses the newest segment that is older than the {@link #PLAIN_SEGMENT_COUNT} last ones,
+   * and that no earlier call has tried. Calls must not overlap with each other or with a deletion.
+   */
+  void compressOldSegment(StoreContext context, BooleanSupplier isCancelled) throws IOException {
+    int newerCount = 0;
+    for (Map.Entry<Long, SegmentFile> segment : segments.descendingMap().entrySet()) {
+      long start = segment.getKey();
+      if (newerCount++ >= PLAIN_SEGMENT_COUNT
+          && segment.getValue() instanceof SegmentFile.Plain plain
+          && triedSegments.add(start)) {
+        DeflatedSegment deflated = createDeflatedSegment(start);
+        if (deflated.writeFile(context, plain, isCancelled)) {
+          segments.put(start, deflated);
+          context.files().deleteFile(plain.path());
+        }
+        return;
+      }
+    }
   }
 
   /** Sets whether each recovery checks all records of the segment. */
@@ -114,13 +170,28 @@ final class SegmentDirectory {
   /** Returns the segments that are marked as damaged, or whose files are short. */
   List<Long> listSuspectSegments() {
     List<Long> suspects = new ArrayList<>(markedSegments);
-    for (Map.Entry<Long, Path> segment : segments.headMap(segments.lastKey()).entrySet()) {
+    for (Map.Entry<Long, SegmentFile> segment : segments.headMap(segments.lastKey()).entrySet()) {
       long start = segment.getKey();
-      if (segment.getValue().toFile().length() < findEndPosition(start) - start) {
+      if (segment.getValue() instanceof SegmentFile.Plain plain
+          && plain.path().toFile().length() < findEndPosition(start) - start) {
         suspects.add(start);
       }
     }
     return suspects;
+  }
+
+  /** Returns the size of the segments before compression. */
+  long measureSegments() {
+    long byteCount = 0;
+    for (Map.Entry<Long, SegmentFile> segment : segments.entrySet()) {
+      long start = segment.getKey();
+      long fileBytes =
+          segment.getValue() instanceof SegmentFile.Plain plain
+              ? plain.path().toFile().length()
+              : Long.MAX_VALUE;
+      byteCount += Math.min(fileBytes, findEndPosition(start) - start);
+    }
+    return byteCount;
   }
 
   void deleteIndexFilesBefore(long startPosition, FileCache files) {
@@ -132,10 +203,22 @@ final class SegmentDirectory {
   void deleteSegmentsBefore(long startPosition, FileCache files) {
     for (long start : segments.headMap(startPosition).keySet()) {
       segments.remove(start);
-      for (String suffix : List.of(DAMAGE_SUFFIX, INDEX_SUFFIX, SEGMENT_SUFFIX)) {
+      for (String suffix :
+          List.of(
+              DAMAGE_SUFFIX,
+              INDEX_SUFFIX,
+              DEFLATED_SUFFIX + Disk.TEMPORARY_SUFFIX,
+              DEFLATED_SUFFIX,
+              SEGMENT_SUFFIX)) {
         files.deleteFile(getFilePath(start, suffix));
       }
     }
+  }
+
+  private DeflatedSegment createDeflatedSegment(long startPosition) {
+    return new DeflatedSegment(
+        getFilePath(startPosition, DEFLATED_SUFFIX),
+        findEndPosition(startPosition) - startPosition);
   }
 
   private Path getFilePath(long startPosition, String suffix) {

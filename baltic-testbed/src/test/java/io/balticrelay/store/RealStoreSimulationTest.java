@@ -1,47 +1,56 @@
 package io.balticrelay.store;
 
-import io.balticrelay.protocol.message.MessageRange;
-import io.balticrelay.protocol.port.Scheduler;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
-import java.nio.file.Path;
-import io.balticrelay.protocol.port.ChannelLog;
-import java.util.HashMap;
-import io.balticrelay.protocol.identity.ChannelId;
-import java.util.concurrent.Executor;
-import io.balticrelay.protocol.message.FeedPosition;
-import java.util.Map;
-import java.io.UncheckedIOException;
-import java.util.LinkedHashSet;
-import java.util.List;
-import io.balticrelay.protocol.message.VerifiedRange;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.balticrelay.testbed.simulator.disk.SimulatedAuthenticator;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.testbed.fleet.FileTrees;
 import io.balticrelay.testbed.simulator.Convergence;
 import io.balticrelay.testbed.simulator.Problems;
 import io.balticrelay.testbed.simulator.Simulation;
 import io.balticrelay.testbed.simulator.SimulationOptions;
+import io.balticrelay.testbed.simulator.disk.SimulatedAuthenticator;
 import io.balticrelay.testbed.simulator.disk.SimulatedDisk;
 import io.balticrelay.testbed.simulator.faults.RandomFaultRun;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs small random-fault workloads in which the protocol reads from real logs. Each write also goes
- * to the simulated log, which feeds the checker, and the two must give the same answers. It is in
- * the store's package to get small segments and frequent checkpoints.
+ * Runs small random-fault workloads in which the protocol reads from real logs. Each write also
+ * goes to the simulated log, which feeds the checker, and the two must give the same answers. It is
+ * in the store's package to get small segments and frequent checkpoints.
  */
 class RealStoreSimulationTest {
   private static final StoreLimits LIMITS = new StoreLimits(200_000, 50_000);
   private static final Set<String> COMPARED_METHODS =
-      Set.of("appendRange", "addFloor", "contains", "summarizeHeads", "getHeadHash", "getMessageCount", "getPayloadBytes", "findMessage");
+      Set.of(
+          "appendRange",
+          "addFloor",
+          "contains",
+          "summarizeHeads",
+          "getHeadHash",
+          "getMessageCount",
+          "getPayloadBytes",
+          "findMessage");
 
   @TempDir Path directory;
   private final Map<List<Object>, RealLog> logs = new HashMap<>();
@@ -56,7 +65,9 @@ class RealStoreSimulationTest {
   @MethodSource("findSmallWorkloads")
   void keepsPromisesAndAgreesWithSimulatedLog(long seed) throws IOException {
     Workload workload = new RandomFaultRun(seed).getWorkload();
-    try (Simulation simulation = new Simulation(workload, SimulationOptions.DEFAULT.withWarmUpMicros(30 * Micros.SECOND).withCodec())) {
+    try (Simulation simulation =
+        new Simulation(
+            workload, SimulationOptions.DEFAULT.withWarmUpMicros(30 * Micros.SECOND).withCodec())) {
       simulation.getDevice(0).getDisk().getArchive().setLogDecorator(this::openLog);
       assertThat(Problems.describeViolations(simulation.finishRun())).isEmpty();
       assertThat(Convergence.findProblems(simulation)).isEmpty();
@@ -71,14 +82,20 @@ class RealStoreSimulationTest {
   }
 
   private ChannelLog openLog(SimulatedDisk disk, Scheduler process, ChannelId channel) {
-    RealLog log = logs.computeIfAbsent(List.of(disk, channel), key -> new RealLog(directory.resolve("log" + logs.size()), disk, channel));
+    RealLog log =
+        logs.computeIfAbsent(
+            List.of(disk, channel),
+            key -> new RealLog(directory.resolve("log" + logs.size()), disk, channel));
     try {
       log.openInProcess(process);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return (ChannelLog)
-        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ChannelLog.class}, (proxy, method, arguments) -> log.invokeMethod(method, arguments));
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ChannelLog.class},
+            (proxy, method, arguments) -> log.invokeMethod(method, arguments));
   }
 
   /** A store with one log, which outlives the processes that use it. */
@@ -118,9 +135,13 @@ class RealStoreSimulationTest {
 
     Object invokeMethod(Method method, Object[] arguments) throws ReflectiveOperationException {
       Object result =
-          method.getName().equals("appendRange") ? appendRange((VerifiedRange) arguments[0]) : method.invoke(store.openLog(channel), arguments);
+          method.getName().equals("appendRange")
+              ? appendRange((VerifiedRange) arguments[0])
+              : method.invoke(store.openLog(channel), arguments);
       if (COMPARED_METHODS.contains(method.getName())) {
-        assertThat(result).as(method.getName()).isEqualTo(method.invoke(disk.getLog(channel), arguments));
+        assertThat(result)
+            .as(method.getName())
+            .isEqualTo(method.invoke(disk.getLog(channel), arguments));
       }
       return result;
     }
@@ -135,7 +156,10 @@ class RealStoreSimulationTest {
     private ChannelLog.AppendResult appendRange(VerifiedRange verified) {
       ChannelLog.AppendResult result = store.openLog(channel).appendRange(verified);
       if (result == ChannelLog.AppendResult.APPENDED) {
-        verified.range().posts().forEach(post -> expectedStream.add(List.of(verified.range().author(), post.id())));
+        verified
+            .range()
+            .posts()
+            .forEach(post -> expectedStream.add(List.of(verified.range().author(), post.id())));
         store.syncWrites(failure -> {});
       }
       return result;
@@ -147,8 +171,19 @@ class RealStoreSimulationTest {
       }
       Scheduler owner = process;
       Executor executor = task -> owner.schedule(0, task);
-      store = DiskStore.open(new Disk(), path, disk.getOwner(), LIMITS, executor, executor, (doneBytes, totalBytes) -> {});
-      store.setFailureListener(failure -> { throw failure; });
+      store =
+          DiskStore.open(
+              new Disk(),
+              path,
+              disk.getOwner(),
+              LIMITS,
+              executor,
+              executor,
+              (doneBytes, totalBytes) -> {});
+      store.setFailureListener(
+          failure -> {
+            throw failure;
+          });
     }
 
     /** A branch may depend on another, so it repeats until no branch advances. */
@@ -158,7 +193,8 @@ class RealStoreSimulationTest {
         previousCount = store.openLog(channel).getMessageCount();
         for (FeedPosition head : simulated.getHeads()) {
           for (long next = 1; next <= head.sequence() && !store.openLog(channel).contains(head); ) {
-            MessageRange range = simulated.readRange(head, next, head.sequence(), MessageRange.MAX_PAYLOAD_BYTES);
+            MessageRange range =
+                simulated.readRange(head, next, head.sequence(), MessageRange.MAX_PAYLOAD_BYTES);
             appendRange(SimulatedAuthenticator.hashRange(channel, range));
             next = range.getLastSequence() + 1;
           }

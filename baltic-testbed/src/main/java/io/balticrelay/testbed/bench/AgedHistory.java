@@ -49,8 +49,8 @@ final class AgedHistory {
   /**
    * Extends a store to {@code messageCount} messages.
    *
-   * @param isOld whether they are small and have random hashes and no signatures, which suffices
-   *     for messages that are never sent
+   * @param isOld whether they are small and have random hashes and signatures, which suffices for
+   *     messages that are never sent
    */
   void extendStore(Path dataDirectory, long messageCount, boolean isOld) throws IOException {
     try (DiskStore store = openStore(dataDirectory)) {
@@ -138,6 +138,9 @@ final class AgedHistory {
     if (!isOld) {
       return author.signRange(CHANNEL, sequence, previousHash, posts);
     }
+    // Zeros would make the history compressible.
+    byte[] signature = new byte[Credential.SIGNATURE_BYTES];
+    random.nextBytes(signature);
     return new VerifiedRange(
         new MessageRange(
             author.getMemberId(),
@@ -145,7 +148,7 @@ final class AgedHistory {
             previousHash,
             sequence == 1 ? author.getCredential() : null,
             posts,
-            new byte[Credential.SIGNATURE_BYTES]),
+            signature),
         List.of(
             new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong())));
   }

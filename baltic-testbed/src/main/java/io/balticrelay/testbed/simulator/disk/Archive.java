@@ -1,9 +1,9 @@
 package io.balticrelay.testbed.simulator.disk;
 
-import io.balticrelay.protocol.port.Scheduler;
-import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +17,9 @@ public final class Archive {
 
   private volatile LogDecorator logDecorator = (disk, process, channel) -> disk.getLog(channel);
 
-  /** Supplies the log that the protocol uses, so that a test can put another store in front of it. */
+  /**
+   * Supplies the log that the protocol uses, so that a test can put another store in front of it.
+   */
   public interface LogDecorator {
     ChannelLog openLog(SimulatedDisk disk, Scheduler process, ChannelId channel);
   }
@@ -31,7 +33,7 @@ public final class Archive {
     return logDecorator;
   }
 
-public ChannelArchive getChannel(ChannelId channel) {
+  public ChannelArchive getChannel(ChannelId channel) {
     return channels.computeIfAbsent(channel, ChannelArchive::new);
   }
 

@@ -70,8 +70,10 @@ public final class SimulatedAuthenticator implements Authenticator {
   public void verifyRange(
       ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
     VerifiedRange hashed = hashRange(channel, range);
-boolean isValid = author.getMemberId().equals(range.author()) && isSignatureOf(hashed.getLastHash().word0(), range.signature());
-VerifiedRange result = isValid ? hashed : null;
+    boolean isValid =
+        author.getMemberId().equals(range.author())
+            && isSignatureOf(hashed.getLastHash().word0(), range.signature());
+    VerifiedRange result = isValid ? hashed : null;
     long nowMicros = process.getVirtualTimeMicros();
     busyUntilMicros =
         Math.max(nowMicros, busyUntilMicros)
@@ -102,17 +104,18 @@ VerifiedRange result = isValid ? hashed : null;
   }
 
   /** Computes the hashes of {@code range}, without checking its signature. */
-public static VerifiedRange hashRange(ChannelId channel, MessageRange range) {
-List<Hash> hashes = new ArrayList<>(range.posts().size());
-Hash hash = range.previousHash();
-for (Post post : range.posts()) {
-hash = hashMessage(channel, range.author(), range.firstSequence() + hashes.size(), hash, post);
-hashes.add(hash);
-}
-return new VerifiedRange(range, hashes);
-}
+  public static VerifiedRange hashRange(ChannelId channel, MessageRange range) {
+    List<Hash> hashes = new ArrayList<>(range.posts().size());
+    Hash hash = range.previousHash();
+    for (Post post : range.posts()) {
+      hash =
+          hashMessage(channel, range.author(), range.firstSequence() + hashes.size(), hash, post);
+      hashes.add(hash);
+    }
+    return new VerifiedRange(range, hashes);
+  }
 
-static Hash hashMessage(
+  static Hash hashMessage(
       ChannelId channel, MemberId author, long sequence, Hash previousHash, Post post) {
     long state = mixBits(previousHash.word0() + channel.value());
     state = mixBits(state + author.value());

@@ -62,14 +62,14 @@ public final class SimulatedDisk {
   }
 
   public Archive getArchive() {
-return archive;
-}
+    return archive;
+  }
 
-public MemberId getOwner() {
-return owner;
-}
+  public MemberId getOwner() {
+    return owner;
+  }
 
-public ChannelLog getLog(ChannelId channel) {
+  public ChannelLog getLog(ChannelId channel) {
     return openLog(channel);
   }
 

@@ -1,0 +1,108 @@
+package io.balticrelay.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.message.Post;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compression of old segments. */
+class CompressionTest {
+  private final List<TestMessage> feed = new ArrayList<>();
+  private TestStore store;
+
+  @BeforeEach
+  void openStore(@TempDir Path directory) throws IOException {
+    store = new TestStore(directory, new StoreLimits(50_000, 3000));
+    for (int id = 0; id < 200; id++) {
+      byte[] text = ("reading " + id + " is normal; ").repeat(150).getBytes(StandardCharsets.UTF_8);
+      feed.add(
+          TestMessage.create(
+              TestMessage.CAROL,
+              id == 0 ? null : feed.get(id - 1),
+              new Post(id, ByteBuffer.wrap(text))));
+    }
+  }
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+  }
+
+  @Test
+  void readsRebuildsAndPrunesCompressedSegments() throws IOException {
+    store.appendSingly(feed);
+    assertThat(TestStore.listFiles(store.directory, ".*segment"))
+        .hasSizeLessThanOrEqualTo(SegmentDirectory.PLAIN_SEGMENT_COUNT + 1);
+    assertThat(listDeflatedFiles())
+        .hasSizeGreaterThan(3)
+        .allMatch(path -> path.toFile().length() < 10_000);
+    store.assertDelivered(feed);
+    for (Path file : TestStore.listFiles(store.directory, ".*index")) {
+      Files.delete(file);
+    }
+    store.rebuildIndex();
+    assertThat(store.store.getLogBytes(TestStore.CHANNEL))
+        .isEqualTo(store.getLog().getAppendPosition());
+    store.assertDelivered(feed);
+    store.pruneBefore(Long.MAX_VALUE);
+    assertThat(listDeflatedFiles()).isEmpty();
+  }
+
+  @Test
+  void leavesIncompressibleSegmentsUnchanged() throws IOException {
+    store.appendSingly(TestMessage.createChain(TestMessage.ALICE, null, 0, 200, 3000));
+    assertThat(listDeflatedFiles()).isEmpty();
+  }
+
+  @Test
+  void prefersOriginalSegmentAfterCrashBeforeItsDeletion() throws IOException {
+    store.appendSingly(feed.subList(0, 50));
+    Path segment = store.listSegments().getSegmentPath(0);
+    byte[] original = Files.readAllBytes(segment);
+    store.appendSingly(feed.subList(50, 170));
+    Files.write(segment, original);
+    Files.write(listDeflatedFiles().get(0), new byte[9]);
+    store.restartStore();
+    store.appendSingly(feed.subList(170, 200));
+    assertThat(segment).doesNotExist();
+    store.assertDelivered(feed);
+  }
+
+  @Test
+  void repairsDamageUnderSameOffsets(@TempDir Path backup) throws IOException {
+    store.appendSingly(feed);
+    store.close();
+    TestStore.copyTree(store.directory, backup);
+    Path file = listDeflatedFiles().get(1);
+    byte[] bytes = Files.readAllBytes(file);
+    for (int distance = 1; distance < bytes.length; distance += 1 + distance / 2) {
+      TestStore.copyTree(backup, store.directory);
+      if (distance % 4 == 0) {
+        Files.write(file, Arrays.copyOf(bytes, bytes.length - distance));
+      } else {
+        TestStore.flipByte(file, bytes.length - distance);
+      }
+      store.openStore();
+      store.assertDelivered(feed.subList(0, store.readMessages().size()));
+      store.runTasks();
+      feed.forEach(message -> store.appendChain(List.of(message)));
+      store.assertDelivered(feed);
+      store.close();
+    }
+  }
+
+  private List<Path> listDeflatedFiles() throws IOException {
+    return TestStore.listFiles(store.directory, ".*deflated");
+  }
+}
