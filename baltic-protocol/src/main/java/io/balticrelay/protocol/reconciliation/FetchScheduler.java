@@ -40,6 +40,9 @@ public final class FetchScheduler {
   private static final int BACKLOG_BYTES_PER_SOURCE = 1024 * 1024;
   private static final int BACKLOG_BYTES_PER_HEAD = 2_700;
 
+  /** The factor by which that share falls on a full downlink, and rises with slow sources. */
+  private static final int COST_FACTOR = 4;
+
   /** More sources than one for each 2 Mbit/s overflow the queue of a slow downlink. */
   private static final int MIN_SOURCE_BYTES_PER_MILLI = 250;
 
@@ -132,21 +135,34 @@ public final class FetchScheduler {
     if (download.channel.getSyncState() != SyncState.BEHIND || hasLanSource(download)) {
       return;
     }
-    int peerCount = download.channel.countPeers();
-    long sourceBytes =
-        BACKLOG_BYTES_PER_SOURCE
-            + (long) BACKLOG_BYTES_PER_HEAD * download.missingFeeds.getFeeds().size();
-    long sourceCount =
-        Math.min(
-            dueBytes / sourceBytes,
-            (long) (window.getBytesPerMilli() / MIN_SOURCE_BYTES_PER_MILLI));
-    if (window.getBusyMillis(context.getTimeMillis()) > SLOW_BACKLOG_MILLIS
-        && window.estimateMillis(dueBytes) > SLOW_BACKLOG_MILLIS) {
-      sourceCount = Math.max(sourceCount, Math.min(peerCount + 1, 4 * dueBytes / sourceBytes));
+    long nowMillis = context.getTimeMillis();
+    int activeCount =
+        download.channel.countPeers(
+            peer -> !peer.isCompared() || download.missingFeeds.getAnnouncer(peer).offerCount > 0);
+    long affordableCount =
+        dueBytes
+            / (BACKLOG_BYTES_PER_SOURCE
+                + (long) BACKLOG_BYTES_PER_HEAD * download.missingFeeds.getFeeds().size());
+    // Queues at all sources look like a full downlink, so a large backlog tries more in any case.
+    long sourceCount = affordableCount / COST_FACTOR;
+    if (window.isLimitedBySources(nowMillis)) {
+      sourceCount =
+          Math.max(
+              sourceCount,
+              Math.min(
+                  affordableCount,
+                  (long) (window.getBytesPerMilli() / MIN_SOURCE_BYTES_PER_MILLI)));
+      if (Math.min(window.getBusyMillis(nowMillis), window.estimateMillis(dueBytes))
+          > SLOW_BACKLOG_MILLIS) {
+        sourceCount =
+            Math.max(sourceCount, Math.min(activeCount + 1, COST_FACTOR * affordableCount));
+      }
     }
-    sourceCount = Math.min(sourceCount, MAX_SOURCE_COUNT);
-    if (sourceCount > peerCount) {
-      context.getOverlay().requestSources(download.channel.getId(), (int) sourceCount);
+    int addedCount = (int) Math.min(sourceCount, MAX_SOURCE_COUNT) - activeCount;
+    if (addedCount > 0) {
+      context
+          .getOverlay()
+          .requestSources(download.channel.getId(), download.channel.countPeers() + addedCount);
     }
   }
 
@@ -167,7 +183,6 @@ public final class FetchScheduler {
     }
     window.updateSlack(totalDueBytes, tracker.getQueueingDelayMillis(), nowMillis);
     if (nowMillis >= nextSourceCheckMillis
-        && window.isLimitedBySources(nowMillis)
         && context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL) {
       nextSourceCheckMillis = nowMillis + SOURCE_CHECK_INTERVAL_MILLIS;
       turns.forEach(turn -> requestSources(turn.download()));

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.port.PathStatistics;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -53,10 +54,9 @@ final class RequestTracker {
       if (!source.requests.isEmpty()
           && source.isAvailable(true)
           && linkCount++ < SAMPLED_LINK_COUNT) {
-        Link link = source.link;
+        PathStatistics path = source.link.getNeighbor().getPathStatistics();
         delayMillis =
-            Math.min(
-                delayMillis, link.getQueueingDelayMillis() - link.getBaseRoundTripMillis() / 8);
+            Math.min(delayMillis, path.inboundQueueMillis() - path.minRoundTripMillis() / 8);
       }
     }
     return linkCount == 0 ? 0 : delayMillis;

@@ -133,12 +133,13 @@ class SyncStateTest {
 
   @ParameterizedTest
   @EnumSource(Fault.class)
-  void staysCurrentDespiteRepeatedFalseHeads(Fault fault) {
+  void postsAndStaysCurrentDespiteRepeatedFalseHeads(Fault fault) {
     FakeDevice faulty = fleet.addFollower(DeviceClass.PHONE);
     fleet.linkToAll(phone, laptops);
     fleet.linkDevices(phone, faulty);
     FakeLink link = faulty.findLink(phone);
     link.filter = fault::rewriteFrame;
+    long postId = phone.postMessage();
 
     for (int second = 0; second < 150; second++) {
       FeedPosition ownHead = new FeedPosition(phone.id, 1_000 + second, 1, 1);
@@ -149,6 +150,9 @@ class SyncStateTest {
         assertThat(phone.getStatus().syncState()).isNotEqualTo(SyncState.BEHIND);
         assertThat(phone.getStatus().isCaughtUp() || second < 20).as("at %d s", second).isTrue();
       }
+      assertThat(phone.getHolders(postId).size() >= 3 || second < 20)
+          .as("saved at %d s", second)
+          .isTrue();
     }
     assertThat(phone.getStatus().eagerPeers()).isNotEmpty();
   }
