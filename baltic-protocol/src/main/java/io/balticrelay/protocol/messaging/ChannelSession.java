@@ -83,6 +83,10 @@ final class ChannelSession
     return catchUp;
   }
 
+  FloorNegotiator getFloors() {
+    return floors;
+  }
+
   void setSince(long sinceMillis) {
     if (floors.setSinceMillis(sinceMillis)) {
       catchUp.restartComparisons();

@@ -82,6 +82,12 @@ public interface Messaging {
    */
   void applyRetention(ChannelId channel, Statement policy);
 
+  /**
+   * Reports that a reader waits for {@code dependency}. If peers have pruned that message, its feed
+   * gets a floor. Repeated calls are cheap.
+   */
+  void requestFloor(MemberId author, Dependency dependency);
+
   ChannelStatus getChannelStatus(ChannelId channel);
 
   /**

@@ -167,6 +167,14 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
+  public void requestFloor(MemberId author, Dependency dependency) {
+    ChannelSession session = sessions.get(dependency.channel());
+    if (session != null) {
+      session.getFloors().requestFloor(author, dependency.sequence());
+    }
+  }
+
+  @Override
   public void setSince(ChannelId channel, long sinceMillis) {
     getFollowedSession(channel).setSince(sinceMillis);
   }

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.reconciliation.OfferFilter;
 import io.balticrelay.protocol.reconciliation.StatementSet;
@@ -62,6 +63,10 @@ public final class FloorNegotiator implements OfferFilter {
   private final Set<ChannelPeer> consultedPeers = new HashSet<>();
 
   private final Set<ChannelPeer> overflowedPeers = new LinkedHashSet<>();
+
+  /** For each author, a message that the device stream waits for, and the peer last asked. */
+  private final Map<MemberId, AwaitedMessage> awaitedMessages = new LinkedHashMap<>();
+
   private long sinceMillis;
 
   /** Whether the authority allows pruning, or has in the past. */
@@ -88,6 +93,8 @@ public final class FloorNegotiator implements OfferFilter {
     void onOffersReleased();
   }
 
+  private record AwaitedMessage(long sequence, @Nullable ChannelPeer askedPeer) {}
+
   /** A position whose floor is to be decided. */
   private static final class Query {
     final List<ChannelPeer> announcers = new ArrayList<>(1);
@@ -97,6 +104,9 @@ public final class FloorNegotiator implements OfferFilter {
 
     /** Not null if the position is itself a floor of the log. */
     ProvisionalFloors.@Nullable Entry entry;
+
+    /** Whether only a dependency names the position, whose hash is then unknown. */
+    boolean isDependency;
   }
 
   public FloorNegotiator(Channel channel, StatementSet statements, Host host) {
@@ -170,7 +180,12 @@ public final class FloorNegotiator implements OfferFilter {
   }
 
   public boolean hasWithheldOffers() {
-    return !queries.isEmpty() || !overflowedPeers.isEmpty();
+    for (Query query : queries.values()) {
+      if (!query.isDependency) {
+        return true;
+      }
+    }
+    return !overflowedPeers.isEmpty();
   }
 
   /** Returns the highest own sequence number in a withheld offer, or 0. */
@@ -181,6 +196,16 @@ public final class FloorNegotiator implements OfferFilter {
       sequence = Math.max(sequence, position.sequence());
     }
     return sequence;
+  }
+
+  /** Looks for a floor above an awaited message. No peer offers a feed that is wholly pruned. */
+  public void requestFloor(MemberId author, long sequence) {
+    AwaitedMessage previous = awaitedMessages.get(author);
+    if (previous == null
+        ? awaitedMessages.size() < MAX_QUERY_COUNT
+        : previous.sequence() != sequence) {
+      awaitedMessages.put(author, new AwaitedMessage(sequence, null));
+    }
   }
 
   public void onRequest(ChannelPeer peer, FloorRequest request) {
@@ -207,12 +232,26 @@ public final class FloorNegotiator implements OfferFilter {
   /** Asks each new peer for the history below those provisional floors that may be too high. */
   public void runMaintenance() {
     startSequences.keySet().removeIf(log::contains);
+    awaitedMessages
+        .entrySet()
+        .removeIf(entry -> entry.getValue().sequence() <= channel.getFeedEnd(entry.getKey()));
+    if (hasRetentionPolicy && channel.isCaughtUp() && !channel.getPeers().isEmpty()) {
+      awaitedMessages.replaceAll(this::askNewestPeer);
+    }
     consultedPeers.removeIf(peer -> !peer.isOpen());
     for (ChannelPeer peer : channel.getPeers()) {
       if (channel.isWritable() && consultedPeers.add(peer)) {
         provisionalFloors.getEntries().forEach(entry -> consultPeer(peer, entry));
       }
     }
+  }
+
+  private AwaitedMessage askNewestPeer(MemberId author, AwaitedMessage awaited) {
+    ChannelPeer peer = channel.getPeers().get(channel.getPeers().size() - 1);
+    if (awaited.askedPeer() != peer) {
+      addQuery(peer, new FeedPosition(author, awaited.sequence(), Hash.ZERO)).isDependency = true;
+    }
+    return new AwaitedMessage(awaited.sequence(), peer);
   }
 
   private void consultPeer(ChannelPeer peer, ProvisionalFloors.Entry entry) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.balticrelay.protocol.FakeSignatures;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.util.ArrayList;
@@ -251,6 +252,63 @@ class RetentionTest {
     fleet.advanceTime(3_000);
 
     assertThat(phone.getLog().getMessageCount()).isEqualTo(5);
+  }
+
+  @Test
+  void findsFloorOfAwaitedDependencyOnlyIfItIsPruned() {
+    setRetention(1, 7);
+    postMessages(3);
+    skipDays(8);
+    FakeDevice phone = addLinkedPhone();
+    phone.service.requestFloor(author.id, new Dependency(CHANNEL, 4, 0));
+    fleet.advanceTime(3_000);
+    assertThat(phone.getLog().getFloors(author.id)).isEmpty();
+
+    phone.service.requestFloor(author.id, new Dependency(CHANNEL, 3, 0));
+    fleet.advanceTime(3_000);
+
+    assertThat(phone.getLog().getFloors(author.id))
+        .singleElement()
+        .matches(floor -> floor.sequence() == 3);
+  }
+
+  @Test
+  void keepsLogsStateAndIdleTrafficFlatForYearOfReplacedDevices() {
+    setRetention(1, 14);
+    List<long[]> samples = new ArrayList<>();
+    for (int week = 0; week < 52; week++) {
+      laptops.remove(1).disconnect();
+      laptops.add(fleet.addFollower(DeviceClass.LAPTOP));
+      fleet.linkToAll(laptops.get(3), laptops);
+      author.service.followChannel(CHANNEL);
+      laptops.forEach(FakeDevice::postMessage);
+      postMessages(5);
+      assertThat(laptops)
+          .allMatch(
+              laptop ->
+                  laptop.getStatus().isCaughtUp() && laptop.service.getUnsavedPosts().isEmpty());
+      if (week % 3 == 0) {
+        author.service.unfollowChannel(CHANNEL);
+      }
+      skipDays(7);
+      assertThat(laptops).allMatch(laptop -> laptop.getLog().getMessageCount() <= 5 * 9);
+
+      author.links.forEach(link -> link.sentFrames.clear());
+      fleet.advanceTime(600_000);
+      samples.add(
+          new long[] {
+            author.links.stream().mapToLong(link -> link.sentFrames.size()).sum(),
+            author.store.states.size() + author.store.getChannelState(CHANNEL).listKeys("").size()
+          });
+    }
+
+    for (int index = 0; index < 2; index++) {
+      int measureIndex = index;
+      long earlySum =
+          samples.subList(7, 19).stream().mapToLong(sample -> sample[measureIndex]).sum();
+      assertThat(samples.subList(40, 52).stream().mapToLong(sample -> sample[measureIndex]).sum())
+          .isLessThanOrEqualTo(earlySum * 5 / 4);
+    }
   }
 
   private List<Long> createPrunedHistory() {

@@ -94,6 +94,11 @@ public final class SimulatedAuthenticator implements Authenticator {
   }
 
   @Override
+  public boolean isTrusted(Credential member) {
+    return true;
+  }
+
+  @Override
   public boolean isSignedByAuthority(String kind, byte[] subject, byte[] signature) {
     return Arrays.equals(signature, signAsAuthority(kind, subject));
   }
