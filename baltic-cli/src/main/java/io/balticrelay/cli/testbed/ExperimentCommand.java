@@ -6,6 +6,7 @@ import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.experiment.BroadcastExperiment;
 import io.balticrelay.testbed.experiment.FailureExperiment;
 import io.balticrelay.testbed.experiment.PaperFleet;
+import io.balticrelay.testbed.experiment.RepairExperiment;
 import io.balticrelay.testbed.experiment.TurnoverExperiment;
 import io.balticrelay.testbed.simulator.Problems;
 import io.balticrelay.testbed.workload.Micros;
@@ -127,6 +128,33 @@ public final class ExperimentCommand {
         result.finalOverlay().meanPathLength(),
         result.shuffledOverlay().meanPathLength());
     return reportViolations(Problems.describeViolations(result.run()));
+  }
+
+  @Command(
+      name = "repair",
+      description = "Measure repair without contacts, with and without shuffles.")
+  int runRepair(@Mixin FleetOptions options) {
+    printRow(
+        "shuffles | links before the failures %s | links since | lowest channel degree | longest isolation | degree | clustering | of a random graph",
+        RepairExperiment.ORIGIN_COUNTERS);
+    List<String> violations = new ArrayList<>();
+    for (boolean hasShuffles : List.of(true, false)) {
+      RepairExperiment.Result result =
+          RepairExperiment.runExperiment(
+              options.deviceCount, options.seed, options.threadCount, hasShuffles);
+      printRow(
+          "%s | %s | %s | %d | %.1f s | %.1f | %.4f | %.4f",
+          hasShuffles,
+          result.joinLinkCounts(),
+          result.repairLinkCounts(),
+          result.minChannelDegree(),
+          result.longestIsolationSeconds(),
+          result.finalOverlay().meanDegree(),
+          result.finalOverlay().clustering(),
+          result.shuffledOverlay().clustering());
+      violations.addAll(result.violations());
+    }
+    return reportViolations(violations);
   }
 
   private int reportViolations(List<String> violations) {

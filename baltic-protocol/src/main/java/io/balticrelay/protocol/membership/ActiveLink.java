@@ -109,11 +109,6 @@ final class ActiveLink implements Neighbor {
   }
 
   @Override
-  public boolean isDormant() {
-    return isSuspected();
-  }
-
-  @Override
   public boolean isRelayed() {
     return session.isRelayed();
   }

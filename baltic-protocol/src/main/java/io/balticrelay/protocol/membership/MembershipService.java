@@ -401,9 +401,6 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
-  public void reportCongestion() {}
-
-  @Override
   public void retainLink(Neighbor neighbor) {
     ((ActiveLink) neighbor).retainedUntilMillis = scheduler.getTimeMillis() + RETAIN_MILLIS;
   }

@@ -38,13 +38,8 @@ public interface Neighbor {
   /** Returns whether the peer has missed heartbeats, or says that its access link is overloaded. */
   boolean isCongested();
 
-  /** Returns whether the peer is probably gone, although the link stays open in case it is not. */
-  boolean isDormant();
-
   /** Returns whether a heartbeat is overdue. The link stays open, but the peer is probably gone. */
-  default boolean isSuspected() {
-    return isDormant();
-  }
+  boolean isSuspected();
 
   /** Returns whether the link stays on this device's local network. */
   default boolean isOnLan() {
@@ -61,7 +56,10 @@ public interface Neighbor {
 
   /** Receives the active view's events, never from within a call to {@link Overlay}. */
   interface Listener {
-    /** Reports a new link, before any of its frames. The peer's end may come up slightly later. */
+    /**
+     * Reports a new link whose ends have compared revocations, before any of its frames. The peer's
+     * end may come up slightly later.
+     */
     void onNeighborUp(Neighbor neighbor);
 
     /** Reports a new descriptor. Frames of a new channel may arrive before it. */

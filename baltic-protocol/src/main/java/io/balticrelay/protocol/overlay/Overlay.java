@@ -12,13 +12,14 @@ public interface Overlay {
 
   /**
    * Sets the channels that this member follows or replicates. The membership keeps about four links
-   * to other carriers of each, laptops first, and joins the channel's islands.
+   * to other carriers of each, laptops first, and joins the channel's components.
    */
   void setCarriedChannels(Collection<ChannelId> channels);
 
   /**
    * Returns whether the membership has looked for other carriers of {@code channel} and expects no
-   * more: this member has a link, and has one in the channel or has searched in vain.
+   * more: a settled neighbor carries the channel, or the directories know no other component and no
+   * archive that this member can reach.
    */
   boolean isSettled(ChannelId channel);
 
@@ -32,7 +33,7 @@ public interface Overlay {
    * Reports that the access link is too slow for the carried channels. For the next minute the
    * membership keeps few links, and tolerates long silences on them.
    */
-  void reportCongestion();
+  default void reportCongestion() {}
 
   /** Keeps {@code neighbor} from being released as surplus for the next few seconds. */
   void retainLink(Neighbor neighbor);

@@ -26,9 +26,6 @@ public record PeerDescriptor(
     SetSummary revocations) {
   public static final int MAX_CHANNEL_COUNT = 1024;
 
-  /** The channels from which a member is a hub. */
-  public static final int HUB_CHANNEL_COUNT = 8;
-
   private static final SetSummary NO_REVOCATIONS = new SetSummary(0, 0);
 
   /** Describes a member that has no revocation. */
@@ -97,11 +94,6 @@ public record PeerDescriptor(
 
   public boolean carriesChannel(ChannelId channel) {
     return Collections.binarySearch(channels, channel) >= 0;
-  }
-
-  /** Returns whether the member carries so many channels that they can overload a slow link. */
-  public boolean isHub() {
-    return channels.size() >= HUB_CHANNEL_COUNT;
   }
 
   public boolean isLaptop() {

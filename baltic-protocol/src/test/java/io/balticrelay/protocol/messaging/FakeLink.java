@@ -86,7 +86,7 @@ final class FakeLink implements Neighbor {
   }
 
   @Override
-  public boolean isDormant() {
+  public boolean isSuspected() {
     return false;
   }
 

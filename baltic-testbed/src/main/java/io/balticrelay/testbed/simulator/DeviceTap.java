@@ -1,8 +1,8 @@
 package io.balticrelay.testbed.simulator;
 
 import io.balticrelay.protocol.FrameCodec;
-import io.balticrelay.protocol.handshake.Offer;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;

@@ -45,4 +45,18 @@ class ExperimentTest {
         .isNotEqualTo(turnover.shuffledOverlay().clustering())
         .isLessThan(1.2 * turnover.shuffledOverlay().clustering());
   }
+
+  @Test
+  void membersRepairFromShuffledEntriesWithEveryContactDown() {
+    RepairExperiment.Result result = RepairExperiment.runExperiment(200, 1, 1, true);
+
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.minChannelDegree()).isGreaterThanOrEqualTo(4);
+    long linkCount = result.repairLinkCounts().stream().mapToLong(count -> count).sum();
+    assertThat(
+            result
+                .repairLinkCounts()
+                .get(RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_shuffles")))
+        .isGreaterThan(linkCount / 3);
+  }
 }
