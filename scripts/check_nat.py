@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks NAT discovery, hole punching, relaying and rebinding on real nodes behind Linux NATs.
+"""Checks NAT discovery, hole punching, relaying, rebinding and mDNS on real nodes behind Linux NATs.
 
 Needs root, iproute2 and nftables. Everything runs in new network, mount and process namespaces,
 so it reaches no real network and leaves nothing behind. Exits with 0 if every check passes, 1 if
@@ -27,6 +27,18 @@ UDP_PORT = 7400
 TIMEOUT_S = 60.0
 POLL_INTERVAL_S = 0.5
 EXIT_UNSUPPORTED = 77
+
+# Copies the mDNS packets of the interface with the address sys.argv[1] to the standard output.
+MDNS_CAPTURE = """
+import os, socket, sys
+receiver = socket.socket(type=socket.SOCK_DGRAM)
+receiver.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+receiver.bind(("", 5353))
+membership = socket.inet_aton("224.0.0.251") + socket.inet_aton(sys.argv[1])
+receiver.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
+while True:
+    os.write(1, receiver.recv(9000))
+"""
 
 # No public member follows a channel, so the followers must link to each other.
 NODES: list[tuple[str, NatType, list[str]]] = [
@@ -109,8 +121,30 @@ def check_link(author: Node, reader: Node, channel: str, is_relayed: bool) -> No
 
 def check_links(nodes: dict[str, Node]) -> None:
     check_link(nodes["cone1"], nodes["cone2"], "direct", is_relayed=False)
-    check_link(nodes["cone1"], nodes["symmetric1"], "mixed", is_relayed=True)
+    check_link(nodes["cone1"], nodes["symmetric1"], "mixed", is_relayed=False)
     check_link(nodes["symmetric1"], nodes["symmetric2"], "relayed", is_relayed=True)
+
+
+def check_lan(network: Network, directory: Path) -> None:
+    """Two nodes without any contact must find each other, and announce nothing that identifies them."""
+    first, second = (Node(host, directory) for host in network.add_lan_pair("lan1", "lan2"))
+    capture_path = directory / "mdns-packets"
+    with capture_path.open("wb") as capture:
+        command = ["ip", "netns", "exec", first.host.name, sys.executable, "-c", MDNS_CAPTURE]
+        subprocess.Popen([*command, first.host.public_address], stdout=capture)
+    for node in (first, second):
+        node.start_process([], ["secret-crew"])
+    wait_until("lan1 and lan2 link without a contact", lambda: first.has_link(second, is_relayed=False))
+    packets = capture_path.read_bytes()
+    if b"_baltic" not in packets:
+        raise CheckError("no mDNS announcement was captured")
+    status = first.get_status()
+    identifiers = [status["id"], status["channels"]["secret-crew"]["id"]]
+    secrets = [b"secret-crew", *(text.encode() for text in identifiers), *map(bytes.fromhex, identifiers)]
+    for secret in secrets:
+        if secret in packets:
+            raise CheckError(f"an mDNS packet contains {secret!r}")
+    print("ok: the announcements name no member and no channel", flush=True)
 
 
 def run_checks(directory: Path) -> None:
@@ -133,6 +167,7 @@ def run_checks(directory: Path) -> None:
         check_links(nodes)
         for node in nodes.values():
             check_nat_type(node)
+        check_lan(network, directory)
     except CheckError:
         for name, node in nodes.items():
             print(f"--- {name}\n{node.log_path.read_text()}{node.get_status()}", file=sys.stderr)

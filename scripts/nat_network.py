@@ -77,6 +77,17 @@ class Network:
         run_in_namespace(host.router, "nft", "-f", "-", input_text=ROUTER_RULES % port_policy)
         return host
 
+    def add_lan_pair(self, first_name: str, second_name: str) -> list[Host]:
+        """Adds two hosts that share a LAN and have no uplink."""
+        hosts = [Host(first_name, "cone", "192.168.2.1"), Host(second_name, "cone", "192.168.2.2")]
+        for host in hosts:
+            self._add_namespace(host.name)
+        run_ip(f"-n {first_name} link add lan type veth peer name lan netns {second_name}")
+        for host in hosts:
+            run_ip(f"-n {host.name} address add {host.public_address}/24 dev lan")
+            run_ip(f"-n {host.name} link set lan up")
+        return hosts
+
     def rebind_host(self, host: Host) -> None:
         """Gives the NAT of host another public address, which also flushes its mappings."""
         run_ip(f"-n {host.router} address del {host.public_address}/24 dev wan")

@@ -33,6 +33,8 @@ public final class BalticException extends RuntimeException {
     OFFSET_MISMATCH,
     /** The next message is damaged on the disk. Retry when a peer has supplied it again. */
     DAMAGED,
+    /** An invite has given no link. The message says why. */
+    UNREACHABLE,
     /** The node or the subscription is closed. */
     CLOSED,
     /** The channel already has another digest. */

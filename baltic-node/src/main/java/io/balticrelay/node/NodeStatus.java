@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param counters monotonic since the node started, by snake_case name
  * @param isRevoked whether the node knows that the authority has revoked this device
  * @param duplicateIdentityReporter a peer that has recently seen this identity in two processes
+ * @param networkProblems what is known to impair the connections; {@code docs/networks.md} lists
+ *     the causes
  */
 public record NodeStatus(
     MemberId id,
@@ -34,7 +37,8 @@ public record NodeStatus(
     StorageStatus storage,
     boolean isMetered,
     boolean isRevoked,
-    @Nullable MemberId duplicateIdentityReporter) {
+    @Nullable MemberId duplicateIdentityReporter,
+    List<NetworkProblem> networkProblems) {
   /** The constructor of release 0.1.0. */
   public NodeStatus(
       MemberId id,
@@ -61,6 +65,7 @@ public record NodeStatus(
         new StorageStatus(0, 0, 0, 0, null),
         false,
         false,
-        null);
+        null,
+        List.of());
   }
 }

@@ -38,7 +38,8 @@ final class StatusReader {
         engine.storeMonitor.createStatus(usage),
         engine.isMetered(),
         membership.isRevoked(engine.identity.getMemberId()),
-        membership.getDuplicateIdentityReporter());
+        membership.getDuplicateIdentityReporter(),
+        List.copyOf(membership.getNetworkProblems()));
   }
 
   private static ChannelProgress readProgress(NodeEngine engine, String name, ChannelId channel) {

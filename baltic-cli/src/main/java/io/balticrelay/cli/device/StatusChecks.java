@@ -31,6 +31,7 @@ final class StatusChecks {
                   + " sees another device with the same identity",
               "Let the copy save its posts, stop it, and enroll it with an identity of its own."));
     }
+    findings.addAll(NetworkChecks.checkNetwork(status));
     findings.add(checkContacts(status));
     findings.add(checkNat(status));
     findings.addAll(StorageChecks.checkStorage(status.path("storage")));
@@ -72,8 +73,9 @@ final class StatusChecks {
       return Finding.createError(
           "links",
           "the node has no link",
-          "Check that a contact of the same deployment is running, that UDP reaches it, and that"
-              + " this device is not revoked. Without a contact, use 'baltic invite'.");
+          status.path("networkProblems").isEmpty()
+              ? "No failure is known yet: retry in a few seconds. Without a contact, use 'baltic invite'."
+              : "The network checks below name the cause.");
     }
     return linkCount >= HOLDER_COUNT
         ? Finding.createOk("links", "links: " + linkCount)
@@ -101,8 +103,8 @@ final class StatusChecks {
     if (natType.equals("symmetric")) {
       return Finding.createWarning(
           "nat",
-          "symmetric: the node reaches only public members, and others through their relays",
-          "Keep several public members running, preferably followers of this device's channels.");
+          "symmetric: links start through the relays of public members, and some stay relayed",
+          "Keep several public members running.");
     }
     return status.path("links").size() < 2
         ? Finding.createWarning(

@@ -54,6 +54,7 @@ final class ApiException extends RuntimeException {
       case OFFSET_MISMATCH, PRUNED -> 410;
       case KEY_CONFLICT -> 422;
       case OVERLOADED -> 429;
+      case UNREACHABLE -> 502;
       case DAMAGED, CLOSED -> 503;
     };
   }

@@ -8,6 +8,7 @@ import io.balticrelay.node.NodeConfiguration;
 import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.Revocations;
 import io.balticrelay.node.StorageStatus;
+import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -121,20 +122,36 @@ final class NodeRoutes {
               channels.put(name, describeChannel(id, progress));
             });
     return Json.createObject(
-        "id", status.id(),
-        "state", status.state(),
-        "deviceClass", status.deviceClass(),
-        "natType", status.natType(),
-        "addresses", status.addresses().stream().map(Addresses::format).toList(),
-        "contacts", status.contacts().stream().map(Addresses::format).toList(),
-        "links", status.links().stream().map(link -> describeLink(link, channelNames)).toList(),
-        "pendingHandshakeCount", status.pendingHandshakeCount(),
-        "metered", status.isMetered(),
-        "revoked", status.isRevoked(),
-        "duplicateIdentityReporter", status.duplicateIdentityReporter(),
-        "storage", describeStorage(status.storage()),
-        "channels", channels,
-        "counters", status.counters());
+        "id",
+        status.id(),
+        "state",
+        status.state(),
+        "deviceClass",
+        status.deviceClass(),
+        "natType",
+        status.natType(),
+        "addresses",
+        status.addresses().stream().map(Addresses::format).toList(),
+        "contacts",
+        status.contacts().stream().map(Addresses::format).toList(),
+        "links",
+        status.links().stream().map(link -> describeLink(link, channelNames)).toList(),
+        "pendingHandshakeCount",
+        status.pendingHandshakeCount(),
+        "metered",
+        status.isMetered(),
+        "revoked",
+        status.isRevoked(),
+        "duplicateIdentityReporter",
+        status.duplicateIdentityReporter(),
+        "networkProblems",
+        status.networkProblems().stream().map(NodeRoutes::describeProblem).toList(),
+        "storage",
+        describeStorage(status.storage()),
+        "channels",
+        channels,
+        "counters",
+        status.counters());
   }
 
   private static Map<String, Object> describeStorage(StorageStatus storage) {
@@ -145,6 +162,13 @@ final class NodeRoutes {
         "daysUntilFull", storage.getDaysUntilFull(),
         "failureCount", storage.failureCount(),
         "recentFailure", storage.recentFailure());
+  }
+
+  private static Map<String, Object> describeProblem(NetworkProblem problem) {
+    return Json.createObject(
+        "cause", problem.cause(),
+        "addresses", problem.addresses().stream().map(Addresses::format).toList(),
+        "detail", problem.detail());
   }
 
   /** A channel that this node only replicates appears by id, because its name is unknown here. */

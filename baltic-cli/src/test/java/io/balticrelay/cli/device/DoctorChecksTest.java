@@ -4,6 +4,7 @@ import static io.balticrelay.cli.TestClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.DeviceClass;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,10 +12,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class DoctorChecksTest {
   @ParameterizedTest
@@ -38,6 +41,18 @@ class DoctorChecksTest {
 
     assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status))))
         .isEqualTo(expectedProblems);
+  }
+
+  @ParameterizedTest
+  @EnumSource(NetworkProblem.Cause.class)
+  void explainsEachNetworkProblem(NetworkProblem.Cause cause) {
+    String name = cause.name().toLowerCase(Locale.ROOT);
+    String status = "{\"networkProblems\":[{\"cause\":\"" + name + "\",\"addresses\":[\"h:1\"]}]}";
+
+    Finding finding = NetworkChecks.checkNetwork(parseJson(status)).get(0);
+
+    assertThat(finding.level()).isEqualTo(Finding.Level.ERROR);
+    assertThat(finding.message()).doesNotContain(name, "{}");
   }
 
   @Test

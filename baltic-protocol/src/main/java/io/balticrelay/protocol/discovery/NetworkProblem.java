@@ -33,8 +33,6 @@ public record NetworkProblem(Cause cause, List<InetSocketAddress> addresses, Str
     /** Links are relayed although neither end is behind a symmetric NAT. */
     NO_DIRECT_PATH,
     /** The latest invite gave no link. */
-    INVITE_FAILED,
-    /** Another running device has this device's identity. */
-    DUPLICATE_IDENTITY
+    INVITE_FAILED
   }
 }

@@ -548,14 +548,7 @@ public final class MembershipService implements Membership, Overlay {
 
   @Override
   public List<NetworkProblem> getNetworkProblems() {
-    List<NetworkProblem> problems = connectivity.getProblems();
-    MemberId reporter = duplicateDetector.getReporter();
-    if (reporter != null) {
-      problems.add(
-          new NetworkProblem(
-              NetworkProblem.Cause.DUPLICATE_IDENTITY, List.of(), "reported by " + reporter));
-    }
-    return problems;
+    return connectivity.getProblems();
   }
 
   @Override

@@ -49,6 +49,7 @@ public final class NatDiscovery implements SessionTable.Listener {
   /** Whether two observers have shown {@link #isSymmetric} on the present network. */
   private boolean isConfirmed;
 
+  private boolean hasPunchTimedOut;
   private boolean isUdpBlocked;
   private long secondObserverDeadlineMillis;
 
@@ -111,8 +112,13 @@ public final class NatDiscovery implements SessionTable.Listener {
     return addressesByPeer;
   }
 
+  void onPunchTimedOut() {
+    hasPunchTimedOut = true;
+  }
+
   public void onNetworkChanged() {
     isConfirmed = false;
+    hasPunchTimedOut = false;
     isUdpBlocked = false;
   }
 
@@ -171,7 +177,7 @@ public final class NatDiscovery implements SessionTable.Listener {
     }
     boolean hasUdp = false;
     boolean hasTcp = false;
-    boolean hasFailedPunch = false;
+    boolean hasFailedPunch = hasPunchTimedOut;
     for (Session session : reportsBySession.keySet()) {
       if (session.isAlive() && !PathSelector.isOnLan(self, session)) {
         Candidate path = session.getConnection().getPath();

@@ -215,8 +215,10 @@ public final class PathSelector {
     fullRelays.add(relay, retryAfterMillis);
   }
 
-  void onRelayTimedOut(MemberId relay) {
-    suspectedRelays.add(relay, Offer.MAX_TIMEOUT_MILLIS);
+  /** Records that neither the punch nor any of {@code relays} has given a connection in time. */
+  void onPathsTimedOut(Set<MemberId> relays) {
+    nat.onPunchTimedOut();
+    relays.forEach(relay -> suspectedRelays.add(relay, Offer.MAX_TIMEOUT_MILLIS));
   }
 
   /**

@@ -116,7 +116,10 @@ final class PathUpgrader implements SessionTable.Listener {
    */
   private @Nullable InetSocketAddress findNatAddress(Endpoint remote) {
     for (InetSocketAddress address : remote.mappedAddresses()) {
-      if (PathSelector.isIpv4(address) && paths.isDialable(address)) {
+      // Loopback has no NAT, and its random ports belong to other processes.
+      if (PathSelector.isIpv4(address)
+          && !address.getAddress().isLoopbackAddress()
+          && paths.isDialable(address)) {
         return address;
       }
     }

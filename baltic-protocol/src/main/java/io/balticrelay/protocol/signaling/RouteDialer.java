@@ -194,9 +194,10 @@ public final class RouteDialer {
     /** Returns a third member that can broker the target, or else the target as a contact. */
     private @Nullable Session findBrokerOfContact() {
       Session third = brokers.findBroker(target);
-      if (third != null) {
-        return third;
-      }
+      return third != null ? third : findSignalingSession();
+    }
+
+    private @Nullable Session findSignalingSession() {
       Session direct = sessions.findAuxiliary(target);
       return direct != null && direct.isAlive() && direct.getRole() == Session.Role.SIGNALING
           ? direct
@@ -229,6 +230,16 @@ public final class RouteDialer {
 
     @Override
     public void onFailed(@Nullable Refusal refusal) {
+      Session direct = findSignalingSession();
+      if (refusal != null
+          && refusal.reason() == Refusal.Reason.NO_ROUTE
+          && direct != null
+          && !direct.equals(currentBroker)
+          && !isSuperseded()) {
+        // The third member cannot broker the contact after all, and a retry would choose it again.
+        sendOffer(direct, null);
+        return;
+      }
       attempts.remove(target);
       if (refusal != null) {
         (refusal.reason() == Refusal.Reason.FULL ? fullMembers : avoidedMembers)

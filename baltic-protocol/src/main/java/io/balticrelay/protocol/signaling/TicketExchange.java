@@ -202,8 +202,12 @@ public final class TicketExchange implements SessionTable.Listener {
       return;
     }
     Handshake handshake = findHandshake(answer.nonce());
-    if (handshake == null
-        || handshake.peer != null
+    if (handshake == null) {
+      // A slow broker has outlasted the offer, and the answerer would keep its slot in vain.
+      sendWithdrawal(source, answer.nonce(), answer.answerer().id());
+      return;
+    }
+    if (handshake.peer != null
         || !source.equals(handshake.broker)
         || !answer.answerer().id().equals(handshake.offer.target())) {
       return;
@@ -262,7 +266,12 @@ public final class TicketExchange implements SessionTable.Listener {
     answeredNonces.add(offer.nonce(), MEMORY_MILLIS);
     addHandshake(handshake, offer.timeoutMillis());
     // The peer has abandoned its earlier offers, and this one wins over any of this member's own.
-    failHandshakes(other -> !other.equals(handshake) && isCompeting(other, offer));
+    for (Handshake other : selectHandshakes(candidate -> isCompeting(candidate, offer))) {
+      if (!other.equals(handshake)) {
+        sendWithdrawal(other.broker, other.offer.nonce(), peer);
+        failHandshake(other, null);
+      }
+    }
     if (!reusesConnection) {
       addRelay(handshake, relay);
       openConnection(handshake);
@@ -428,6 +437,14 @@ public final class TicketExchange implements SessionTable.Listener {
     }
   }
 
+  /** Tells the other end of a ticket that this one has abandoned it. */
+  private static void sendWithdrawal(@Nullable Session brokerSession, long nonce, MemberId peer) {
+    if (brokerSession != null) {
+      brokerSession.sendFrame(
+          new Refusal(nonce, peer, Refusal.Reason.BUSY, Refusal.MIN_RETRY_MILLIS, List.of()));
+    }
+  }
+
   // The table of handshakes.
 
   /** Adds {@code handshake}, or restarts its timeout. */
@@ -553,7 +570,7 @@ public final class TicketExchange implements SessionTable.Listener {
       self.incrementCounter(MembershipCounter.HANDSHAKES_TIMED_OUT);
       if (handshake.connection != null) {
         self.incrementCounter(MembershipCounter.PUNCH_FAILURES);
-        handshake.relays.keySet().forEach(paths::onRelayTimedOut);
+        paths.onPathsTimedOut(handshake.relays.keySet());
       }
     }
     failHandshake(handshake, null);

@@ -6,7 +6,6 @@ import static io.balticrelay.protocol.overlay.NatType.CONE;
 import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.protocol.discovery.NetworkProblem;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,9 +23,6 @@ class DuplicateIdentityTest {
     assertThat(network.members).allMatch(member -> member.duplicatedMembers.contains(phone.id));
     for (TestMember device : List.of(phone, clone)) {
       assertThat(device.membership.getDuplicateIdentityReporter()).isEqualTo(contact.id);
-      assertThat(device.membership.getNetworkProblems())
-          .extracting(NetworkProblem::cause)
-          .contains(NetworkProblem.Cause.DUPLICATE_IDENTITY);
     }
   }
 

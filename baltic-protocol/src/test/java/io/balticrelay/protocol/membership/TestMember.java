@@ -22,7 +22,6 @@ import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.Frame;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,7 +85,7 @@ final class TestMember
     this.natType = natType;
     this.credential = credential;
     id = credential.getMemberId();
-    address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1000 + index);
+    address = new InetSocketAddress("203.0.113.1", 1000 + index);
     channels = Arrays.stream(channelNames).map(ChannelId::fromName).toList();
     config =
         new MembershipConfig(
@@ -103,6 +102,13 @@ final class TestMember
             config.deviceClass(),
             config.reachability(),
             Arrays.stream(contacts).map(contact -> contact.address).toList());
+  }
+
+  void startWithUnknownReachability() {
+    config =
+        new MembershipConfig(
+            config.deviceClass(), MembershipConfig.Reachability.UNKNOWN, config.contacts());
+    start();
   }
 
   /** Starts a new process. An earlier one vanishes without closing its connections. */

@@ -42,6 +42,10 @@ final class TestNetwork {
 
   final Random random;
   final List<TestMember> members = new ArrayList<>();
+  final Set<InetSocketAddress> dialedAddresses = new LinkedHashSet<>();
+
+  /** Whether even members behind cone NATs have no direct path to each other. */
+  boolean hasClientIsolation;
 
   /** Sees each frame with its sender, and drops it by returning false. */
   BiPredicate<TestMember, Frame> frameFilter = (sender, frame) -> true;

@@ -10,6 +10,7 @@ import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 /** One process's transport on a {@link TestNetwork}, with the reachability rules of NATs. */
 final class TestTransport implements Transport {
   final List<Ticket> openedTickets = new ArrayList<>();
+  final List<InetAddress> probedHosts = new ArrayList<>();
   boolean isRelayFull;
   private final Map<Long, TestConnection> awaitedConnections = new HashMap<>();
   private final Set<Long> relayedNonces = new HashSet<>();
@@ -49,14 +51,26 @@ final class TestTransport implements Transport {
   @Override
   public Connection dialContact(List<Candidate> candidates) {
     TestConnection dialer = new TestConnection();
-    TestMember contact = findMember(candidates.get(0).address());
+    candidates.forEach(candidate -> network.dialedAddresses.add(candidate.address()));
+    TestMember contact =
+        network.members.stream()
+            .filter(member -> candidates.contains(Candidate.createDirect(member.address)))
+            .findAny()
+            .orElse(null);
     network.schedule(
         2 * TestNetwork.DELAY_MILLIS,
         () -> {
-          if (contact.natType == NatType.PUBLIC) {
+          if (contact != null && contact.natType == NatType.PUBLIC) {
             dialer.establish(contact.transport.new TestConnection());
           }
         });
+    return dialer;
+  }
+
+  @Override
+  public Connection dialFromFreshPort(InetSocketAddress address) {
+    TestConnection dialer = (TestConnection) dialContact(address);
+    dialer.hasFreshPort = true;
     return dialer;
   }
 
@@ -115,7 +129,9 @@ final class TestTransport implements Transport {
     }
     return owner.natType == NatType.PUBLIC
         || peer.natType == NatType.PUBLIC
-        || (owner.natType == NatType.CONE && peer.natType == NatType.CONE);
+        || (!network.hasClientIsolation
+            && owner.natType == NatType.CONE
+            && peer.natType == NatType.CONE);
   }
 
   private TestMember findMember(InetSocketAddress address) {
@@ -134,6 +150,7 @@ final class TestTransport implements Transport {
     private boolean isClosed;
     private long lastArrivalMillis;
     private int measuredQueueMillis;
+    private boolean hasFreshPort;
     private Candidate relay;
     private Consumer<List<Candidate>> pathRacer = candidates -> {};
 
@@ -145,6 +162,11 @@ final class TestTransport implements Transport {
     @Override
     public Candidate getPath() {
       return relay == null ? Connection.super.getPath() : relay;
+    }
+
+    @Override
+    public void probePorts(InetAddress symmetricPeer) {
+      probedHosts.add(symmetricPeer);
     }
 
     TestTransport getTransport() {
@@ -196,7 +218,7 @@ final class TestTransport implements Transport {
     @Override
     public InetSocketAddress getRemoteAddress() {
       TestMember peer = remote.getTransport().owner;
-      return peer.natType == NatType.SYMMETRIC
+      return peer.natType == NatType.SYMMETRIC || remote.hasFreshPort
           ? new InetSocketAddress(peer.address.getAddress(), 30_000 + owner.address.getPort())
           : new InetSocketAddress(
               peer.address.getAddress(), peer.address.getPort() + peer.portOffset);

@@ -98,8 +98,8 @@ class PeerInputFuzzTest {
     for (String text :
         List.of(
             new String(input, StandardCharsets.UTF_8),
-            "baltic-offer-1:" + encoded,
-            "baltic-answer-1:" + encoded)) {
+            "baltic-offer-2:" + encoded,
+            "baltic-answer-2:" + encoded)) {
       for (Consumer<String> parser : parsers) {
         try {
           parser.accept(text);
