@@ -8,6 +8,7 @@ import io.balticrelay.cli.device.HistoryCommand;
 import io.balticrelay.cli.device.InviteCommand;
 import io.balticrelay.cli.device.NodeCommand;
 import io.balticrelay.cli.device.PostCommand;
+import io.balticrelay.cli.device.PostsCommand;
 import io.balticrelay.cli.device.StatusCommand;
 import io.balticrelay.cli.device.TailCommand;
 import io.balticrelay.cli.testbed.BenchCommand;
@@ -38,6 +39,7 @@ final class BalticCommand {
         new DeviceCommand(),
         new NodeCommand(),
         new PostCommand(),
+        new PostsCommand(),
         new TailCommand(),
         new HistoryCommand(),
         new StatusCommand(),

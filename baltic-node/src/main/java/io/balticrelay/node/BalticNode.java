@@ -129,6 +129,11 @@ public final class BalticNode implements AutoCloseable {
     return engine.posts.getPostStatus(resolveId(channel), id);
   }
 
+  /** Returns the own posts that are not yet saved, by channel, and within each oldest first. */
+  public CompletableFuture<List<StoredPost>> getStoredPosts() {
+    return engine.posts.getStoredPosts();
+  }
+
   /** Returns {@link PostReceipt#saved} of an own post, which may precede a restart. */
   public CompletableFuture<List<MemberId>> awaitSaved(String channel, MessageId id) {
     return engine.posts.awaitSaved(resolveId(channel), id);

@@ -41,10 +41,8 @@ final class EventLoopScheduler implements Scheduler, Executor {
     if (delayMillis <= 0) {
       eventLoop.execute(scheduledTask);
     } else {
-      // The outer task only enqueues, so that the event loop logs an exception of the inner one.
-      scheduledTask.future =
-          eventLoop.schedule(
-              () -> eventLoop.execute(scheduledTask), delayMillis, TimeUnit.MILLISECONDS);
+      scheduledTask.armTimer(
+          monotonicClock.getAsLong(), TimeUnit.MILLISECONDS.toNanos(delayMillis));
     }
     return scheduledTask;
   }
@@ -77,6 +75,19 @@ final class EventLoopScheduler implements Scheduler, Executor {
 
     ScheduledTask(Runnable task) {
       this.task = task;
+    }
+
+    /** Arms the timer again if {@link #monotonicClock} has stopped while the event loop's ran. */
+    void armTimer(long startNanos, long delayNanos) {
+      long remainingNanos = delayNanos - (monotonicClock.getAsLong() - startNanos);
+      if (remainingNanos <= 0) {
+        // A task of its own, so that the event loop logs its exception.
+        eventLoop.execute(this);
+      } else if (!isStopped) {
+        future =
+            eventLoop.schedule(
+                () -> armTimer(startNanos, delayNanos), remainingNanos, TimeUnit.NANOSECONDS);
+      }
     }
 
     @Override

@@ -36,6 +36,10 @@ public record Message(
 
   /** Returns a copy of the payload. */
   public byte[] copyPayload() {
+    return copyBytes(payload);
+  }
+
+  static byte[] copyBytes(ByteBuffer payload) {
     byte[] bytes = new byte[payload.remaining()];
     payload.duplicate().get(bytes);
     return bytes;

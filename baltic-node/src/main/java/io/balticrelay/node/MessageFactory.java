@@ -21,8 +21,7 @@ final class MessageFactory {
 
   /** Copies the payload, which would otherwise keep the store's whole record in memory. */
   Message createMessage(String channel, StoredMessage stored, Cursor cursor) {
-    byte[] payload = new byte[stored.payload().remaining()];
-    stored.payload().duplicate().get(payload);
+    byte[] payload = Message.copyBytes(stored.payload());
     MessageHeader header = stored.header();
     return new Message(
         cursor,

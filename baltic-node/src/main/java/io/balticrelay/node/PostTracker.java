@@ -6,13 +6,16 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.store.DiskStore;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -199,16 +202,42 @@ final class PostTracker {
           PostStatus status = new PostStatus(id, getHolders(channel, id));
           if (status.isSaved()) {
             promise.setResult(status);
-            return;
+          } else {
+            completeAfterSync(promise, status);
           }
-          store.syncWrites(
-              failure -> {
-                if (failure == null) {
-                  promise.setResult(status);
-                } else {
-                  promise.setFailure(failure);
-                }
-              });
+        });
+  }
+
+  /** Returns the unsaved posts, by channel name, and within each channel oldest first. */
+  CompletableFuture<List<StoredPost>> getStoredPosts() {
+    return calls.submitCall(
+        promise -> {
+          List<StoredPost> posts = new ArrayList<>();
+          messaging.getUnsavedPosts().forEach(unsaved -> posts.add(describePost(unsaved)));
+          posts.sort(Comparator.comparing(StoredPost::channel));
+          completeAfterSync(promise, posts);
+        });
+  }
+
+  private StoredPost describePost(UnsavedPost unsaved) {
+    String name = followedChannels.findName(unsaved.channel());
+    MessageHeader header = unsaved.post().header();
+    return new StoredPost(
+        name == null ? unsaved.channel().toString() : name,
+        new MessageId(self, unsaved.post().id()),
+        header == null ? null : header.timestampMillis(),
+        unsaved.holderCount(),
+        unsaved.post().payload().asReadOnlyBuffer());
+  }
+
+  private <T> void completeAfterSync(ProtocolCalls.Promise<T> promise, T result) {
+    store.syncWrites(
+        failure -> {
+          if (failure == null) {
+            promise.setResult(result);
+          } else {
+            promise.setFailure(failure);
+          }
         });
   }
 

@@ -107,6 +107,28 @@ class ReleasedFormatTest {
     assertThat(awaitResult(node.getStatus()).counters()).containsEntry("own_feed_losses", 1L);
   }
 
+  /** The recovery step of docs/operations.md for own messages that are lost everywhere. */
+  @Test
+  void deletingTheStateUnblocksPostingAndKeepsRevocationsAndHeldLogs() throws IOException {
+    Files.delete(getLogFile("index"));
+    Files.delete(getLogFile("segment"));
+    startOfflineNode().close();
+
+    Files.delete(dataDirectory.resolve("store/state"));
+
+    BalticNode node = deployment.startNode(createBuilder().setReachability(Reachability.PUBLIC));
+    BalticNode reader =
+        deployment.startNode(
+            deployment
+                .createBuilder("reader")
+                .addContact(awaitResult(node.getStatus()).addresses().get(0))
+                .addChannel(CHANNEL)
+                .addChannel(FORMER_CHANNEL));
+    assertThat(decodePayloads(readMessages(reader.subscribeAll(Cursor.START), 2)))
+        .containsExactlyInAnyOrder("former", "unsaved");
+    assertThat(dataDirectory.resolve("identity/revocations")).isNotEmptyFile();
+  }
+
   @Test
   void servesFollowedAndCarriedChannelsToNewDeviceAndExtendsOwnFeed() throws IOException {
     BalticNode node = deployment.startNode(createBuilder().setReachability(Reachability.PUBLIC));

@@ -61,7 +61,7 @@ public final class ApiServer implements AutoCloseable {
   static Router createRouter(BalticNode node) {
     Router router = new Router();
     ReadBudget budget = new ReadBudget();
-    new PostRoutes(node).addRoutes(router);
+    new PostRoutes(node, budget).addRoutes(router);
     new ReadRoutes(node, budget).addRoutes(router);
     new NodeRoutes(node, budget).addRoutes(router);
     StaticRoutes.addRoutes(router);

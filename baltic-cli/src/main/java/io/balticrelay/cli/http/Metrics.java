@@ -3,11 +3,16 @@ package io.balticrelay.cli.http;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.StorageStatus;
+import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Formats a status in the Prometheus text format. The endpoint needs no token, so channels appear
@@ -15,6 +20,12 @@ import java.util.function.ToLongFunction;
  */
 final class Metrics {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private static final Set<String> GAUGE_NAMES =
+      Arrays.stream(Counter.values())
+          .filter(Counter::isGauge)
+          .map(counter -> counter.name().toLowerCase(Locale.ROOT))
+          .collect(Collectors.toSet());
 
   private final StringBuilder text = new StringBuilder();
   private final NodeStatus status;
@@ -68,7 +79,7 @@ final class Metrics {
   }
 
   private void addProtocolMetric(String name, long value) {
-    if (name.startsWith("max_")) {
+    if (GAUGE_NAMES.contains(name)) {
       addGauge(name, value);
     } else {
       addCounter(name, value);

@@ -5,10 +5,13 @@ import io.balticrelay.node.BatchReceipt;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.PostStatus;
+import io.balticrelay.node.StoredPost;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,10 +29,15 @@ final class PostRoutes {
   /** Leaves room for a slash and an index. */
   private static final int MAX_LINES_KEY_LENGTH = BalticNode.MAX_KEY_LENGTH - 20;
 
-  private final BalticNode node;
+  /** Limits the post count of a page with small payloads. */
+  private static final int POST_OVERHEAD_BYTES = 256;
 
-  PostRoutes(BalticNode node) {
+  private final BalticNode node;
+  private final ReadBudget budget;
+
+  PostRoutes(BalticNode node, ReadBudget budget) {
     this.node = node;
+    this.budget = budget;
   }
 
   void addRoutes(Router router) {
@@ -39,6 +47,7 @@ final class PostRoutes {
         "/v1/channels/{channel}/lines?wait&timeout_ms&first_index", this::postLines);
 
     router.addRoute("GET", path + "/{id}", this::getPostStatus);
+    router.addRoute("GET", "/v1/posts?state&after", (exchange, parameters) -> listPosts(exchange));
   }
 
   private void postMessage(Exchange exchange, List<String> pathParameters) {
@@ -134,6 +143,66 @@ final class PostRoutes {
         node.getPostStatus(pathParameters.get(0), MessageId.parse(pathParameters.get(1)))
             .thenApply(
                 status -> Responses.createJson(HttpResponseStatus.OK, describePost(status))));
+  }
+
+  private void listPosts(Exchange exchange) {
+    String state = exchange.getParameter("state");
+    if (state != null && !state.equals("stored")) {
+      throw new IllegalArgumentException("state must be stored, got '" + state + "'");
+    }
+    String after = exchange.getParameter("after");
+    budget.sendPage(
+        exchange,
+        maxBytes ->
+            node.getStoredPosts()
+                .thenApply(
+                    posts ->
+                        encodePage(after == null ? posts : selectAfter(posts, after), maxBytes)));
+  }
+
+  /**
+   * If the post at {@code position} has been saved meanwhile, so have its channel's earlier ones.
+   */
+  private static List<StoredPost> selectAfter(List<StoredPost> posts, String position) {
+    String[] parts = position.split("\\.", -1);
+    if (parts.length != 2) {
+      throw new IllegalArgumentException(
+          "after must be the next of a page, got '" + position + "'");
+    }
+    MessageId id = MessageId.parse(parts[0]);
+    String channel = new String(Base64.getUrlDecoder().decode(parts[1]), StandardCharsets.UTF_8);
+    int start = 0;
+    for (int index = 0; index < posts.size(); index++) {
+      int order = posts.get(index).channel().compareTo(channel);
+      if (order < 0 || (order == 0 && posts.get(index).id().equals(id))) {
+        start = index + 1;
+      }
+    }
+    return posts.subList(start, posts.size());
+  }
+
+  private static String formatPosition(StoredPost post) {
+    byte[] channel = post.channel().getBytes(StandardCharsets.UTF_8);
+    return post.id() + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(channel);
+  }
+
+  private static FullHttpResponse encodePage(List<StoredPost> posts, int maxBytes) {
+    List<Map<String, Object>> items = new ArrayList<>();
+    for (long byteCount = 0; items.size() < posts.size() && byteCount <= maxBytes; ) {
+      StoredPost post = posts.get(items.size());
+      byteCount += post.payload().remaining() + POST_OVERHEAD_BYTES;
+      items.add(
+          Json.createObject(
+              "channel", post.channel(),
+              "id", post.id(),
+              "state", "stored",
+              "holderCount", post.holderCount(),
+              "timestamp", post.timestampMillis(),
+              "payload", post.copyPayload()));
+    }
+    String next = items.size() < posts.size() ? formatPosition(posts.get(items.size() - 1)) : null;
+    return Responses.createJson(
+        HttpResponseStatus.OK, Json.createObject("posts", items, "next", next));
   }
 
   private static FullHttpResponse createResponse(PostStatus status, Map<String, Object> fields) {

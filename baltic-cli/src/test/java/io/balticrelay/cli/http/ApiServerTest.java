@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.TestClient;
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.BatchReceipt;
 import io.balticrelay.node.NodeBuilder;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -350,6 +351,45 @@ class ApiServerTest {
                 .filter(line -> line.contains("\"channel\":\"history\""))
                 .map(line -> parseJson(line).path("id")))
         .containsExactly(expectedMessages.get(0).path("id"), expectedMessages.get(1).path("id"));
+  }
+
+  @Test
+  void listsStoredPostsInPagesAfterARestart(@TempDir Path dataDirectory) throws IOException {
+    Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE).saveIdentity(dataDirectory);
+    InetSocketAddress anyPort = Addresses.parse("127.0.0.1:0");
+    NodeBuilder builder =
+        BalticNode.builder(dataDirectory)
+            .setListenAddress(anyPort)
+            .setOffline(true)
+            .addChannel("a")
+            .addChannel("b");
+    List<String> expectedIds = new ArrayList<>();
+    try (BalticNode node = builder.start()) {
+      for (String channel : List.of("a", "b")) {
+        BatchReceipt receipt = node.postAll(channel, Collections.nCopies(40, new byte[65_536]));
+        receipt.last().stored().join();
+        receipt.ids().forEach(id -> expectedIds.add(id.toString()));
+      }
+    }
+    try (BalticNode node = builder.start();
+        ApiServer offlineServer = ApiServer.start(node, anyPort, TOKEN)) {
+      TestClient offlineClient =
+          new TestClient(Addresses.format(offlineServer.getAddress()), TOKEN);
+
+      JsonNode first = parseJson(offlineClient.sendRequest("GET", "/v1/posts?state=stored").body());
+      JsonNode second =
+          parseJson(
+              offlineClient
+                  .sendRequest("GET", "/v1/posts?after=" + first.path("next").asText())
+                  .body());
+
+      assertThat(List.of(first, second))
+          .flatMap(page -> page.findValuesAsText("id"))
+          .isEqualTo(expectedIds);
+      assertThat(first.at("/posts/0/payload").binaryValue()).hasSize(65_536);
+      assertThat(first.at("/posts/0/holderCount")).hasToString("0");
+      assertThat(second.path("next").isNull()).isTrue();
+    }
   }
 
   @Test

@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.channel;
 
-/** The data plane's monotonic counters. */
+/** The data plane's monotonic counters and high-water marks. */
 public enum Counter {
   GOSSIP_RECEIVED,
   GOSSIP_DUPLICATES,
@@ -30,5 +30,10 @@ public enum Counter {
   REPLICAS_ACCEPTED,
   REPLICAS_REFUSED,
   REPLICAS_RETIRED,
-  ARCHIVES_SERVED
+  ARCHIVES_SERVED;
+
+  /** Returns whether the value is a maximum, which has no rate, instead of a sum. */
+  public boolean isGauge() {
+    return this == MAX_EAGER_CHILDREN;
+  }
 }

@@ -1,0 +1,24 @@
+package io.balticrelay.node;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An own post that is durable on this device and is not yet saved.
+ *
+ * @param channel the name, or the id if the channel is no longer followed
+ * @param timestampMillis the time of posting, or null if release 0.1.0 stored the post
+ * @param holderCount the other members that have acknowledged it so far
+ * @param payload a read-only view
+ */
+public record StoredPost(
+    String channel,
+    MessageId id,
+    @Nullable Long timestampMillis,
+    int holderCount,
+    ByteBuffer payload) {
+  /** Returns a copy of the payload. */
+  public byte[] copyPayload() {
+    return Message.copyBytes(payload);
+  }
+}
