@@ -1,5 +1,7 @@
 package io.balticrelay.protocol.replication;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StoredValue;
@@ -10,16 +12,21 @@ import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * Finds dependencies of own messages that no message will satisfy, and releases them. An earlier
  * post that was only stored is lost with its disk, while a later one in another channel is saved.
+ *
+ * <p>A post that was saved when it was named is never released: one of its holders will return.
  */
 final class DependencyAuditor {
   /**
@@ -27,32 +34,53 @@ final class DependencyAuditor {
    */
   private static final int MAX_UNRESOLVED_COUNT = 4096;
 
+  /** The extension of a header that names a post which is not yet saved. */
+  static final ByteString UNSAVED_DEPENDENCY =
+      ReplicationSchema.HeaderExtension.newBuilder()
+          .setHasUnsavedDependency(true)
+          .build()
+          .toByteString();
+
+  /** The seconds for which a feed must seem complete, so that holders have time to be found. */
+  private static final int RELEASE_TICK_COUNT = 60;
+
   private final MemberId self;
+  private final Map<ChannelId, Integer> completeTickCounts = new HashMap<>();
   private final StoredValue storedValue;
 
   /** Dependencies that have not been found in their channel's log, by tag, oldest first. */
   private final Map<ChannelId, Map<Integer, Dependency>> unresolved = new TreeMap<>();
 
-  /** The first sequence number that this process has used in each channel. */
+  /** The first sequence number used since the start, or since the unresolved dependencies arose. */
   private final Map<ChannelId, Long> firstNewSequences = new HashMap<>();
 
   DependencyAuditor(NodeContext context) {
     this.self = context.getSelf();
     this.storedValue = new StoredValue(context, "unresolved-dependencies", this::writeTo);
-    storedValue.readEntries(reader -> addDependency(Dependency.readFrom(reader)));
+    storedValue.readEntries(this::readChannel);
   }
 
   /** Takes own {@code posts} of {@code channel}, new or recovered. */
   void addDependencies(ChannelId channel, Collection<Post> posts) {
     for (Post post : posts) {
       MessageHeader header = post.header();
-      if (header != null) {
+      if (header != null && hasUnsavedDependency(header)) {
         for (Dependency dependency : header.dependencies()) {
           if (!dependency.channel().equals(channel)) {
             addDependency(dependency);
           }
         }
       }
+    }
+  }
+
+  private static boolean hasUnsavedDependency(MessageHeader header) {
+    try {
+      return !header.extension().isEmpty()
+          && ReplicationSchema.HeaderExtension.parseFrom(header.extension())
+              .getHasUnsavedDependency();
+    } catch (InvalidProtocolBufferException e) {
+      return false;
     }
   }
 
@@ -72,6 +100,7 @@ final class DependencyAuditor {
   /** Takes a range that this process has signed. */
   void onRangeSigned(ChannelId channel, MessageRange range) {
     firstNewSequences.putIfAbsent(channel, range.firstSequence());
+    storedValue.markDirty();
     resolveDependencies(channel, range);
   }
 
@@ -94,6 +123,11 @@ final class DependencyAuditor {
     if (dependencies == null || !writer.isFeedComplete()) {
       return;
     }
+    int tickCount = completeTickCounts.merge(channel.getId(), 1, Integer::sum);
+    if (!dependencies.isEmpty() && tickCount % RELEASE_TICK_COUNT != 0) {
+      return;
+    }
+    completeTickCounts.remove(channel.getId());
     Releases releases = writer.getReleases();
     dependencies
         .values()
@@ -125,8 +159,21 @@ final class DependencyAuditor {
   }
 
   private void writeTo(WireWriter writer) {
-    for (Map<Integer, Dependency> dependencies : unresolved.values()) {
-      dependencies.values().forEach(dependency -> dependency.writeTo(writer));
+    unresolved.forEach(
+        (channel, dependencies) -> {
+          if (!dependencies.isEmpty()) {
+            writer.writeList(dependencies.values(), Dependency::writeTo);
+            writer.writeVarint(firstNewSequences.getOrDefault(channel, 0L));
+          }
+        });
+  }
+
+  private void readChannel(WireReader reader) {
+    List<Dependency> dependencies = reader.readList(MAX_UNRESOLVED_COUNT, Dependency::readFrom);
+    dependencies.forEach(this::addDependency);
+    long firstNewSequence = reader.readVarint();
+    if (firstNewSequence > 0) {
+      firstNewSequences.put(dependencies.get(0).channel(), firstNewSequence);
     }
   }
 }

@@ -1,10 +1,12 @@
 package io.balticrelay.protocol.replication;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.RateLimiter;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -69,16 +71,26 @@ public final class Publisher {
     staleWriters.forEach(this::updateFrontier);
     staleWriters.clear();
     long timestampMillis = MessageHeader.clampTimestamp(context.getWallTimeMillis());
+    List<Dependency> dependencies = order.getDependencies(channel);
     Post draft =
         post.withHeader(
             new MessageHeader(
                 timestampMillis,
                 writer.getDraftClock(timestampMillis),
-                order.getDependencies(channel)));
+                dependencies,
+                0,
+                dependencies.stream().anyMatch(this::mayBeUnsaved)
+                    ? DependencyAuditor.UNSAVED_DEPENDENCY
+                    : ByteString.EMPTY));
     context.getStore().getOutbox().addPost(channel, draft);
     writer.addDraft(draft);
     order.recordPost(channel, writer.getFrontier());
     auditor.addDependencies(channel, List.of(draft));
+  }
+
+  private boolean mayBeUnsaved(Dependency dependency) {
+    FeedWriter writer = writers.get(dependency.channel());
+    return writer != null && writer.hasPendingPosts();
   }
 
   /**

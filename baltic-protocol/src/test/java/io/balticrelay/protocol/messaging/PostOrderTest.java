@@ -122,6 +122,7 @@ class PostOrderTest {
         link ->
             link.filter = frame -> ((ChannelFrame) frame).channel().equals(JOBS) ? null : frame);
     postMessage(JOBS);
+    postMessage(JOBS);
     long chatId = postMessage(CHAT);
     fleet.advanceTime(500);
     Dependency lost = readHeader(CHAT, chatId).dependencies().get(0);
@@ -138,9 +139,37 @@ class PostOrderTest {
     linkToAllHolders();
 
     Messaging reader = jobHolders.get(0).service;
+    assertThat(reader.findRelease(author.id, lost)).isEqualTo(-1);
+    postMessage(JOBS);
+    fleet.advanceTime(3_000);
+    if (isRestartedDuringRecovery) {
+      author.restartProcess();
+      followChannels();
+      linkToAllHolders();
+    }
+    fleet.advanceTime(62_000);
+
     assertThat(reader.findRelease(author.id, lost)).isEqualTo(1);
     assertThat(reader.findRelease(author.id, getDependency(JOBS, survivorId))).isEqualTo(-1);
     assertThat(reader.findRelease(chatHolders.get(0).id, lost)).isEqualTo(-1);
+  }
+
+  @Test
+  void neverReleasesDependencyThatWasSaved() {
+    linkToAllHolders();
+    postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    Dependency saved = readHeader(CHAT, chatId).dependencies().get(0);
+
+    author.restartWithEmptyDisk();
+    followChannels();
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(600_000);
+
+    assertThat(author.service.getChannelStatus(JOBS).isCaughtUp()).isTrue();
+    assertThat(author.service.findRelease(author.id, saved)).isEqualTo(-1);
   }
 
   @Test
