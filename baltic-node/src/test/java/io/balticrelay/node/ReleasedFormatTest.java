@@ -14,6 +14,9 @@ import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.OverlaySchema;
+import io.balticrelay.protocol.wire.schema.SignalingSchema;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -21,8 +24,10 @@ import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.io.Reader;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.Stream;
@@ -154,15 +159,26 @@ class ReleasedFormatTest {
   }
 
   @Test
-  void readsInvitesAndRevocations() throws IOException {
+  void readsRevocationsAndNamesTheReleaseOfAnOldInvite() throws IOException {
     BalticNode node = deployment.startNode(createBuilder());
 
-    assertThatThrownBy(() -> awaitResult(node.acceptInvite(expected.getProperty("revokedOffer"))))
+    // The old offer has a nonce, and then the id of the member that the stored revocation names.
+    String oldOffer = expected.getProperty("revokedOffer").substring("baltic-offer-1:".length());
+    long revokedId = ByteBuffer.wrap(Base64.getUrlDecoder().decode(oldOffer)).getLong(Long.BYTES);
+    SignalingSchema.Offer offer =
+        SignalingSchema.Offer.newBuilder()
+            .setOfferer(OverlaySchema.PeerDescriptor.newBuilder().setId(revokedId))
+            .build();
+    String revokedOffer =
+        "baltic-offer-2:"
+            + Base64.getUrlEncoder()
+                .encodeToString(WireWriter.encodeValue(writer -> writer.writeProto(offer)));
+    assertThatThrownBy(() -> awaitResult(node.acceptInvite(revokedOffer)))
         .hasMessageContaining("is revoked");
-    assertThat(awaitResult(node.acceptInvite(expected.getProperty("offer"))))
-        .startsWith("baltic-answer-1:");
+    assertThatThrownBy(() -> awaitResult(node.acceptInvite(expected.getProperty("offer"))))
+        .hasMessageContaining("from release 0.1.0");
     assertThatThrownBy(() -> awaitResult(node.completeInvite(expected.getProperty("answer"))))
-        .hasMessageContaining("matches no open offer");
+        .hasMessageContaining("from release 0.1.0");
     assertThat(
             DeviceIdentity.loadIdentity(dataDirectory)
                 .isAuthentic(Revocations.parse(expected.getProperty("revocation"))))
