@@ -273,7 +273,8 @@ public final class ChannelCatchUp {
     hadBacklog = hasBacklog;
     if (hasBacklog && isLasting) {
       if (channel.getRole() == Channel.Role.FOLLOWER
-          && missingFeeds.getDueCount() > MIN_PREVIEWED_BACKLOG_COUNT) {
+          && missingFeeds.getDueCount() > MIN_PREVIEWED_BACKLOG_COUNT
+          && !scheduler.hasLanSource(download)) {
         preview.requestPreview();
       }
       if (!evidence.hasMissingPosition()) {

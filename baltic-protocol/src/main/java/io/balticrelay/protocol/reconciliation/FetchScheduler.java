@@ -257,7 +257,7 @@ public final class FetchScheduler {
    * Returns whether a neighbor on the LAN supplies the backlog: one that is current, or else the
    * one with the lowest id, which fetches it over the shared uplink for all.
    */
-  private boolean hasLanSource(Download download) {
+  boolean hasLanSource(Download download) {
     boolean hasSupplier = false;
     long lastDeliveryMillis = 0;
     for (ChannelPeer peer : download.channel.getPeers()) {

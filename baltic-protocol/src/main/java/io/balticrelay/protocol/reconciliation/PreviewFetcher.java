@@ -70,7 +70,7 @@ final class PreviewFetcher {
             other.getLastHash().equals(range.getLastHash())
                 && other.hashes().size() <= range.hashes().size());
     ranges.add(range);
-    if (ranges.size() > PreviewRequestFrame.MESSAGE_COUNT) {
+    if (ranges.size() > 2 * PreviewRequestFrame.MESSAGE_COUNT) {
       ranges.sort((left, right) -> Long.compare(getClock(right), getClock(left)));
       ranges.remove(ranges.size() - 1);
     }

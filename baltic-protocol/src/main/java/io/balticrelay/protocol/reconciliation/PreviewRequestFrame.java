@@ -24,7 +24,8 @@ public record PreviewRequestFrame(
     long afterClock,
     @Nullable FeedPosition head)
     implements ChannelFrame {
-  public static final int MESSAGE_COUNT = 50;
+  /** A page of 50 messages, and a margin for those posted while the device was joining. */
+  public static final int MESSAGE_COUNT = 72;
 
   public static PreviewRequestFrame readFrom(ChannelId channel, WireReader reader) {
     FetchSchema.PreviewRequest proto = reader.readProto(FetchSchema.PreviewRequest.parser());

@@ -11,6 +11,7 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,12 +107,12 @@ class FetchSchedulingTest {
     phone.service.setPriority(CHANNEL, FetchPriority.HIGH);
     linkSlowly(phone);
 
-    fleet.advanceTime(350);
+    fleet.advanceTime(450);
 
     assertThat(phone.service.getPreview(CHANNEL))
         .flatExtracting(range -> range.range().posts())
-        .hasSize(50)
-        .allMatch(post -> post.header().clock() > 2_950);
+        .hasSize(PreviewRequestFrame.MESSAGE_COUNT)
+        .allMatch(post -> post.header().clock() > 3_000 - PreviewRequestFrame.MESSAGE_COUNT);
     fleet.advanceTime(8_000);
     assertThat(phone.service.getPreview(CHANNEL)).isEmpty();
     assertThat(phone.getCounter("fetched_messages")).isEqualTo(3_000);
