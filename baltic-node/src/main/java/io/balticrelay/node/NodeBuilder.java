@@ -1,5 +1,8 @@
 package io.balticrelay.node;
 
+import io.balticrelay.transport.socket.SocketSettings;
+import java.util.function.Supplier;
+import java.util.ArrayDeque;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import io.balticrelay.protocol.port.Transport;
 import io.netty.channel.ChannelHandler;
@@ -31,14 +34,22 @@ public final class NodeBuilder {
   boolean isMetered;
   LongSupplier monotonicClock = System::nanoTime;
   @Nullable NodeRuntime runtime;
-  @Nullable ChannelHandler packetHandler;
+  @Nullable InetSocketAddress extraTcpAddress;
+  Supplier<? extends @Nullable ChannelHandler> udpHandlers = () -> null;
+  Supplier<? extends @Nullable ChannelHandler> tcpHandlers = () -> null;
   UnaryOperator<Transport> transportDecorator = UnaryOperator.identity();
 
   NodeBuilder(Path dataDirectory) {
     this.dataDirectory = Objects.requireNonNull(dataDirectory, "dataDirectory");
   }
 
-  /** Sets the UDP address. The default is a free port on all interfaces. */
+  /** Listens on a further TCP address, such as port 443, for members whose network blocks UDP. */
+  public NodeBuilder setExtraTcpAddress(InetSocketAddress address) {
+    extraTcpAddress = Objects.requireNonNull(address, "address");
+    return this;
+  }
+
+  /** Sets the address for UDP and TCP. The default is a free port on all interfaces. */
   public NodeBuilder setListenAddress(InetSocketAddress address) {
     if (address.isUnresolved()) {
       throw new IllegalArgumentException("the listen address must be resolved, got " + address);
@@ -104,9 +115,16 @@ public final class NodeBuilder {
     return this;
   }
 
-  /** For testbeds: puts {@code handler}, such as a simulated firewall, in front of the socket. */
+  /** For testbeds: puts {@code handler}, such as a simulated firewall, in front of the listening UDP socket. */
   public NodeBuilder setPacketHandler(ChannelHandler handler) {
-    packetHandler = Objects.requireNonNull(handler, "handler");
+    udpHandlers = new ArrayDeque<>(List.of(handler))::poll;
+    return this;
+  }
+
+  /** For testbeds: puts a handler in front of every socket, as {@link SocketSettings} describes. */
+  public NodeBuilder setSocketHandlers(Supplier<ChannelHandler> udp, Supplier<ChannelHandler> tcp) {
+    udpHandlers = Objects.requireNonNull(udp, "udp");
+    tcpHandlers = Objects.requireNonNull(tcp, "tcp");
     return this;
   }
 

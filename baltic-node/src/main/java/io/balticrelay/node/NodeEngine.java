@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.transport.socket.SocketSettings;
 import io.balticrelay.node.identity.Crypto;
 import io.balticrelay.node.identity.DeviceAuthenticator;
 import io.balticrelay.node.identity.DeviceIdentity;
@@ -12,7 +13,7 @@ import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.transport.DeviceKeys;
-import io.balticrelay.transport.QuicTransport;
+import io.balticrelay.transport.socket.SocketTransport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -121,7 +122,7 @@ final class NodeEngine {
             settings.reachability,
             configuredContacts.stream().filter(contact -> !contact.isUnresolved()).toList());
 
-    QuicTransport socket = bindSocket(settings);
+    SocketTransport socket = bindSocket(settings);
     resources.push(() -> socket.close().awaitUninterruptibly());
     transport = settings.transportDecorator.apply(socket);
     followedChannels.addAll(channelNames);
@@ -201,18 +202,15 @@ final class NodeEngine {
     return posts;
   }
 
-  private QuicTransport bindSocket(NodeBuilder settings) throws IOException {
+  private SocketTransport bindSocket(NodeBuilder settings) throws IOException {
     DeviceKeys keys =
         new DeviceKeys(identity.getPrivateKey(), identity.getCredential(), identity::isTrusted);
-    Future<QuicTransport> binding =
-        QuicTransport.bind(eventLoop, settings.listenAddress, keys, settings.packetHandler)
+    Future<SocketTransport> binding =
+        SocketTransport.bind(eventLoop, new SocketSettings(settings.listenAddress, settings.extraTcpAddress, settings.udpHandlers, settings.tcpHandlers), keys)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException(
-          "cannot listen on UDP "
-              + Addresses.format(settings.listenAddress)
-              + ": "
-              + binding.cause().getMessage(),
+          binding.cause().getMessage(),
           binding.cause());
     }
     return binding.getNow();

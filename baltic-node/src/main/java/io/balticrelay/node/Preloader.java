@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.DefaultChannelId;
-import io.netty.handler.codec.quic.Quic;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,6 @@ final class Preloader {
 
   private static void loadNetty() {
     Sockets.getServerChannelFactory();
-    Quic.ensureAvailability();
     ByteBufAllocator.DEFAULT.directBuffer(1).release();
     DefaultChannelId.newInstance();
   }

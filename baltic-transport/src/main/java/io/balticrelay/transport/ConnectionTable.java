@@ -1,114 +1,107 @@
 package io.balticrelay.transport;
 
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
-import java.net.InetAddress;
+import java.util.Collection;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-
-/**
- * The open connections, by id and by virtual address, and the limits on their number.
- *
- * <p>QUIC sees each peer at a constant virtual address, which encodes the connection's id and never
- * reaches the network. Candidates, relays and rebinding are thus the concern of {@link PeerPath}.
- */
+import io.balticrelay.transport.packet.Packet;
+import java.util.Set;
+/** The open connections by id, the limits on their number, and the ids that have been used. */
 final class ConnectionTable {
+  static final int RETRY_HANDSHAKE_COUNT = 64;
   static final int MAX_INBOUND_HANDSHAKE_COUNT = 256;
   static final int MAX_INBOUND_COUNT = 2048;
   static final int MAX_REQUESTED_COUNT = 2048;
-  static final InetSocketAddress LOCAL_VIRTUAL_ADDRESS = toVirtualAddress(ConnectionIds.INVALID);
 
-  private static final int MAX_USED_ID_COUNT = 1024;
-  private static final long MIN_HANDSHAKE_NANOS = 2_000_000_000L;
+  private static final int MAX_TOMBSTONE_COUNT = 1024;
+  private static final long MIN_HANDSHAKE_MICROS = 2_000_000;
 
-  /** The discard-only IPv6 prefix 100::/64. */
-  private static final long VIRTUAL_PREFIX = 0x0100_0000_0000_0000L;
-
-  private final LongObjectMap<QuicConnection> connections = new LongObjectHashMap<>();
-  private final Map<QuicConnection, Long> inboundHandshakeStartNanos = new LinkedHashMap<>();
-  private final RecentMap<Boolean> usedIds = new RecentMap<>(MAX_USED_ID_COUNT);
-  private final LongSupplier nanoClock;
+  private final Map<Long, PacedConnection> connections = new LinkedHashMap<>();
+  private final Set<PacedConnection> inboundHandshakes = new LinkedHashSet<>();
+  private final RecentMap<Tombstone> tombstones = new RecentMap<>(MAX_TOMBSTONE_COUNT);
   private int inboundCount;
 
-  ConnectionTable(LongSupplier nanoClock) {
-    this.nanoClock = nanoClock;
-  }
+  /** What remains of a connection: its close, for a peer that lost it (RFC 9000, 10.2.1). */
+  static final class Tombstone {
+    private @Nullable Packet closePacket;
+    private @Nullable InetSocketAddress peerAddress;
+    private long packetCount;
 
-  static InetSocketAddress toVirtualAddress(long localId) {
-    byte[] host =
-        ByteBuffer.allocate(2 * Long.BYTES).putLong(VIRTUAL_PREFIX).putLong(localId).array();
-    try {
-      return new InetSocketAddress(InetAddress.getByAddress(host), 1);
-    } catch (UnknownHostException e) {
-      throw new AssertionError("16 bytes are an IPv6 address", e);
+    void setClosePacket(Packet packet, InetSocketAddress address) {
+      closePacket = packet;
+      peerAddress = address;
+    }
+
+    /** Returns the answer to the first, second, fourth, eighth ... packet from the peer. */
+    @Nullable Packet answerPacket(InetSocketAddress source) {
+      return source.equals(peerAddress) && Long.bitCount(++packetCount) == 1 ? closePacket : null;
     }
   }
 
-  @Nullable QuicConnection getById(long localId) {
+  @Nullable PacedConnection getById(long localId) {
     return connections.get(localId);
   }
 
-  @Nullable QuicConnection getByVirtualAddress(InetSocketAddress address) {
-    return getById(ByteBuffer.wrap(address.getAddress().getAddress()).getLong(Long.BYTES));
+  @Nullable Tombstone getTombstone(long localId) {
+    return tombstones.get(localId);
   }
 
-  List<QuicConnection> getAll() {
-    return new ArrayList<>(connections.values());
+  /** Returns a live view. */
+  Collection<PacedConnection> getAll() {
+    return connections.values();
   }
 
   /** Tells whether the protocol may open a connection with {@code localId}. */
   boolean admitRequested(long localId) {
-    return connections.size() - inboundCount < MAX_REQUESTED_COUNT && !isUsed(localId);
+    return connections.size() - inboundCount < MAX_REQUESTED_COUNT && !connections.containsKey(localId) && !tombstones.containsKey(localId);
+  }
+
+  /** Tells whether an unknown peer must prove its address before it may start a handshake. */
+  boolean requiresRetry() {
+    return inboundHandshakes.size() >= RETRY_HANDSHAKE_COUNT;
   }
 
   /** Tells whether an unknown peer may start a handshake. May end a stalled one to make room. */
-  boolean admitInbound(long localId) {
-    if (inboundCount >= MAX_INBOUND_COUNT || isUsed(localId)) {
+  boolean admitInbound(long nowMicros) {
+    if (inboundCount >= MAX_INBOUND_COUNT) {
       return false;
     }
-    if (inboundHandshakeStartNanos.size() < MAX_INBOUND_HANDSHAKE_COUNT) {
+    if (inboundHandshakes.size() < MAX_INBOUND_HANDSHAKE_COUNT) {
       return true;
     }
-    Map.Entry<QuicConnection, Long> oldest =
-        inboundHandshakeStartNanos.entrySet().iterator().next();
-    if (nanoClock.getAsLong() - oldest.getValue() < MIN_HANDSHAKE_NANOS) {
+    PacedConnection oldest = inboundHandshakes.iterator().next();
+    if (nowMicros - oldest.startMicros < MIN_HANDSHAKE_MICROS) {
       return false;
     }
-    oldest.getKey().failConnection("a newer handshake needs its slot");
-    inboundHandshakeStartNanos.remove(oldest.getKey());
+    oldest.failConnection("a newer handshake needs its slot");
+    inboundHandshakes.remove(oldest);
     return true;
   }
 
-  private boolean isUsed(long localId) {
-    return connections.containsKey(localId) || usedIds.containsKey(localId);
-  }
-
-  void add(QuicConnection connection) {
-    connections.put(connection.getLocalId(), connection);
+  void add(PacedConnection connection) {
+    connections.put(connection.localId, connection);
     if (connection.isInboundSignaling()) {
       inboundCount++;
-      inboundHandshakeStartNanos.put(connection, nanoClock.getAsLong());
+      inboundHandshakes.add(connection);
     }
   }
 
-  void markEstablished(QuicConnection connection) {
-    inboundHandshakeStartNanos.remove(connection);
+  void markEstablished(PacedConnection connection) {
+    inboundHandshakes.remove(connection);
   }
 
-  /** Does nothing for a connection that was never added. */
-  void remove(QuicConnection connection) {
-    if (connection.equals(getById(connection.getLocalId()))) {
-      connections.remove(connection.getLocalId());
-      usedIds.put(connection.getLocalId(), true);
-      inboundHandshakeStartNanos.remove(connection);
+  /** An unauthenticated dialer leaves no tombstone, so it cannot evict those of used tickets. */
+  Tombstone remove(PacedConnection connection) {
+    Tombstone tombstone = new Tombstone();
+    if (connections.remove(connection.localId, connection)) {
+      inboundHandshakes.remove(connection);
       inboundCount -= connection.isInboundSignaling() ? 1 : 0;
+      if (connection.findPeer() != null) {
+        tombstones.put(connection.localId, tombstone);
+      }
     }
+    return tombstone;
   }
 }

@@ -1,56 +1,65 @@
 package io.balticrelay.transport;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
-import java.net.InetSocketAddress;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.ArrayDeque;
+import io.balticrelay.transport.packet.Chunk;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Objects;
+import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.packet.PunchPacket;
+import io.balticrelay.transport.recovery.ReliableSender;
 /** Forwards the packets of other members' links, which it cannot decrypt. */
 final class RelayTable {
   static final int MAX_RELAY_COUNT = 512;
-  static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+  static final long EXPIRY_MICROS = 30_000_000;
 
   /** Longer than a ticket lives. Many relays are opened for offers that are then refused. */
-  static final long UNUSED_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(15);
-
-  static final int BURST_BYTES = 2 << 20;
+  static final long UNUSED_EXPIRY_MICROS = 15_000_000;
 
   /** 100 Mbit/s for all relayed links together. */
-  static final long NANOS_PER_BYTE = 80;
+  private static final long NANOS_PER_BYTE = 80;
 
-  private final LongObjectMap<Relay> relays = new LongObjectHashMap<>();
-  private final PacketSender sender;
-  private final LongSupplier nanoClock;
+  private static final int BURST_BYTES = 2 << 20;
+  private static final int MAX_QUEUED_BYTES = 4 << 20;
+  private static final long MAX_QUEUE_MICROS = 100_000;
+
+  /** Bulk packets beyond this count are dropped while the queue is older than its limit. */
+  private static final int MIN_QUEUED_COUNT = 4;
+
+  private static final int MAX_QUEUED_COUNT = 512;
+
+  private final Map<Long, Relay> relays = new LinkedHashMap<>();
+  private final Network network;
+  private final UplinkScheduler scheduler;
+  private long queuedBytes;
 
   /** The time at which the budget will have paid for every byte forwarded so far. */
   private long paidUntilNanos;
 
-  RelayTable(PacketSender sender, LongSupplier nanoClock) {
-    this.sender = sender;
-    this.nanoClock = nanoClock;
-    paidUntilNanos = nanoClock.getAsLong();
+  RelayTable(Network network, UplinkScheduler scheduler) {
+    this.network = network;
+    this.scheduler = scheduler;
   }
 
-  /** Takes the ends' addresses, where their packets arrived early. Returns false if full. */
-  boolean openRelay(
-      long dialerId, @Nullable InetSocketAddress dialer, @Nullable InetSocketAddress acceptor) {
-    long now = nanoClock.getAsLong();
-    relays.values().removeIf(relay -> relay.isExpired(now));
+  /** Takes the ends' routes, where their packets arrived early. Returns false if full. */
+  boolean openRelay(long dialerId, @Nullable Route dialer, @Nullable Route acceptor) {
+    long nowMicros = network.getTimeMicros();
+    relays.values().removeIf(relay -> relay.isExpired(nowMicros));
     if (relays.containsKey(dialerId)) {
       return true;
     }
     if (relays.size() >= MAX_RELAY_COUNT && !evictOldestUnused()) {
       return false;
     }
-    relays.put(dialerId, new Relay(dialer, acceptor, now));
-    if (dialer != null && acceptor != null) {
-      sender.sendPunch(dialerId, dialer); // Makes it repeat the Initial that was dropped.
+    Relay relay = new Relay(nowMicros);
+    relay.toDialer.route = dialer;
+    relay.toAcceptor.route = acceptor;
+    relays.put(dialerId, relay);
+    if (relay.isInUse()) {
+      // Makes the dialer repeat the HELLO that was dropped.
+      relay.toDialer.offerPacket(new PunchPacket(dialerId), nowMicros);
     }
     return true;
   }
@@ -60,60 +69,90 @@ final class RelayTable {
   }
 
   private boolean evictOldestUnused() {
-    Optional<Relay> oldest =
-        relays.values().stream()
-            .filter(relay -> !relay.isInUse())
-            .min(Comparator.comparingLong(relay -> relay.lastPacketNanos));
-    oldest.ifPresent(evicted -> relays.values().removeIf(evicted::equals));
-    return oldest.isPresent();
+    for (Iterator<Relay> iterator = relays.values().iterator(); iterator.hasNext(); ) {
+      if (!iterator.next().isInUse()) {
+        iterator.remove();
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Returns false if no relay is open for {@code receiverId}. Does not release the packet. */
-  boolean forwardPacket(long receiverId, ByteBuf packet, InetSocketAddress source) {
-    Relay relay = relays.get(ConnectionIds.toDialerId(receiverId));
-    long now = nanoClock.getAsLong();
-    if (relay == null || relay.isExpired(now)) {
+  /** Returns false if no relay is open for the packet's link. */
+  boolean forwardPacket(Packet packet, Route source) {
+    Relay relay = relays.get(ConnectionIds.toDialerId(packet.receiverId()));
+    long nowMicros = network.getTimeMicros();
+    if (relay == null || relay.isExpired(nowMicros)) {
       return false;
     }
-    InetSocketAddress recipient;
-    if (ConnectionIds.isAcceptor(receiverId)) {
-      relay.dialer = source;
-      recipient = relay.acceptor;
-    } else {
-      relay.acceptor = source;
-      recipient = relay.dialer;
-    }
+    boolean isFromDialer = ConnectionIds.isAcceptor(packet.receiverId());
+    (isFromDialer ? relay.toDialer : relay.toAcceptor).route = source;
     if (relay.isInUse()) {
-      relay.lastPacketNanos = now;
-    }
-    long debtNanos = Math.max(0, paidUntilNanos - now) + packet.readableBytes() * NANOS_PER_BYTE;
-    if (recipient != null && debtNanos <= BURST_BYTES * NANOS_PER_BYTE) {
-      paidUntilNanos = now + debtNanos;
-      sender.sendPacket(
-          ByteBufAllocator.DEFAULT.directBuffer(packet.readableBytes()).writeBytes(packet),
-          recipient);
+      relay.lastPacketMicros = nowMicros;
+      long debtNanos = Math.max(0, paidUntilNanos - 1000 * nowMicros) + packet.getByteCount() * NANOS_PER_BYTE;
+      // Bulk packets leave a part of the budget to the others.
+      if (debtNanos <= (packet.isBulk() ? BURST_BYTES * 7 / 8 : BURST_BYTES) * NANOS_PER_BYTE) {
+        paidUntilNanos = 1000 * nowMicros + debtNanos;
+        (isFromDialer ? relay.toAcceptor : relay.toDialer).offerPacket(packet, nowMicros);
+      }
     }
     return true;
   }
 
-  private static final class Relay {
-    @Nullable InetSocketAddress dialer;
-    @Nullable InetSocketAddress acceptor;
-    long lastPacketNanos;
+  private final class Relay {
+    final Direction toDialer = new Direction();
+    final Direction toAcceptor = new Direction();
+    long lastPacketMicros;
 
-    Relay(@Nullable InetSocketAddress dialer, @Nullable InetSocketAddress acceptor, long now) {
-      this.dialer = dialer;
-      this.acceptor = acceptor;
-      lastPacketNanos = now;
+    Relay(long nowMicros) {
+      lastPacketMicros = nowMicros;
     }
 
     /** Tells whether both ends have sent a packet. */
     boolean isInUse() {
-      return dialer != null && acceptor != null;
+      return toDialer.route != null && toAcceptor.route != null;
     }
 
-    boolean isExpired(long now) {
-      return now - lastPacketNanos > (isInUse() ? EXPIRY_NANOS : UNUSED_EXPIRY_NANOS);
+    boolean isExpired(long nowMicros) {
+      return nowMicros - lastPacketMicros > (isInUse() ? EXPIRY_MICROS : UNUSED_EXPIRY_MICROS);
+    }
+  }
+
+  private record QueuedPacket(Packet packet, long arrivalMicros) {}
+
+  /** The packets for one end. They keep their order, since the ends take reordering for loss. */
+  private final class Direction extends UplinkScheduler.Flow {
+    private final ArrayDeque<QueuedPacket> queue = new ArrayDeque<>(2);
+    @Nullable Route route;
+
+    void offerPacket(Packet packet, long nowMicros) {
+      boolean isLate = packet.isBulk() && queue.size() >= MIN_QUEUED_COUNT && nowMicros - queue.element().arrivalMicros() > MAX_QUEUE_MICROS;
+      if (queue.isEmpty() || (!isLate && queue.size() < MAX_QUEUED_COUNT && queuedBytes < MAX_QUEUED_BYTES)) {
+        queue.add(new QueuedPacket(packet.retainPacket(), nowMicros));
+        queuedBytes += packet.getByteCount();
+        scheduler.requestTurn(this);
+      }
+    }
+
+    @Override
+    int getReadyLane(long nowMicros) {
+      if (queue.isEmpty()) {
+        return ReliableSender.NO_LANE;
+      }
+      return queue.element().packet().isBulk() ? Chunk.BULK_LANE : Chunk.LIVE_LANE;
+    }
+
+    @Override
+    void sendBurst(int laneIndex, long maxBytes, long nowMicros) {
+      Route target = Objects.requireNonNull(route);
+      long sentBytes = 0;
+      do {
+        Packet packet = queue.remove().packet();
+        sentBytes += packet.getByteCount();
+        scheduler.chargePacket(packet.getByteCount(), false);
+        target.socket().sendPacket(packet, target.address());
+      } while (sentBytes < maxBytes && getReadyLane(nowMicros) == laneIndex);
+      queuedBytes -= sentBytes;
     }
   }
 }

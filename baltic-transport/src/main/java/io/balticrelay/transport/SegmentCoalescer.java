@@ -57,7 +57,7 @@ final class SegmentCoalescer extends ChannelOutboundHandlerAdapter {
     batch.clear();
   }
 
-  /** Only the last segment may be shorter than the first. */
+  /** Only the last segment may be shorter. A lone packet may be an MTU probe, which fails alone. */
   private boolean canAppend(DatagramPacket packet) {
     DatagramPacket last = batch.get(batch.size() - 1);
     int segmentBytes = batch.get(0).content().readableBytes();
@@ -66,6 +66,7 @@ final class SegmentCoalescer extends ChannelOutboundHandlerAdapter {
         && segmentBytes <= MAX_SEGMENT_BYTES
         && last.content().readableBytes() == segmentBytes
         && packet.content().readableBytes() <= segmentBytes
+        && (batch.size() > 1 || packet.content().readableBytes() == segmentBytes)
         && packet.recipient().equals(last.recipient());
   }
 

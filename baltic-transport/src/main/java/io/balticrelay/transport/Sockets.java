@@ -1,5 +1,11 @@
 package io.balticrelay.transport;
 
+import io.netty.channel.ChannelFutureListener;
+import org.slf4j.LoggerFactory;
+import io.netty.channel.ChannelException;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -31,7 +37,7 @@ public final class Sockets {
 
   private Sockets() {}
 
-  /** Creates event loops on which {@link QuicTransport} can run. */
+  /** Creates event loops on which {@link PacedTransport} can run. */
   public static EventLoopGroup createEventLoopGroup(int threadCount, ThreadFactory threadFactory) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
@@ -44,35 +50,54 @@ public final class Sockets {
     return Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
   }
 
-  /** Binds a UDP socket whose packets go to {@code handler}. */
-  public static ChannelFuture bindDatagramSocket(
-      EventLoop eventLoop, InetSocketAddress address, ChannelHandler handler) {
-    ChannelFactory<DatagramChannel> factory =
-        Epoll.isAvailable() ? EpollDatagramChannel::new : NioDatagramChannel::new;
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(eventLoop)
-            .channelFactory(factory)
-            .disableResolver()
-            .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
-            .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFER)
-            .option(
-                ChannelOption.WRITE_BUFFER_WATER_MARK,
-                new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES))
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel socket) {
-                    boolean hasOffload =
-                        Epoll.isAvailable()
-                            && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
-                    socket.pipeline().addLast(new SegmentCoalescer(hasOffload), handler);
-                  }
-                });
+  /** Creates an unconnected TCP socket that can run on the same event loops. */
+  public static Channel createStreamChannel() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  /** Creates an unbound UDP socket, with receive offload where the kernel has it. */
+  public static Channel createDatagramChannel() {
+    Channel socket = Epoll.isAvailable() ? new EpollDatagramChannel() : new NioDatagramChannel();
+    socket.config().setRecvByteBufAllocator(READ_BUFFER).setWriteBufferWaterMark(new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES));
+    trySetOption(socket, ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES);
+    trySetOption(socket, ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES);
     if (Epoll.isAvailable()) {
-      bootstrap.option(EpollChannelOption.UDP_GRO, true);
+      trySetOption(socket, EpollChannelOption.UDP_GRO, true);
+      trySetOption(socket, LinuxOptions.IP_MTU_DISCOVER, LinuxOptions.PMTUDISC_PROBE);
+      trySetOption(socket, LinuxOptions.IPV6_MTU_DISCOVER, LinuxOptions.PMTUDISC_PROBE);
     }
-    return bootstrap.bind(address);
+    return socket;
+  }
+
+  /** Tells whether UDP sockets forbid fragmentation, which Java's own cannot. */
+  public static boolean isFragmentationForbidden() {
+    return Epoll.isAvailable();
+  }
+
+  /** Binds a UDP socket whose packets go to {@code handler}: at once, if on the event loop. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static ChannelFuture bindDatagramSocket(EventLoop eventLoop, InetSocketAddress address, ChannelHandler handler) {
+    Channel socket = createDatagramChannel();
+    boolean hasOffload = Epoll.isAvailable() && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
+    socket.pipeline().addLast(new SegmentCoalescer(hasOffload), handler);
+    eventLoop.register(socket);
+    return socket.bind(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  /** Each option only improves speed, so a kernel that lacks it is no reason to fail. */
+  static <T> void trySetOption(Channel socket, ChannelOption<T> option, T value) {
+    try {
+      socket.config().setOption(option, value);
+    } catch (ChannelException e) {
+      LoggerFactory.getLogger(Sockets.class).debug("Cannot set {}: {}", option, e.toString());
+    }
+  }
+
+  private static final class LinuxOptions {
+    static final ChannelOption<Integer> IP_MTU_DISCOVER = new IntegerUnixChannelOption("IP_MTU_DISCOVER", 0, 10);
+    static final ChannelOption<Integer> IPV6_MTU_DISCOVER = new IntegerUnixChannelOption("IPV6_MTU_DISCOVER", 41, 23);
+
+    /** Sets the don't-fragment bit, and ignores ICMP. */
+    static final int PMTUDISC_PROBE = 3;
   }
 }

@@ -1,44 +1,201 @@
 package io.balticrelay.transport;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import io.balticrelay.protocol.wire.Lane;
+import java.util.List;
+import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.recovery.ReliableSender;
+import io.balticrelay.transport.recovery.RoundTripEstimator;
 import io.balticrelay.protocol.port.UplinkStatus;
+/**
+ * Detects that the device's own uplink is the bottleneck, and measures it.
+ *
+ * <p>A queue at one peer delays one connection, and a queue in the uplink delays all. So the
+ * uplink's queue is the lowest outbound queueing delay of any connection. While all busy
+ * connections show a queue, an idle one is pinged to confirm it. Rates are IP bytes per second.
+ */
+final class UplinkEstimator {
+  private static final long SAMPLE_MICROS = 200_000;
+  private static final int RATE_SAMPLE_COUNT = 5;
+  private static final int REQUIRED_CONNECTION_COUNT = 3;
+  private static final long SATURATED_QUEUE_MICROS = 20_000;
+  private static final long TARGET_QUEUE_MICROS = 35_000;
 
-/** Estimates the rate and the capacity of a device's uplink from what its peers acknowledge. */
-public final class UplinkEstimator {
-  private static final int SAMPLE_MILLIS = 500;
-  private static final int SATURATED_QUEUE_MILLIS = 30;
-  private static final int CAPACITY_EXPIRY_MILLIS = 60_000;
+  /** The rate limit removes the queue's excess over the target in about this time. */
+  private static final double DRAIN_MICROS = 500_000;
 
-  private long sampleStartMillis;
-  private long sampleStartBytes;
-  private long bytesPerSecond;
-  private long capacityBytesPerSecond;
-  private long saturatedMillis;
+  private static final double MIN_GAIN = 0.75;
+  private static final double PROBE_GAIN = 1.1;
+  private static final long MIN_RATE_LIMIT = 8000;
 
-  /**
-   * Returns the current status.
-   *
-   * @param deliveredBytes the total since the start
-   * @param networkQueueMillis the lowest queueing delay of any connection
-   * @param urgentBytes the control and live bytes that wait in the connection with the fewest
-   */
-  public UplinkStatus updateStatus(
-      long nowMillis, long deliveredBytes, int networkQueueMillis, long urgentBytes) {
-    long elapsedMillis = nowMillis - sampleStartMillis;
-    if (elapsedMillis >= SAMPLE_MILLIS) {
-      bytesPerSecond = (deliveredBytes - sampleStartBytes) * 1000 / elapsedMillis;
-      sampleStartMillis = nowMillis;
-      sampleStartBytes = deliveredBytes;
-      if (networkQueueMillis >= SATURATED_QUEUE_MILLIS) {
-        capacityBytesPerSecond = bytesPerSecond;
-        saturatedMillis = nowMillis;
-      } else if (nowMillis - saturatedMillis > CAPACITY_EXPIRY_MILLIS) {
-        capacityBytesPerSecond = 0;
-      } else if (capacityBytesPerSecond > 0) {
-        capacityBytesPerSecond = Math.max(capacityBytesPerSecond, bytesPerSecond);
+  /** Less traffic than this cannot explain a queue, which is then jitter or another program's. */
+  private static final long MIN_LOAD_BYTES = 6 * Packet.BASE_BYTES;
+
+  private static final long LIMIT_EXPIRY_MICROS = 1_000_000;
+  private static final long CAPACITY_EXPIRY_MICROS = 60_000_000;
+  private static final long DRAIN_CHECK_MICROS = 1_500_000;
+
+  private final Collection<PacedConnection> connections;
+  private final long[] rates = new long[RATE_SAMPLE_COUNT];
+  private long sampleCount;
+  private long sampleStartMicros;
+  private long untrackedBytes;
+  private int saturatedCount;
+  private long saturatedMicros;
+  private long capacity;
+  private long rateLimit;
+
+  /** The number of rate samples, up to all, that were taken under the current limit. */
+  private int limitedCount;
+
+  private long queueMicros;
+  private UplinkStatus status = UplinkStatus.IDLE;
+
+  /** The part of the queue that sending less did not remove. */
+  private long foreignQueueMicros;
+
+  private long drainStartMicros;
+  private long drainStartQueueMicros;
+  private long drainStartCapacity;
+
+  /** What the connections report for one interval. */
+  private static final class Sample {
+    final List<PacedConnection> idleConnections = new ArrayList<>();
+    long deliveredBytes;
+    long inFlightBytes;
+    long urgentBytes;
+    long minQueueMicros = Long.MAX_VALUE;
+    int measuredCount;
+    int lossyCount;
+  }
+
+  /** {@code connections} is a live view. */
+  UplinkEstimator(Collection<PacedConnection> connections) {
+    this.connections = connections;
+  }
+
+  /** Counts bytes whose delivery no peer reports: headers, acknowledgements and relayed packets. */
+  void addUntrackedBytes(int byteCount) {
+    untrackedBytes += byteCount;
+  }
+
+  /** Returns the rate that keeps the uplink's queue short, or 0 if no limit is needed. */
+  long getRateLimit() {
+    return rateLimit;
+  }
+
+  UplinkStatus getStatus() {
+    return status;
+  }
+
+  /** Ends the current sample if it is due. */
+  void updateEstimate(long nowMicros, UplinkScheduler scheduler) {
+    long elapsedMicros = nowMicros - sampleStartMicros;
+    if (elapsedMicros < SAMPLE_MICROS) {
+      return;
+    }
+    Sample sample = collectSample(nowMicros);
+    rates[(int) (++sampleCount % RATE_SAMPLE_COUNT)] = (sample.deliveredBytes + untrackedBytes) * 1_000_000 / elapsedMicros;
+    boolean isLoaded = rateLimit > 0 || sample.inFlightBytes + untrackedBytes * SAMPLE_MICROS / elapsedMicros / 2 >= MIN_LOAD_BYTES;
+    sampleStartMicros = nowMicros;
+    untrackedBytes = 0;
+
+    int connectionCount = sample.measuredCount + sample.idleConnections.size();
+    boolean isConclusive = sample.measuredCount >= Math.max(2, Math.min(REQUIRED_CONNECTION_COUNT, connectionCount));
+    if (isLoaded && sample.minQueueMicros >= SATURATED_QUEUE_MICROS) {
+      pingIdleConnections(sample, scheduler);
+    }
+    if (!isLoaded || sample.measuredCount == 0) {
+      queueMicros = 0;
+    } else {
+      queueMicros = isConclusive ? sample.minQueueMicros : Math.min(queueMicros, sample.minQueueMicros);
+    }
+    updateForeignQueue(nowMicros);
+    long ownQueueMicros = queueMicros - foreignQueueMicros;
+    boolean isPoliced = isLoaded && isConclusive && 2 * sample.lossyCount > sample.measuredCount;
+    saturatedCount = ownQueueMicros >= SATURATED_QUEUE_MICROS || isPoliced ? saturatedCount + 1 : 0;
+    boolean isSaturated = saturatedCount >= (rateLimit > 0 ? 1 : 2);
+    updateLimit(isSaturated, ownQueueMicros, nowMicros);
+
+    long waitMicros = rateLimit == 0 ? 0 : ownQueueMicros + sample.urgentBytes * 1_000_000 / Math.max(capacity, MIN_RATE_LIMIT);
+    status = new UplinkStatus(capacity, getAverageRate(RATE_SAMPLE_COUNT), (int) Math.min(Integer.MAX_VALUE, waitMicros / 1000));
+  }
+
+  private Sample collectSample(long nowMicros) {
+    Sample sample = new Sample();
+    for (PacedConnection connection : connections) {
+      ReliableSender sender = connection.sender;
+      long deliveredBytes = sender.takeDeliveredBytes();
+      long lostBytes = sender.takeLostBytes();
+      if (!connection.isEstablished() || !connection.usesUplink()) {
+        continue;
+      }
+      sample.deliveredBytes += deliveredBytes;
+      RoundTripEstimator roundTrip = sender.getRoundTrip();
+      boolean isMeasured = roundTrip.hasSampleSince(nowMicros - 2 * SAMPLE_MICROS);
+      if (isMeasured) {
+        sample.measuredCount++;
+        sample.lossyCount += 8 * lostBytes > deliveredBytes ? 1 : 0;
+        sample.minQueueMicros = Math.min(sample.minQueueMicros, roundTrip.getOutboundQueueMicros());
+      } else if (sender.getInFlightBytes() == 0) {
+        sample.idleConnections.add(connection);
+      }
+      if (isMeasured || sender.getTimeoutCount() == 0) {
+        sample.inFlightBytes += sender.getInFlightBytes();
+        sample.urgentBytes += sender.getQueuedBytes(Lane.CONTROL) + sender.getQueuedBytes(Lane.LIVE);
       }
     }
-    long localQueueMillis = urgentBytes * 1000 / Math.max(bytesPerSecond, 100_000);
-    return new UplinkStatus(
-        capacityBytesPerSecond, bytesPerSecond, networkQueueMillis + (int) localQueueMillis);
+    return sample;
+  }
+
+  private void pingIdleConnections(Sample sample, UplinkScheduler scheduler) {
+    List<PacedConnection> idle = sample.idleConnections;
+    int pingCount = Math.min(idle.size(), Math.max(1, REQUIRED_CONNECTION_COUNT - sample.measuredCount));
+    for (int index = 0; index < pingCount; index++) {
+      PacedConnection connection = idle.get((int) ((sampleCount + index) % idle.size()));
+      connection.sender.requestPing();
+      scheduler.requestTurn(connection);
+    }
+  }
+
+  /** Keeps a longer path, or another program's upload, from lowering the limit without end. */
+  private void updateForeignQueue(long nowMicros) {
+    foreignQueueMicros = Math.min(foreignQueueMicros, queueMicros);
+    boolean isDraining = rateLimit > 0 && queueMicros - foreignQueueMicros > TARGET_QUEUE_MICROS;
+    if (isDraining && nowMicros - drainStartMicros < DRAIN_CHECK_MICROS + 2 * queueMicros) {
+      return;
+    }
+    if (isDraining && queueMicros > drainStartQueueMicros * 9 / 10 && capacity < drainStartCapacity * 9 / 10) {
+      foreignQueueMicros = queueMicros;
+    }
+    if (!isDraining || queueMicros <= drainStartQueueMicros * 9 / 10) {
+      drainStartCapacity = capacity;
+    }
+    drainStartMicros = nowMicros;
+    drainStartQueueMicros = queueMicros;
+  }
+
+  private void updateLimit(boolean isSaturated, long ownQueueMicros, long nowMicros) {
+    if (isSaturated) {
+      saturatedMicros = nowMicros;
+      limitedCount = rateLimit == 0 ? 1 : Math.min(limitedCount + 1, RATE_SAMPLE_COUNT);
+ capacity = getAverageRate(limitedCount);
+      drainStartCapacity = Math.max(drainStartCapacity, capacity);
+      double gain = Math.max(MIN_GAIN, 1 + (double) (TARGET_QUEUE_MICROS - ownQueueMicros) / DRAIN_MICROS);
+      rateLimit = Math.max(MIN_RATE_LIMIT, (long) (gain * (double) capacity));
+      return;
+    }
+    long ageMicros = nowMicros - saturatedMicros;
+    capacity = capacity == 0 || ageMicros > CAPACITY_EXPIRY_MICROS ? 0 : Math.max(capacity, getAverageRate(2));
+    rateLimit = rateLimit == 0 || ageMicros > LIMIT_EXPIRY_MICROS ? 0 : (long) (PROBE_GAIN * (double) Math.max(rateLimit, capacity));
+  }
+
+  private long getAverageRate(int count) {
+    long sum = 0;
+    for (int age = 0; age < count; age++) {
+      sum += rates[(int) ((sampleCount + RATE_SAMPLE_COUNT - age) % RATE_SAMPLE_COUNT)];
+    }
+    return sum / count;
   }
 }

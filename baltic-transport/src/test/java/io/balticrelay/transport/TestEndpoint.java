@@ -1,5 +1,7 @@
 package io.balticrelay.transport;
 
+import io.balticrelay.transport.socket.SocketSettings;
+import io.balticrelay.transport.socket.SocketTransport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.Credential;
@@ -31,17 +33,16 @@ final class TestEndpoint implements Transport.Listener {
   final BlockingQueue<Connection> connected = new LinkedBlockingQueue<>();
   final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
   final BlockingQueue<Connection> closed = new LinkedBlockingQueue<>();
-  final QuicTransport transport;
+  final SocketTransport transport;
   final MemberId id;
   final InetSocketAddress address;
   private final EventLoop eventLoop;
 
-  TestEndpoint(EventLoop eventLoop, DeviceKeys keys, ChannelHandler packetHandler) {
+  TestEndpoint(EventLoop eventLoop, DeviceKeys keys, SocketSettings settings) {
     this.eventLoop = eventLoop;
     id = keys.credential().getMemberId();
-    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     transport =
-        QuicTransport.bind(eventLoop, anyPort, keys, packetHandler, TestFrame::decode)
+        SocketTransport.bind(eventLoop, settings, keys, TestFrame::decode)
             .syncUninterruptibly()
             .getNow();
     runOnEventLoop(() -> transport.setListener(this));
@@ -81,11 +82,6 @@ final class TestEndpoint implements Transport.Listener {
 
   Connection dialContact(TestEndpoint contact) {
     return callOnEventLoop(() -> transport.dialContact(contact.address));
-  }
-
-  Connection openLink(long nonce, TestEndpoint peer, boolean isDialer) {
-    return openLink(
-        new Ticket(nonce, peer.id, List.of(Candidate.createDirect(peer.address)), isDialer));
   }
 
   Connection openLink(Ticket ticket) {

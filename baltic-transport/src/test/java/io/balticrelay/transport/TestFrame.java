@@ -32,6 +32,10 @@ record TestFrame(Lane lane, ByteBuffer payload) implements Frame {
     return lane;
   }
 
+  /** An empty frame is a heartbeat. */
+ @Override
+ public boolean isPeriodic() { return !payload.hasRemaining(); }
+
   @Override
   public void writeTo(WireWriter writer) {
     writer.writeBuffer(payload);

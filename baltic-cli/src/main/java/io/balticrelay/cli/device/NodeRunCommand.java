@@ -45,8 +45,11 @@ public final class NodeRunCommand implements Callable<Integer> {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      description = "The UDP address. Default: a free port on all interfaces.")
+      description = "The address for UDP and TCP. Default: a free port on all interfaces.")
   String listenAddress = "0.0.0.0:0";
+
+  @Option(names = "--listen-tcp", paramLabel = "HOST:PORT", description = "A further TCP address of a contact, such as 0.0.0.0:443.")
+  @Nullable String extraTcpAddress;
 
   @Option(
       names = "--http",
@@ -118,6 +121,7 @@ public final class NodeRunCommand implements Callable<Integer> {
       switch (name) {
         case "--data" -> data.directory = Path.of(value);
         case "--listen" -> listenAddress = value;
+        case "--listen-tcp" -> extraTcpAddress = value;
         case "--http" -> httpAddress = value;
         case "--contact" -> contacts.add(value);
         case "--follow" -> channels.add(value);
@@ -171,6 +175,7 @@ public final class NodeRunCommand implements Callable<Integer> {
             .setListenAddress(Addresses.parse(listenAddress))
             .setOffline(isOffline)
             .setMetered(isMetered);
+    if (extraTcpAddress != null) { builder.setExtraTcpAddress(Addresses.parse(extraTcpAddress)); }
     contacts.forEach(contact -> builder.addContact(Addresses.parseContact(contact)));
     channels.forEach(builder::addChannel);
     priorityChannels.forEach(

@@ -13,6 +13,15 @@ public interface Frame {
   /** Writes the fields, without the type byte. */
   void writeTo(WireWriter writer);
 
+  /**
+   * Returns true for a frame, such as a heartbeat, that its successor makes up for. On an otherwise
+   * idle connection it causes no acknowledgement packet, and if it is lost it arrives one round trip
+   * after the next frame is sent.
+   */
+  default boolean isPeriodic() {
+    return false;
+  }
+
   /** Returns the application payload bytes that this frame carries, for traffic accounting. */
   default int getPayloadBytes() {
     return 0;

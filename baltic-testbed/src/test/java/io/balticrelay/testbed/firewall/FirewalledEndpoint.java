@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.firewall;
 
+import io.balticrelay.transport.socket.SocketSettings;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -13,7 +14,7 @@ import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.transport.DeviceKeys;
-import io.balticrelay.transport.QuicTransport;
+import io.balticrelay.transport.socket.SocketTransport;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -54,7 +55,7 @@ final class FirewalledEndpoint implements Transport.Listener {
   final BlockingQueue<Connection> connected = new LinkedBlockingQueue<>();
   final EventLoop eventLoop;
   final Firewall firewall;
-  final QuicTransport transport;
+  final SocketTransport transport;
   final MemberId id;
   final InetSocketAddress address;
   volatile BiConsumer<Connection, OpaqueFrame> frameListener = (connection, frame) -> {};
@@ -65,12 +66,11 @@ final class FirewalledEndpoint implements Transport.Listener {
     DeviceIdentity identity = AUTHORITY.deriveDevice(deviceIndex, DeviceClass.LAPTOP);
     id = identity.getMemberId();
     transport =
-        QuicTransport.bind(
+        SocketTransport.bind(
                 eventLoop,
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                new SocketSettings(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, firewall::createHandler, () -> null),
                 new DeviceKeys(
                     identity.getPrivateKey(), identity.getCredential(), identity::isTrusted),
-                firewall.createHandler(),
                 OpaqueFrame::readFrom)
             .syncUninterruptibly()
             .getNow();

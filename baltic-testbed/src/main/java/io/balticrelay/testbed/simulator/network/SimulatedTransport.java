@@ -9,7 +9,6 @@ import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
-import io.balticrelay.transport.UplinkEstimator;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,0 +1,278 @@
+package io.balticrelay.transport;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.wire.Frame;
+import java.util.function.Function;
+import io.balticrelay.transport.packet.HandshakePacket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import io.balticrelay.protocol.identity.MemberId;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.packet.PunchPacket;
+import io.balticrelay.transport.recovery.ReliableReceiver;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.port.UplinkStatus;
+import io.balticrelay.transport.packet.VersionPacket;
+/**
+ * The transport as a deterministic state machine over a {@link Network}: connections, hole punching
+ * and relaying. Subclasses attach it to real sockets and to the simulator.
+ */
+public abstract class PacedTransport implements Transport {
+  private static final long SWEEP_INTERVAL_MICROS = 5_000_000;
+  private static final long INBOUND_HANDSHAKE_TIMEOUT_MICROS = 10_000_000;
+  private static final long IDLE_TIMEOUT_MICROS = 60_000_000;
+  private static final long COOKIE_PERIOD_MICROS = 30_000_000;
+
+  final Network network;
+  final Security security;
+  final Function<ByteBuffer, Frame> frameDecoder;
+  final ConnectionTable connections = new ConnectionTable();
+  final ReliableReceiver.Budget reorderBudget = new ReliableReceiver.Budget();
+  final UplinkEstimator uplink = new UplinkEstimator(connections.getAll());
+  final UplinkScheduler scheduler;
+  final TcpPool tcpPool;
+  final BirthdayPuncher puncher = new BirthdayPuncher(this);
+  private final RelayTable relays;
+
+  /** Sources of link packets that arrived before their ticket, by the id of their receiver. */
+  private final RecentMap<Route> earlySources = new RecentMap<>(512);
+
+  private @Nullable Listener listener;
+  private boolean isSweepScheduled;
+  private boolean isStopped;
+
+  protected PacedTransport(Network network, Security security, Function<ByteBuffer, Frame> frameDecoder) {
+    this.network = network;
+    this.security = security;
+    this.frameDecoder = frameDecoder;
+    scheduler = new UplinkScheduler(network, uplink);
+    tcpPool = new TcpPool(network);
+    relays = new RelayTable(network, scheduler);
+  }
+
+  /** Reports an invalid frame, or an exception of the listener, which has closed a connection. */
+  protected abstract void reportException(PacedConnection connection, RuntimeException exception);
+
+  /** Reports the end of any connection or attempt. */
+  protected void onTerminated(PacedConnection connection, Object reason) {}
+
+  /** Reports that {@code source} has dialed this device in another version of the transport. */
+  protected void onVersionMismatch(InetSocketAddress source) {}
+
+  /** Returns the frame to queue, which has the same encoding as {@code frame}. */
+  protected Frame interceptFrame(PacedConnection connection, Frame frame, int frameBytes) {
+    return frame;
+  }
+
+  protected void deliverFrame(PacedConnection connection, Frame frame) {
+    getListener().onFrame(connection, frame);
+  }
+
+  protected void reportConnection(PacedConnection connection) {
+    getListener().onConnected(connection);
+  }
+
+  /** Closes every connection at once, telling its peer. No event follows. */
+  protected final void stopTransport() {
+    isStopped = true;
+    relays.closeRelays();
+    connections.getAll().forEach(PacedConnection::close);
+    scheduler.runTurn();
+  }
+
+  /** Returns the open connections and attempts that began at least {@code ageMicros} ago. */
+  public final List<Connection> getConnections(long ageMicros) {
+    List<Connection> result = new ArrayList<>();
+    for (PacedConnection connection : connections.getAll()) {
+      if (network.getTimeMicros() - connection.startMicros >= ageMicros) {
+        result.add(connection);
+      }
+    }
+    return result;
+  }
+
+  @Override
+  public final void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  final Listener getListener() {
+    return Objects.requireNonNull(listener, "setListener was not called");
+  }
+
+  @Override
+  public final List<InetSocketAddress> getLocalAddresses() {
+    return network.getLocalAddresses();
+  }
+
+  @Override
+  public final boolean isOnLink(InetAddress address) {
+    return network.isOnLink(address);
+  }
+
+  @Override
+  public final UplinkStatus getUplinkStatus() {
+    uplink.updateEstimate(network.getTimeMicros(), scheduler);
+    return uplink.getStatus();
+  }
+
+  @Override
+  public Connection dialContact(List<Candidate> candidates) {
+    return openConnection(createSignalingId(), network.getMainSocket(), candidates, null);
+  }
+
+  @Override
+  public final Connection dialFromFreshPort(InetSocketAddress address) {
+    Network.Socket socket = network.openUdpSocket();
+    PacedConnection connection = openConnection(createSignalingId(), socket == null ? network.getMainSocket() : socket, List.of(Candidate.createDirect(address)), null);
+    if (socket == null) {
+      connection.failConnection("no UDP socket can be opened");
+    } else {
+      connection.adoptSocket(socket);
+    }
+    return connection;
+  }
+
+  private long createSignalingId() {
+    return ConnectionIds.createSignalingId(security.generateRandomLong());
+  }
+
+  @Override
+  public Connection openLink(Ticket ticket) {
+    long dialerId = ConnectionIds.fromNonce(ticket.nonce());
+    long localId = ticket.isDialer() ? dialerId : ConnectionIds.toPeerId(dialerId);
+    PacedConnection connection = openConnection(localId, network.getMainSocket(), ticket.candidates(), ticket.peer());
+    Route early = earlySources.remove(localId);
+    if (early != null) {
+      connection.paths.startProbing(connection.paths.findOrLearnPath(early.socket(), early.address()), network.getTimeMicros());
+    }
+    return connection;
+  }
+
+  private PacedConnection openConnection(long localId, Network.Socket socket, List<Candidate> candidates, @Nullable MemberId expectedPeer) {
+    PacedConnection connection = new PacedConnection(this, localId, socket, expectedPeer);
+    connection.addCandidates(candidates);
+    if (isStopped) {
+      connection.close();
+    } else if (connections.admitRequested(localId)) {
+      connections.add(connection);
+      scheduleSweep();
+    } else {
+      connection.failConnection("the nonce is used, or the transport is full");
+    }
+    return connection;
+  }
+
+  @Override
+  public boolean openRelay(long nonce) {
+    long dialerId = ConnectionIds.fromNonce(nonce);
+    return relays.openRelay(dialerId, earlySources.remove(ConnectionIds.toPeerId(dialerId)), earlySources.remove(dialerId));
+  }
+
+  @Override
+  public final void closeRelays() {
+    relays.closeRelays();
+  }
+
+  /** Handles a packet that {@code socket} has received from {@code source}. */
+  public final void receivePacket(Packet packet, Network.Socket socket, InetSocketAddress source) {
+    if (listener == null || isStopped) {
+      return;
+    }
+    if (socket.isTcp()) {
+      onSocketActive(socket);
+    }
+    PacedConnection connection = connections.getById(packet.receiverId());
+    if (connection != null) {
+      connection.receivePacket(packet, socket, source);
+    } else if (packet instanceof VersionPacket version) {
+      if (!version.isRefusal()) {
+        sendPacket(new VersionPacket(ConnectionIds.toPeerId(packet.receiverId()), true), socket, source);
+        onVersionMismatch(source);
+      }
+    } else if (!relays.forwardPacket(packet, new Route(socket, source))) {
+      receiveUnknownPacket(packet, socket, source);
+    }
+  }
+
+  private void receiveUnknownPacket(Packet packet, Network.Socket socket, InetSocketAddress source) {
+    long localId = packet.receiverId();
+    ConnectionTable.Tombstone tombstone = connections.getTombstone(localId);
+    HandshakePacket hello = packet instanceof HandshakePacket flight && flight.step() == HandshakePacket.Step.HELLO ? flight : null;
+    if (tombstone != null) {
+      Packet answer = tombstone.answerPacket(source);
+      if (answer != null) {
+        sendPacket(answer, socket, source);
+      }
+    } else if (ConnectionIds.isLink(localId)) {
+      if (hello != null || packet instanceof PunchPacket) {
+        earlySources.put(localId, new Route(socket, source));
+      }
+    } else if (hello != null && ConnectionIds.isAcceptor(localId)) {
+      acceptSignaling(hello, socket, source);
+    }
+  }
+
+  private void acceptSignaling(HandshakePacket hello, Network.Socket socket, InetSocketAddress source) {
+    long localId = hello.receiverId();
+    long nowMicros = network.getTimeMicros();
+    if (connections.requiresRetry() && !socket.isTcp()) {
+      long cookie = security.computeCookie(source, nowMicros / COOKIE_PERIOD_MICROS);
+      if (hello.token() != cookie) {
+        sendPacket(HandshakePacket.createEmpty(ConnectionIds.toPeerId(localId), HandshakePacket.Step.RETRY, cookie), socket, source);
+        return;
+      }
+    }
+    if (connections.admitInbound(nowMicros)) {
+      PacedConnection connection = new PacedConnection(this, localId, network.getMainSocket(), null);
+      connections.add(connection);
+      scheduleSweep();
+      connection.receivePacket(hello, socket, source);
+    }
+  }
+
+  /** Restarts the idle timeout of a TCP connection, which is new or has received a packet. */
+  public final void onSocketActive(Network.Socket socket) {
+    tcpPool.recordActivity(socket, network.getTimeMicros());
+    scheduleSweep();
+  }
+
+  /** Handles the end of a TCP connection. {@code cause} is null unless its TLS handshake failed. */
+  public final void onSocketClosed(Network.Socket socket, Connection.@Nullable Failure cause) {
+    tcpPool.removeSocket(socket);
+    connections.getAll().forEach(connection -> connection.onSocketClosed(socket, cause));
+  }
+
+  final void sendPacket(Packet packet, Network.Socket socket, InetSocketAddress recipient) {
+    socket.sendPacket(packet, recipient);
+    scheduler.requestFlush();
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled && !isStopped) {
+      isSweepScheduled = true;
+      network.scheduleTask(SWEEP_INTERVAL_MICROS, this::closeSilentConnections);
+    }
+  }
+
+  private void closeSilentConnections() {
+    isSweepScheduled = false;
+    long nowMicros = network.getTimeMicros();
+    for (PacedConnection connection : connections.getAll()) {
+      if (connection.isEstablished() ? nowMicros - connection.receivedMicros >= IDLE_TIMEOUT_MICROS : connection.isInboundSignaling() && nowMicros - connection.startMicros >= INBOUND_HANDSHAKE_TIMEOUT_MICROS) {
+        connection.failConnection("the peer is silent");
+      }
+    }
+    tcpPool.closeSilentSockets(nowMicros - IDLE_TIMEOUT_MICROS);
+    if (!connections.getAll().isEmpty() || !tcpPool.isEmpty()) {
+      scheduleSweep();
+    }
+  }
+}

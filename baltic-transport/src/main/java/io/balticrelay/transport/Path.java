@@ -1,0 +1,40 @@
+package io.balticrelay.transport;
+
+import io.balticrelay.protocol.port.Candidate;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+/** One way to a connection's peer, and the state of its validation. */
+final class Path {
+  final Candidate candidate;
+
+  /** Lower is better. */
+  final int rank;
+
+  /** Null for a TCP candidate that has no connection. */
+  Network.@Nullable Socket socket;
+
+  /** Whether a packet revealed the path, and not the protocol. */
+  boolean isLearned;
+
+  /** The secret that proves that the peer receives on this path. Never 0. */
+  long challenge;
+
+  // The path is probed between these times.
+  long probeStartMicros;
+  long probeEndMicros;
+
+  int unansweredCount;
+  long firstUnansweredMicros;
+
+  Path(Candidate candidate, int rank, Network.@Nullable Socket socket, long challenge) {
+    this.candidate = candidate;
+    this.rank = rank;
+    this.socket = socket;
+    this.challenge = challenge;
+  }
+
+  /** A relay may still answer over an earlier TCP connection to the same address. */
+  boolean matchesSource(Network.Socket sourceSocket, InetSocketAddress source) {
+    return (candidate.isTcp() ? sourceSocket.isTcp() : sourceSocket.equals(socket)) && candidate.address().equals(source);
+  }
+}

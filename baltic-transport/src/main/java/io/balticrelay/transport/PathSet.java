@@ -1,0 +1,264 @@
+package io.balticrelay.transport;
+
+import java.util.ArrayList;
+import io.balticrelay.protocol.port.Candidate;
+import java.util.function.Consumer;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.balticrelay.transport.packet.Packet;
+/**
+ * The paths of one connection: which of them are probed when, and which one carries the data.
+ *
+ * <p>Data goes only to a path on which the peer has returned a secret (RFC 9000, section 8). The
+ * connection moves to such a path if it ranks better than the current one, or if the current one
+ * leaves its own challenges unanswered.
+ */
+final class PathSet {
+  private static final int MAX_CANDIDATE_COUNT = 32;
+  private static final int MAX_LEARNED_COUNT = 6;
+  private static final int MAX_PROMPT_COUNT = 16;
+  private static final long FIRST_INTERVAL_MICROS = 150_000;
+  private static final long MAX_INTERVAL_MICROS = 1_000_000;
+  private static final long TCP_DELAY_MICROS = 700_000;
+  private static final long PROBE_DURATION_MICROS = 6_000_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final PacedTransport transport;
+  private final Network.Socket udpSocket;
+  private final List<Path> paths = new ArrayList<>(2);
+  private @Nullable Path current;
+  private long nextProbeMicros = NEVER;
+  private long intervalMicros = FIRST_INTERVAL_MICROS;
+  private int promptCount;
+
+  /** The path of the peer's newest data, if that is not the current one. */
+  private @Nullable Path peerPath;
+
+  PathSet(PacedTransport transport, Network.Socket udpSocket) {
+    this.transport = transport;
+    this.udpSocket = udpSocket;
+  }
+
+  Path getCurrent() {
+    return Objects.requireNonNull(current, "the connection is not established");
+  }
+
+  /** Returns the current path, or before there is one the first candidate. */
+  Candidate getCandidate() {
+    if (current != null) {
+      return current.candidate;
+    }
+    return paths.isEmpty() ? Candidate.createDirect(new InetSocketAddress(0)) : paths.get(0).candidate;
+  }
+
+  boolean hasRoute() {
+    return paths.stream().anyMatch(this::isRoutable);
+  }
+
+  private boolean isRoutable(Path path) {
+    return path.isLearned || transport.network.canReach(path.candidate.address().getAddress());
+  }
+
+  boolean usesSocket(Network.Socket socket) {
+    return paths.stream().anyMatch(path -> socket.equals(path.socket));
+  }
+
+  void addCandidates(List<Candidate> candidates, long nowMicros) {
+    boolean hasUdpRoute = false;
+    for (Candidate candidate : candidates) {
+      Path path = candidate.address().isUnresolved() ? null : findOrAddCandidate(candidate);
+      if (path != null) {
+        boolean isDelayed = candidate.isTcp() && hasUdpRoute && !candidates.get(0).isTcp();
+        startProbing(path, nowMicros + (isDelayed ? TCP_DELAY_MICROS : 0));
+        hasUdpRoute |= !candidate.isTcp() && isRoutable(path);
+      }
+    }
+    allowPrompts();
+    restartSchedule(nowMicros);
+  }
+
+  private @Nullable Path findOrAddCandidate(Candidate candidate) {
+    for (Path path : paths) {
+      if (path.candidate.kind() == candidate.kind() && path.candidate.address().equals(candidate.address())) {
+        path.isLearned = false;
+        return path;
+      }
+    }
+    if (paths.size() >= MAX_CANDIDATE_COUNT) {
+      if (current == null) {
+        return null;
+      }
+      paths.remove(paths.get(0).equals(current) ? 1 : 0);
+    }
+    return addPath(candidate, candidate.isTcp() ? null : udpSocket);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The kinds are declared from the best to the worst.
+  private Path addPath(Candidate candidate, Network.@Nullable Socket socket) {
+    boolean isOnLink = transport.network.isOnLink(candidate.address().getAddress());
+    Path path = new Path(candidate, 2 * candidate.kind().ordinal() + (isOnLink ? 0 : 1), socket, createChallenge());
+    paths.add(path);
+    return path;
+  }
+
+  private long createChallenge() {
+    return transport.security.generateRandomLong() | 1;
+  }
+
+  /** Returns the path on which a packet arrived. A new one replaces the oldest learned path. */
+  Path findOrLearnPath(Network.Socket socket, InetSocketAddress source) {
+    if (current != null && current.matchesSource(socket, source)) {
+      return current;
+    }
+    List<Path> learned = new ArrayList<>();
+    for (Path path : paths) {
+      if (path.matchesSource(socket, source)) {
+        path.socket = socket;
+        return path;
+      } else if (path.isLearned && !path.equals(current)) {
+        learned.add(path);
+      }
+    }
+    if (learned.size() >= MAX_LEARNED_COUNT) {
+      paths.remove(learned.get(0));
+    }
+    Path path = addPath(new Candidate(socket.isTcp() ? Candidate.Kind.TCP : Candidate.Kind.DIRECT, source), socket);
+    path.isLearned = true;
+    return path;
+  }
+
+  /** Tells whether {@code token} proves {@code source}. A relay may have several addresses. */
+  boolean isProvenBy(Path source, long token) {
+    return source.challenge == token || (source.candidate.isRelayed() && paths.stream().anyMatch(path -> path.candidate.isRelayed() && path.challenge == token));
+  }
+
+  /** Returns false once unauthenticated packets have prompted too many answers. */
+  boolean admitPrompt() {
+    if (promptCount == MAX_PROMPT_COUNT) {
+      return false;
+    }
+    promptCount++;
+    return true;
+  }
+
+  void allowPrompts() {
+    promptCount = 0;
+  }
+
+  /** Probes {@code path} for some seconds; a candidate of an attempt, until the attempt ends. */
+  void startProbing(Path path, long startMicros) {
+    path.probeStartMicros = startMicros;
+    path.probeEndMicros = current == null && !path.isLearned ? NEVER : startMicros + PROBE_DURATION_MICROS;
+  }
+
+  /** Starts to validate a path on which the peer has appeared, unless that is under way. */
+  void validatePath(Path path, long nowMicros) {
+    if (!path.equals(current) && nowMicros >= path.probeEndMicros) {
+      startProbing(path, nowMicros);
+      restartSchedule(nowMicros);
+    }
+  }
+
+  /** Records the path of an authentic packet that is the peer's newest and is no probe. */
+  void onPeerData(Path path, long nowMicros) {
+    Path previous = peerPath;
+    peerPath = path.equals(current) ? null : path;
+    if (peerPath != null && !peerPath.equals(previous)) {
+      validatePath(path, nowMicros);
+    }
+  }
+
+  /** Probes the other UDP paths, because the current one has stopped delivering. */
+  void probeAlternatives(long nowMicros) {
+    for (Path path : paths) {
+      if (!path.candidate.isTcp() || path.equals(peerPath)) {
+        validatePath(path, nowMicros);
+      }
+    }
+  }
+
+  private void restartSchedule(long nowMicros) {
+    nextProbeMicros = nowMicros;
+    intervalMicros = FIRST_INTERVAL_MICROS;
+  }
+
+  long getProbeDeadlineMicros() {
+    return nextProbeMicros;
+  }
+
+  /** Passes the paths that are due to {@code prober}, at growing intervals. */
+  void probePaths(long nowMicros, Consumer<Path> prober) {
+    boolean isProbing = false;
+    boolean needsComparison = false;
+    for (Path path : paths) {
+      if (path.equals(current) || nowMicros >= path.probeEndMicros) {
+        continue;
+      }
+      isProbing = true;
+      if (nowMicros >= path.probeStartMicros && isRoutable(path)) {
+        if (path.candidate.isTcp() && !path.isLearned) {
+          path.socket = transport.tcpPool.getSocket(path.candidate.address(), nowMicros);
+        }
+        needsComparison |= current != null && path.rank >= current.rank;
+        prober.accept(path);
+      }
+    }
+    // Last, because a relay answers at the source of the newest packet.
+    if (current != null && isProbing && (needsComparison || current.candidate.kind() == Candidate.Kind.RELAY_TCP)) {
+      if (current.unansweredCount++ == 0) {
+        current.firstUnansweredMicros = nowMicros;
+      }
+      prober.accept(current);
+    } else if (current != null && !isProbing) {
+      current.unansweredCount = 0;
+    }
+    nextProbeMicros = isProbing ? nowMicros + intervalMicros : NEVER;
+    intervalMicros = Math.min(intervalMicros * 3 / 2, MAX_INTERVAL_MICROS);
+  }
+
+  /** Handles a response on {@code path}, and returns whether the connection must move there. */
+  boolean onResponse(Path path, long response, long timeoutMicros, long nowMicros) {
+    if (response != path.challenge) {
+      return false;
+    }
+    path.challenge = createChallenge();
+    Path used = getCurrent();
+    if (path.equals(used)) {
+      used.unansweredCount = 0;
+      stopProbingWorsePaths(nowMicros);
+      return false;
+    }
+    boolean hasPeerMoved = path.equals(peerPath) && path.candidate.kind() == used.candidate.kind() && used.unansweredCount > 0;
+    boolean hasFailed = used.unansweredCount > 2 && nowMicros - used.firstUnansweredMicros > timeoutMicros;
+    return path.rank < used.rank || hasPeerMoved || hasFailed;
+  }
+
+  /** Makes {@code path} the current one. Only better paths are probed further. */
+  void selectPath(Path path, long nowMicros) {
+    if (current != null) {
+      startProbing(current, nowMicros);
+    } else {
+      // The handshake has sent these secrets unencrypted.
+      paths.forEach(known -> known.challenge = createChallenge());
+    }
+    current = path;
+    peerPath = null;
+    path.unansweredCount = 0;
+    stopProbingWorsePaths(nowMicros);
+    restartSchedule(nowMicros);
+  }
+
+  private void stopProbingWorsePaths(long nowMicros) {
+    for (Path path : paths) {
+      path.probeEndMicros = path.rank < getCurrent().rank ? Math.min(path.probeEndMicros, nowMicros + PROBE_DURATION_MICROS) : 0;
+    }
+  }
+
+  void sendPacket(Packet packet, Path path) {
+    if (path.socket != null) {
+      transport.sendPacket(packet, path.socket, path.candidate.address());
+    }
+  }
+}

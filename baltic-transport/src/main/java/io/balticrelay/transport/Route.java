@@ -1,0 +1,5 @@
+package io.balticrelay.transport;
+
+import java.net.InetSocketAddress;
+/** A local socket and a remote address. */
+record Route(Network.Socket socket, InetSocketAddress address) {}

@@ -1,0 +1,48 @@
+package io.balticrelay.transport;
+
+import io.balticrelay.transport.packet.DataPacket;
+import java.security.GeneralSecurityException;
+import java.net.InetSocketAddress;
+import io.balticrelay.protocol.identity.MemberId;
+import org.jspecify.annotations.Nullable;
+import io.balticrelay.transport.packet.Packet;
+/** The cryptography of {@link PacedTransport}. The simulator substitutes one that costs nothing. */
+public interface Security {
+  /** One end of a mutually authenticated key exchange in three flights. */
+  interface KeyExchange {
+    /**
+     * Consumes the peer's next flight, which is empty at the dialer's start.
+     *
+     * @return this end's next flight, which is empty after the third
+     * @throws GeneralSecurityException if the flight is invalid or the peer is not trusted
+     */
+    byte[] processFlight(byte[] flight) throws GeneralSecurityException;
+
+    /** Returns the result, after the peer's last flight. */
+    Session createSession() throws GeneralSecurityException;
+  }
+
+  /** The packet protection of one connection. */
+  interface Session {
+    MemberId getPeer();
+
+    /** Returns the packet to transmit, which is valid until any session seals another. */
+    Packet sealPacket(DataPacket packet);
+
+    /**
+     * Returns the plaintext, which is valid until any session opens another packet, or null if the
+     * peer did not seal {@code packet}.
+     *
+     * @throws MalformedDataException if the peer sealed an invalid plaintext
+     */
+    @Nullable DataPacket openPacket(Packet packet, long expectedNumber);
+  }
+
+  KeyExchange startKeyExchange(long localId);
+
+  /** Returns 64 bits that no other device can predict. */
+  long generateRandomLong();
+
+  /** Returns a function of the arguments that no other device can compute. */
+  long computeCookie(InetSocketAddress address, long value);
+}

@@ -1,0 +1,346 @@
+package io.balticrelay.transport.recovery;
+
+import io.balticrelay.transport.packet.Packet;
+/**
+ * The pacing rate and the window of one path, after BBR: both follow from the highest recent
+ * delivery rate and the lowest recent round trip. Rates are in bytes per second.
+ * journal/paced-transport.md has the gain of each deviation from BBR.
+ */
+final class CongestionController {
+  private static final int INITIAL_WINDOW_BYTES = 64 * Packet.BASE_BYTES;
+  private static final int RESTART_WINDOW_BYTES = 10 * Packet.BASE_BYTES;
+  private static final int MIN_WINDOW_BYTES = 4 * Packet.BASE_BYTES;
+  private static final int MAX_WINDOW_BYTES = 8 << 20;
+  private static final long MIN_PACING_RATE = 12_000;
+
+  private static final int BANDWIDTH_ROUND_COUNT = 10;
+  private static final int CRUISE_ROUND_COUNT = 6;
+  private static final int PLATEAU_ROUND_COUNT = 3;
+  private static final long MIN_ROUND_MICROS = 10_000;
+  private static final long EMPTY_QUEUE_MICROS = 10_000;
+  private static final long STANDING_QUEUE_MICROS = 30_000;
+  private static final long EXCESSIVE_QUEUE_MICROS = 150_000;
+  private static final long IDLE_RESTART_MICROS = 1_000_000;
+  private static final long LOSS_MEMORY_MICROS = 5_000_000;
+  private static final long MIN_ROUND_TRIP_EXPIRY_MICROS = 10_000_000;
+
+  /** How much of other flows' standing queue the window covers, to compete with them. */
+  private static final long MAX_FOREIGN_QUEUE_MICROS = 250_000;
+
+  /** A longer round trip is a queue, also if it persists while this flow slows down. */
+  private static final long MAX_PATH_ROUND_TRIP_MICROS = 1_500_000;
+
+  private enum State {
+    STARTUP,
+    PROBE_UP,
+    DRAIN,
+    CRUISE,
+    PROBE_ROUND_TRIP
+  }
+
+  private final RoundTripEstimator roundTrip;
+  private final LossMonitor losses = new LossMonitor();
+  private State state = State.STARTUP;
+  private int stateRoundCount;
+  private int startupWindowBytes = INITIAL_WINDOW_BYTES;
+  private long lossMemoryEndMicros = Long.MIN_VALUE;
+  private long busyMicros;
+
+  private long inFlightBytes;
+  private long deliveredBytes;
+  private long deliveredMicros;
+  private long intervalStartMicros;
+
+  /** Packets are application-limited until {@link #deliveredBytes} exceeds this. */
+  private long applicationLimitBytes;
+
+  private final long[] roundBandwidths = new long[BANDWIDTH_ROUND_COUNT];
+  private int roundIndex;
+  private long bandwidth;
+
+  /** The bandwidth that the current probe, or round of start-up, has to exceed. */
+  private long probedBandwidth;
+
+  private boolean hasProbeSucceeded;
+
+  private long roundEndBytes;
+  private long roundStartMicros;
+  private long roundQueueMicros = Long.MAX_VALUE;
+  private boolean isRoundPathLimited;
+  private long standingQueueMicros;
+
+  private long minRoundTripMicros;
+  private long minRoundTripTimeMicros;
+  private long bandwidthAtMinRoundTrip;
+  private long probedRoundTripMicros;
+
+  /** The lowest round trip since this flow last had too little in flight to cause a queue. */
+  private long baseRoundTripMicros;
+
+  CongestionController(RoundTripEstimator roundTrip) {
+    this.roundTrip = roundTrip;
+    minRoundTripMicros = roundTrip.getMinMicros();
+    baseRoundTripMicros = minRoundTripMicros;
+    minRoundTripTimeMicros = -2 * MIN_ROUND_TRIP_EXPIRY_MICROS;
+  }
+
+  long getBandwidth() {
+    return bandwidth;
+  }
+
+  long getInFlightBytes() {
+    return inFlightBytes;
+  }
+
+  boolean isInStartup() {
+    return state == State.STARTUP;
+  }
+
+  long getWindowBytes() {
+    long ackDelayBytes = getBytesIn(RoundTripEstimator.MAX_ACK_DELAY_MICROS);
+    long pathBytes = getBytesIn(minRoundTripMicros);
+    long windowBytes =
+        switch (state) {
+          case STARTUP -> Math.max(startupWindowBytes, pathBytes * 5 / 2 + ackDelayBytes);
+          case PROBE_ROUND_TRIP -> pathBytes / 2;
+          default -> pathBytes * 3 / 2 + ackDelayBytes + 2 * Packet.BASE_BYTES;
+        };
+    return Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, windowBytes));
+  }
+
+  long getPacingRate() {
+    // The delivery rate lacks the random losses, so a gain of 100% would leave the link idle.
+    int cruisePercent = standingQueueMicros < EMPTY_QUEUE_MICROS && !hasRecentLoss() ? 104 : 99;
+    long rate =
+        switch (state) {
+          case STARTUP -> Math.max(bandwidth * 277 / 100, 2_000_000L * startupWindowBytes / Math.max(MIN_ROUND_MICROS, minRoundTripMicros));
+          case PROBE_UP -> bandwidth * 5 / 4;
+          case DRAIN -> inFlightBytes > getBytesIn(minRoundTripMicros + RoundTripEstimator.MAX_ACK_DELAY_MICROS) ? bandwidth * 3 / 4 : bandwidth;
+          default -> bandwidth * cruisePercent / 100;
+        };
+    return Math.max(MIN_PACING_RATE, rate);
+  }
+
+  private long getBytesIn(long micros) {
+    return bandwidth * micros / 1_000_000;
+  }
+
+  private boolean hasRecentLoss() {
+    return deliveredMicros < lossMemoryEndMicros;
+  }
+
+  /** Records that a frame was queued while nothing waited. {@code uplinkRate} is 0 if unknown. */
+  void onApplicationLimited(long uplinkRate, long nowMicros) {
+    if (inFlightBytes < getWindowBytes()) {
+      applicationLimitBytes = deliveredBytes + inFlightBytes;
+    }
+    // The share of the path that this flow had during its last transfer is out of date.
+    if (nowMicros - busyMicros > IDLE_RESTART_MICROS + 2 * roundTrip.getSmoothedMicros() && inFlightBytes <= MIN_WINDOW_BYTES) {
+      busyMicros = nowMicros;
+      enterStartup(nowMicros < lossMemoryEndMicros ? RESTART_WINDOW_BYTES : INITIAL_WINDOW_BYTES);
+    }
+    if (uplinkRate > 0) {
+      startupWindowBytes = (int) Math.min(startupWindowBytes, Math.max(RESTART_WINDOW_BYTES, uplinkRate * minRoundTripMicros / 1_000_000));
+    }
+  }
+
+  /** Records that the path delivers again after several probe timeouts. */
+  void onOutageEnded(long nowMicros) {
+    losses.ignoreSentPackets(nowMicros);
+    limitBandwidth(bandwidth / 2);
+    if (!hasRecentLoss()) {
+      enterStartup(RESTART_WINDOW_BYTES);
+    }
+  }
+
+  /** Records that the recent losses were due to the packet size. */
+  void onBlackHole(long nowMicros) {
+    lossMemoryEndMicros = Long.MIN_VALUE;
+    onOutageEnded(nowMicros);
+  }
+
+  void onSent(SentPacket packet) {
+    packet.isApplicationLimited = deliveredBytes <= applicationLimitBytes;
+    if (inFlightBytes == 0 && packet.isApplicationLimited) {
+      intervalStartMicros = packet.sentMicros;
+      deliveredMicros = packet.sentMicros;
+    }
+    packet.deliveredBytes = deliveredBytes;
+    packet.deliveredMicros = deliveredMicros;
+    packet.intervalStartMicros = intervalStartMicros;
+    packet.inFlightBytes = inFlightBytes;
+    packet.pacingRate = getPacingRate();
+    inFlightBytes += packet.byteCount;
+  }
+
+  void onDelivered(SentPacket packet, long nowMicros) {
+    inFlightBytes -= packet.byteCount;
+    deliveredBytes += packet.byteCount;
+    deliveredMicros = nowMicros;
+    losses.onDelivered(packet, nowMicros);
+  }
+
+  void onLost(SentPacket packet) {
+    inFlightBytes -= packet.byteCount;
+    losses.onLost(packet);
+  }
+
+  void onSpuriousLoss() {
+    losses.onSpuriousLoss();
+  }
+
+  /** Updates the model after an acknowledgement whose highest packet is {@code newest}. */
+  void updateModel(SentPacket newest, long nowMicros) {
+    updateMinRoundTrip(newest, nowMicros);
+    long queueMicros = Math.min(roundTrip.getLatestOutboundQueueMicros(), roundTrip.getLatestMicros() - minRoundTripMicros);
+    roundQueueMicros = Math.min(roundQueueMicros, queueMicros);
+    if (!newest.isApplicationLimited || (queueMicros > STANDING_QUEUE_MICROS && newest.inFlightBytes > 2 * MIN_WINDOW_BYTES)) {
+      isRoundPathLimited = true;
+      busyMicros = nowMicros;
+    }
+
+    intervalStartMicros = newest.sentMicros;
+    long intervalMicros = Math.max(newest.sentMicros - newest.intervalStartMicros, nowMicros - newest.deliveredMicros);
+    long rate = (deliveredBytes - newest.deliveredBytes) * 1_000_000 / Math.max(100, intervalMicros);
+    // One burst passes a policer at line rate, which says nothing about the sustained rate.
+    rate = Math.min(rate, newest.pacingRate);
+    roundBandwidths[roundIndex] = Math.max(roundBandwidths[roundIndex], rate);
+    bandwidth = Math.max(bandwidth, rate);
+
+    if (newest.deliveredBytes >= roundEndBytes && nowMicros - roundStartMicros >= MIN_ROUND_MICROS) {
+      endRound(nowMicros);
+      roundEndBytes = deliveredBytes;
+      roundStartMicros = nowMicros;
+      roundQueueMicros = Long.MAX_VALUE;
+      isRoundPathLimited = false;
+    }
+  }
+
+  private void endRound(long nowMicros) {
+    standingQueueMicros = roundQueueMicros;
+    long sustainedRate = losses.evaluateSample(bandwidth, nowMicros);
+    if (sustainedRate > 0) {
+      lossMemoryEndMicros = nowMicros + LOSS_MEMORY_MICROS;
+      limitBandwidth(sustainedRate);
+      if (state != State.PROBE_ROUND_TRIP) {
+        endProbing();
+      }
+    } else if (isRoundPathLimited) {
+      // A deep queue makes rounds long, so the filter would keep an outdated rate for too long.
+      if (standingQueueMicros > Math.max(EXCESSIVE_QUEUE_MICROS, minRoundTripMicros)) {
+        limitBandwidth(roundBandwidths[roundIndex]);
+      }
+      advanceState();
+      roundIndex = (roundIndex + 1) % BANDWIDTH_ROUND_COUNT;
+      roundBandwidths[roundIndex] = 0;
+      limitBandwidth(bandwidth);
+    }
+  }
+
+  private void advanceState() {
+    stateRoundCount++;
+    boolean hasQueue = standingQueueMicros > STANDING_QUEUE_MICROS;
+    switch (state) {
+      case STARTUP -> {
+        if (bandwidth >= probedBandwidth * 5 / 4) {
+          probedBandwidth = bandwidth;
+          stateRoundCount = 0;
+        } else if (hasQueue || stateRoundCount >= PLATEAU_ROUND_COUNT) {
+          endProbing();
+        }
+      }
+      case PROBE_UP -> enterState(State.DRAIN);
+      case DRAIN -> {
+        // This round has acknowledged the packets of the probe.
+        if (hasQueue || bandwidth < probedBandwidth * 23 / 20) {
+          enterState(State.CRUISE);
+          probedBandwidth = bandwidth;
+        } else if (hasProbeSucceeded && !hasRecentLoss()) {
+          enterStartup(RESTART_WINDOW_BYTES);
+        } else {
+          startProbe(true);
+        }
+      }
+      case CRUISE -> {
+        boolean isGrowing = bandwidth > probedBandwidth * 103 / 100 && standingQueueMicros < EMPTY_QUEUE_MICROS / 2;
+        if (isGrowing || stateRoundCount >= CRUISE_ROUND_COUNT) {
+          startProbe(isGrowing);
+        }
+      }
+      case PROBE_ROUND_TRIP -> {}
+    }
+  }
+
+  private void updateMinRoundTrip(SentPacket newest, long nowMicros) {
+    long sampleMicros = roundTrip.getLatestMicros();
+    long ageMicros = nowMicros - minRoundTripTimeMicros;
+    baseRoundTripMicros = Math.min(baseRoundTripMicros, sampleMicros);
+    if (state == State.PROBE_ROUND_TRIP) {
+      probedRoundTripMicros = Math.min(probedRoundTripMicros, sampleMicros);
+      if (newest.sentMicros > minRoundTripTimeMicros && newest.inFlightBytes <= getWindowBytes()) {
+        replaceMinRoundTrip(probedRoundTripMicros, newest, nowMicros);
+        startProbe(true);
+      }
+    } else if (sampleMicros <= minRoundTripMicros + EMPTY_QUEUE_MICROS) {
+      minRoundTripMicros = Math.min(minRoundTripMicros, sampleMicros);
+      minRoundTripTimeMicros = nowMicros;
+      bandwidthAtMinRoundTrip = bandwidth;
+    } else if (state == State.STARTUP) {
+      if (ageMicros > MIN_ROUND_TRIP_EXPIRY_MICROS) {
+        replaceMinRoundTrip(sampleMicros, newest, nowMicros);
+      }
+    } else if (ageMicros > MIN_ROUND_TRIP_EXPIRY_MICROS || bandwidth < bandwidthAtMinRoundTrip / 2) {
+      // A window that is too small for a longer round trip lowers the bandwidth in every round.
+      if (bandwidth < bandwidthAtMinRoundTrip / 2 && minRoundTripMicros == baseRoundTripMicros + MAX_FOREIGN_QUEUE_MICROS && sampleMicros < MAX_PATH_ROUND_TRIP_MICROS) {
+        baseRoundTripMicros = sampleMicros - MAX_FOREIGN_QUEUE_MICROS;
+      }
+      enterState(State.PROBE_ROUND_TRIP);
+      probedRoundTripMicros = sampleMicros;
+      minRoundTripTimeMicros = nowMicros;
+    } else {
+      bandwidthAtMinRoundTrip = Math.max(bandwidthAtMinRoundTrip, bandwidth);
+    }
+  }
+
+  /** The bound keeps flows that share a deep queue from raising each other's windows for ever. */
+  private void replaceMinRoundTrip(long sampleMicros, SentPacket newest, long nowMicros) {
+    if (newest.inFlightBytes <= MIN_WINDOW_BYTES && (newest.isApplicationLimited || getBytesIn(minRoundTripMicros) <= MIN_WINDOW_BYTES)) {
+      baseRoundTripMicros = sampleMicros;
+    }
+    minRoundTripMicros = Math.min(sampleMicros, baseRoundTripMicros + MAX_FOREIGN_QUEUE_MICROS);
+    minRoundTripTimeMicros = nowMicros;
+    bandwidthAtMinRoundTrip = bandwidth;
+  }
+
+  /** Caps the filter's samples at {@code maxRate}, and takes their maximum. */
+  private void limitBandwidth(long maxRate) {
+    bandwidth = 0;
+    for (int index = 0; index < BANDWIDTH_ROUND_COUNT; index++) {
+      roundBandwidths[index] = Math.min(roundBandwidths[index], maxRate);
+      bandwidth = Math.max(bandwidth, roundBandwidths[index]);
+    }
+  }
+
+  private void enterStartup(int windowBytes) {
+    enterState(State.STARTUP);
+    startupWindowBytes = windowBytes;
+    probedBandwidth = 0;
+  }
+
+  private void startProbe(boolean followsSuccess) {
+    enterState(State.PROBE_UP);
+    hasProbeSucceeded = followsSuccess;
+    probedBandwidth = bandwidth;
+  }
+
+  private void endProbing() {
+    enterState(State.DRAIN);
+    hasProbeSucceeded = false;
+    probedBandwidth = 2 * bandwidth;
+  }
+
+  private void enterState(State nextState) {
+    state = nextState;
+    stateRoundCount = 0;
+  }
+}

@@ -1,0 +1,364 @@
+package io.balticrelay.transport.recovery;
+
+import org.jspecify.annotations.Nullable;
+import io.balticrelay.transport.packet.Acknowledgement;
+import java.util.Arrays;
+import io.balticrelay.transport.packet.Chunk;
+import java.util.Collections;
+import io.balticrelay.transport.packet.DataPacket;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.transport.packet.FrameChunk;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.transport.packet.Packet;
+/**
+ * The sending half of a connection: three lanes by strict priority, pacing, the window and
+ * retransmission. A lane's window counts only its own and more urgent bytes, so bulk data in flight
+ * never holds back a live frame.
+ */
+@SuppressWarnings("EnumOrdinal") // A lane's ordinal is its index.
+public final class ReliableSender implements LossDetector.Listener {
+  /** The result of {@link #getReadyLane} if nothing may be sent. */
+  public static final int NO_LANE = -1;
+
+  private static final int[] MAX_QUEUED_BYTES = {4 << 20, 16 << 20, 32 << 20};
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Each burst costs a wake-up at both ends, and queues for its duration at the bottleneck. */
+  private static final long BURST_MICROS = 8000;
+
+  /** Below the burst allowance of common policers. Only a millisecond of data may exceed it. */
+  private static final int MAX_BURST_BYTES = 16 * Packet.MAX_BYTES;
+
+  /** How much of a late timer's delay the pacer makes up for. */
+  private static final long MAX_PACING_CREDIT_MICROS = 12_000;
+
+  private static final long MAX_ACK_INTERVAL_MICROS = 16_000;
+  private static final long MAX_PROBE_INTERVAL_MICROS = 1_000_000;
+  private static final int OUTAGE_TIMEOUT_COUNT = 3;
+  private static final int MAX_PIGGYBACKED_COUNT = 2;
+  private static final int MIN_WRITABLE_BYTES = 16 << 10;
+  private static final int MAX_WRITABLE_BYTES = 2 << 20;
+  private static final long WRITABLE_MICROS = 50_000;
+
+  /** Numbers and transmits the sender's packets. */
+  public interface Output {
+    /** Returns a packet with the next number, and with an acknowledgement if one is pending. */
+    DataPacket createPacket(long nowMicros);
+
+    void sendPacket(DataPacket packet);
+  }
+
+  private final LaneSender[] lanes = {new LaneSender(0), new LaneSender(1), new LaneSender(2)};
+  private final long[] inFlightBytes = new long[Chunk.LANE_COUNT];
+  private final LossDetector detector = new LossDetector(this);
+  private RoundTripEstimator roundTrip = new RoundTripEstimator(0);
+  private CongestionController controller = new CongestionController(roundTrip);
+  private MtuDiscovery mtu = new MtuDiscovery(Packet.BASE_BYTES);
+
+  /** For each lane, when the pacer has paid for its own and the more urgent bytes. */
+  private final long[] pacedUntilMicros = new long[Chunk.LANE_COUNT];
+
+  private long lastSentMicros;
+  private long ackRequestMicros;
+  private long lossCheckMicros = NEVER;
+  private int timeoutCount;
+
+  /** The packets that may be sent regardless of the window and the pacer. */
+  private int probeCount;
+
+  /** The highest packet in the window that the current acknowledgement covers. */
+  private @Nullable SentPacket newestInFlight;
+
+  private long deliveredBytes;
+  private long lostBytes;
+
+  /** Starts on a path of which nothing is known, and repeats there what is unacknowledged. */
+  public void startPath(long roundTripMicros, int maxPacketBytes, long nowMicros) {
+    detector.abandonPackets(nowMicros);
+    roundTrip = new RoundTripEstimator(roundTripMicros);
+    controller = new CongestionController(roundTrip);
+    mtu = new MtuDiscovery(maxPacketBytes);
+    Arrays.fill(pacedUntilMicros, nowMicros);
+    lossCheckMicros = NEVER;
+    timeoutCount = 0;
+  }
+
+  /** Returns false, and queues nothing, if the lane's bound would be exceeded. */
+  public boolean offerFrame(Frame frame, int frameBytes, long uplinkRate, long nowMicros) {
+    int laneIndex = frame.getLane().ordinal();
+    if (lanes[laneIndex].getQueuedBytes() + frameBytes > MAX_QUEUED_BYTES[laneIndex]) {
+      return false;
+    }
+    if (!hasData()) {
+      controller.onApplicationLimited(uplinkRate, nowMicros);
+    }
+    if (!lanes[laneIndex].hasData()) {
+      pacedUntilMicros[laneIndex] = Math.max(pacedUntilMicros[laneIndex], nowMicros);
+    }
+    lanes[laneIndex].addFrame(frame, frameBytes);
+    return true;
+  }
+
+  /** Releases the frames of a closed connection. */
+  public void discardFrames(long nowMicros) {
+    detector.abandonPackets(nowMicros);
+    Arrays.setAll(lanes, LaneSender::new);
+  }
+
+  /** Makes the next packet, an empty one if necessary, ask for an acknowledgement. */
+  public void requestPing() {
+    probeCount = Math.max(probeCount, 1);
+  }
+
+  private boolean hasData() {
+    return lanes[0].hasData() || lanes[1].hasData() || lanes[2].hasData();
+  }
+
+  public long getQueuedBytes(Lane lane) {
+    return lanes[lane.ordinal()].getQueuedBytes();
+  }
+
+  public boolean isWritable() {
+    long queuedBytes = lanes[0].getQueuedBytes() + lanes[1].getQueuedBytes() + lanes[2].getQueuedBytes();
+    return queuedBytes < MIN_WRITABLE_BYTES || queuedBytes < Math.min(MAX_WRITABLE_BYTES, controller.getPacingRate() * WRITABLE_MICROS / 1_000_000);
+  }
+
+  public RoundTripEstimator getRoundTrip() {
+    return roundTrip;
+  }
+
+  public long getBandwidth() {
+    return controller.getBandwidth();
+  }
+
+  public long getInFlightBytes() {
+    return controller.getInFlightBytes();
+  }
+
+  /** Returns the number of probe timeouts since the last acknowledgement. */
+  public int getTimeoutCount() {
+    return timeoutCount;
+  }
+
+  /** Returns the bytes that were acknowledged since the last call. */
+  public long takeDeliveredBytes() {
+    long byteCount = deliveredBytes;
+    deliveredBytes = 0;
+    return byteCount;
+  }
+
+  /** Returns the bytes that were lost since the last call. */
+  public long takeLostBytes() {
+    long byteCount = lostBytes;
+    lostBytes = 0;
+    return byteCount;
+  }
+
+  /** Returns the index of the most urgent lane that may send now, or {@link #NO_LANE}. */
+  public int getReadyLane(long nowMicros) {
+    for (int laneIndex = 0; laneIndex < Chunk.LANE_COUNT; laneIndex++) {
+      if (probeCount > 0 || getReadyMicros(laneIndex) <= nowMicros) {
+        return laneIndex;
+      }
+    }
+    return NO_LANE;
+  }
+
+  /** Returns when the pacer next releases a lane, or {@link Long#MAX_VALUE}. */
+  public long getPacingDeadlineMicros() {
+    return Math.min(getReadyMicros(0), Math.min(getReadyMicros(1), getReadyMicros(2)));
+  }
+
+  private long getReadyMicros(int laneIndex) {
+    if (!canSend(laneIndex)) {
+      return NEVER;
+    }
+    // Urgent frames come singly, so several of them may share the allowance of one burst.
+    return pacedUntilMicros[laneIndex] - (laneIndex == Chunk.BULK_LANE ? 0 : BURST_MICROS);
+  }
+
+  private boolean canSend(int laneIndex) {
+    if (!lanes[laneIndex].hasData()) {
+      return false;
+    }
+    long byteCount = 0;
+    for (int index = 0; index <= laneIndex; index++) {
+      byteCount += inFlightBytes[index];
+    }
+    return byteCount < controller.getWindowBytes();
+  }
+
+  /** Sends a burst from the ready lane. Its last packet may exceed {@code maxBytes}. */
+  public void sendBurst(int laneIndex, long maxBytes, Output output, long nowMicros) {
+    if (probeCount > 0) {
+      sendProbes(output, nowMicros);
+      return;
+    }
+    long rate = controller.getPacingRate();
+    int packetBytes = mtu.getPacketBytes();
+    long burstBytes = Math.max(rate / 1000, Math.min(MAX_BURST_BYTES, rate * BURST_MICROS / 1_000_000));
+    burstBytes = Math.min(maxBytes, Math.max(burstBytes, 2L * packetBytes));
+    long sentBytes = 0;
+    boolean isLast = false;
+    while (!isLast) {
+      boolean isPeriodic = lanes[laneIndex].hasOnlyPeriodicFrames();
+      DataPacket packet = output.createPacket(nowMicros);
+      lanes[laneIndex].fillPacket(packet, packetBytes);
+      if (laneIndex == Chunk.CONTROL_LANE && lanes[Chunk.LIVE_LANE].getQueuedBytes() < packetBytes && canSend(Chunk.LIVE_LANE)) {
+        isPeriodic &= lanes[Chunk.LIVE_LANE].hasOnlyPeriodicFrames();
+        lanes[Chunk.LIVE_LANE].fillPacket(packet, packetBytes);
+      }
+      isPeriodic &= !hasData() && detector.getPacketCount() < MAX_PIGGYBACKED_COUNT;
+      sentBytes += trackPacket(packet, !isPeriodic, nowMicros).byteCount;
+      boolean canContinue = canSend(laneIndex);
+      isLast = !canContinue || sentBytes >= burstBytes;
+      if (isPeriodic) {
+        packet.ackMode = DataPacket.AckMode.PIGGYBACKED;
+      } else if (!canContinue || (isLast && isAcknowledgementDue(nowMicros))) {
+        packet.ackMode = DataPacket.AckMode.IMMEDIATE;
+        ackRequestMicros = nowMicros;
+      } else {
+        packet.ackMode = DataPacket.AckMode.DELAYED;
+      }
+      output.sendPacket(packet);
+    }
+    for (int index = laneIndex; index < Chunk.LANE_COUNT; index++) {
+      pacedUntilMicros[index] = Math.max(pacedUntilMicros[index], nowMicros - MAX_PACING_CREDIT_MICROS) + sentBytes * 1_000_000 / rate;
+    }
+    if (sentBytes >= packetBytes && laneIndex != Chunk.CONTROL_LANE) {
+      sendMtuProbe(output, nowMicros);
+    }
+  }
+
+  private boolean isAcknowledgementDue(long nowMicros) {
+    long intervalMicros = Math.min(MAX_ACK_INTERVAL_MICROS, roundTrip.getMinMicros() / 4);
+    return nowMicros - ackRequestMicros >= (controller.isInStartup() ? intervalMicros / 4 : intervalMicros);
+  }
+
+  /** Sends what the window allows of the control lane, without pacing, before a close. */
+  public void flushControlLane(Output output, long nowMicros) {
+    probeCount = 0;
+    while (canSend(Chunk.CONTROL_LANE)) {
+      sendBurst(Chunk.CONTROL_LANE, MAX_BURST_BYTES, output, nowMicros);
+    }
+  }
+
+  /** Probes have the base size, so that they pass an MTU black hole. */
+  private void sendProbes(Output output, long nowMicros) {
+    do {
+      DataPacket packet = output.createPacket(nowMicros);
+      for (LaneSender lane : lanes) {
+        lane.fillPacket(packet, Packet.BASE_BYTES);
+      }
+      packet.ackMode = DataPacket.AckMode.IMMEDIATE;
+      trackPacket(packet, true, nowMicros);
+      output.sendPacket(packet);
+    } while (--probeCount > 0 && hasData());
+    probeCount = 0;
+  }
+
+  private void sendMtuProbe(Output output, long nowMicros) {
+    int probeBytes = mtu.startProbe(nowMicros);
+    if (probeBytes > 0) {
+      DataPacket packet = output.createPacket(nowMicros);
+      packet.ackMode = DataPacket.AckMode.IMMEDIATE;
+      packet.paddingBytes = probeBytes - packet.getByteCount();
+      trackPacket(packet, false, nowMicros).isMtuProbe = true;
+      output.sendPacket(packet);
+    }
+  }
+
+  private SentPacket trackPacket(DataPacket packet, boolean isInFlight, long nowMicros) {
+    SentPacket sent = new SentPacket(packet, nowMicros);
+    detector.addPacket(sent);
+    if (isInFlight) {
+      sent.isInFlight = true;
+      inFlightBytes[sent.laneIndex] += sent.byteCount;
+      controller.onSent(sent);
+      lastSentMicros = nowMicros;
+    }
+    return sent;
+  }
+
+  public void onAcknowledgement(Acknowledgement acknowledgement, long nowMicros) {
+    long[] ranges = acknowledgement.ranges();
+    SentPacket newest = detector.acknowledgePackets(ranges, nowMicros);
+    if (newest != null) {
+      long sampleMicros = nowMicros - newest.sentMicros - acknowledgement.delayMicros();
+      // Over a long delay the two clocks drift or stop, which must not lower the minimum.
+      boolean isExact = acknowledgement.delayMicros() <= 2 * RoundTripEstimator.MAX_ACK_DELAY_MICROS;
+      if (sampleMicros > 0) {
+        roundTrip.addSample(isExact ? sampleMicros : Math.max(sampleMicros, roundTrip.getMinMicros()), (short) (acknowledgement.arrivalMillis() - newest.sentMicros / 1000), nowMicros);
+      }
+      if (timeoutCount >= OUTAGE_TIMEOUT_COUNT) {
+        controller.onOutageEnded(nowMicros);
+      }
+      timeoutCount = 0;
+    }
+    for (int count = detector.detectSpuriousLosses(ranges, roundTrip, nowMicros); count > 0; count--) {
+      controller.onSpuriousLoss();
+    }
+    lossCheckMicros = detector.detectLosses(roundTrip, nowMicros);
+    if (newestInFlight != null && newest != null) {
+      controller.updateModel(newestInFlight, nowMicros);
+    }
+    newestInFlight = null;
+  }
+
+  @Override
+  public void onDelivered(SentPacket packet, long nowMicros) {
+    deliveredBytes += packet.byteCount;
+    mtu.onDelivered(packet);
+    if (packet.isInFlight) {
+      inFlightBytes[packet.laneIndex] -= packet.byteCount;
+      controller.onDelivered(packet, nowMicros);
+      newestInFlight = packet;
+    }
+  }
+
+  @Override
+  public void onLost(SentPacket packet, long nowMicros) {
+    if (mtu.onLost(packet, nowMicros)) {
+ controller.onBlackHole(nowMicros);
+}
+    requeueChunks(packet);
+    if (packet.isInFlight) {
+      lostBytes += packet.byteCount;
+      inFlightBytes[packet.laneIndex] -= packet.byteCount;
+      controller.onLost(packet);
+    }
+  }
+
+  private void requeueChunks(SentPacket packet) {
+    for (Chunk chunk : packet.chunks) {
+      lanes[chunk.laneIndex].addLostChunk((FrameChunk) chunk);
+    }
+    packet.chunks = Collections.emptyList();
+  }
+
+  /** Returns when {@link #onTimer} is due, or {@link Long#MAX_VALUE}. */
+  public long getRecoveryDeadlineMicros() {
+    if (lossCheckMicros != NEVER || getInFlightBytes() == 0) {
+      return lossCheckMicros;
+    }
+    long timeoutMicros = roundTrip.getProbeTimeoutMicros();
+    return lastSentMicros + Math.min(timeoutMicros << Math.min(timeoutCount, 10), Math.max(2 * timeoutMicros, MAX_PROBE_INTERVAL_MICROS));
+  }
+
+  /** Detects losses, or prepares probes (RFC 9002, section 6.2). Returns true for the latter. */
+  public boolean onTimer(long nowMicros) {
+    if (nowMicros < getRecoveryDeadlineMicros()) {
+      return false;
+    } else if (lossCheckMicros != NEVER) {
+      lossCheckMicros = detector.detectLosses(roundTrip, nowMicros);
+      return false;
+    }
+    SentPacket oldest = detector.findPacketToRepeat();
+    if (oldest != null) {
+      requeueChunks(oldest);
+    }
+    timeoutCount++;
+    probeCount = 2;
+    return true;
+  }
+}

@@ -1,0 +1,130 @@
+package io.balticrelay.transport.socket;
+
+import java.util.Enumeration;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.InterfaceAddress;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+/** The device's interfaces as a socket sees them, read again when the last reading is old. */
+final class LocalAddresses {
+  private static final int MAX_ADDRESS_COUNT = 16;
+  private static final long CACHE_NANOS = 2_000_000_000L;
+  private static final String[] BRIDGE_NAME_PREFIXES = {"docker", "br-", "veth", "virbr", "vmnet", "cni", "lxc"};
+
+  private final InetSocketAddress bound;
+  private final Consumer<List<InetSocketAddress>> changeListener;
+  private final List<InterfaceAddress> prefixes = new ArrayList<>();
+  private List<InetSocketAddress> addresses = List.of();
+  private int lowestMtuBytes;
+  private long readNanos;
+
+  LocalAddresses(InetSocketAddress bound, Consumer<List<InetSocketAddress>> changeListener) {
+    this.bound = bound;
+    this.changeListener = changeListener;
+  }
+
+  /** Expands a wildcard to the routable addresses, the likeliest first, or else to loopback. */
+  List<InetSocketAddress> getAddresses() {
+    if (addresses.isEmpty() || System.nanoTime() - readNanos > CACHE_NANOS) {
+      readInterfaces();
+      readNanos = System.nanoTime();
+      List<InetSocketAddress> previous = addresses;
+      addresses = bound.getAddress().isAnyLocalAddress() ? expandWildcard() : List.of(bound);
+      if (!addresses.equals(previous)) {
+        changeListener.accept(addresses);
+      }
+    }
+    return addresses;
+  }
+
+  boolean isOnLink(InetAddress address) {
+    getAddresses();
+    for (InterfaceAddress prefix : prefixes) {
+      if (sharesPrefix(prefix.getAddress().getAddress(), address.getAddress(), prefix.getNetworkPrefixLength())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean sharesPrefix(byte[] first, byte[] second, int bitCount) {
+    if (first.length != second.length || bitCount < 1 || bitCount > Byte.SIZE * first.length) {
+      return false;
+    }
+    for (int bit = 0; bit < bitCount; bit++) {
+      if (((first[bit / Byte.SIZE] ^ second[bit / Byte.SIZE]) & (0x80 >> (bit % Byte.SIZE))) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean canReach(InetAddress address) {
+    for (InetSocketAddress local : getAddresses()) {
+      InetAddress host = local.getAddress();
+      if ((host instanceof Inet4Address) == (address instanceof Inet4Address) && (!host.isLoopbackAddress() || local.equals(bound))) {
+        return true;
+      }
+    }
+    return bound.getAddress().isAnyLocalAddress() && (address.isLoopbackAddress() || address.isLinkLocalAddress());
+  }
+
+  int getLowestMtuBytes() {
+    return lowestMtuBytes;
+  }
+
+  private void readInterfaces() {
+    prefixes.clear();
+    lowestMtuBytes = Integer.MAX_VALUE;
+    if (bound.getAddress().isLoopbackAddress()) {
+      return;
+    }
+    List<InterfaceAddress> bridgePrefixes = new ArrayList<>();
+    try {
+      Enumeration<NetworkInterface> devices = NetworkInterface.getNetworkInterfaces();
+      while (devices != null && devices.hasMoreElements()) {
+        NetworkInterface device = devices.nextElement();
+        readInterface(device, isBridge(device.getName()) ? bridgePrefixes : prefixes);
+      }
+    } catch (SocketException e) {
+      LoggerFactory.getLogger(LocalAddresses.class).debug("Cannot list all interfaces", e);
+    }
+    prefixes.addAll(bridgePrefixes);
+  }
+
+  private void readInterface(NetworkInterface device, List<InterfaceAddress> target) throws SocketException {
+    for (InterfaceAddress prefix : device.getInterfaceAddresses()) {
+      InetAddress host = prefix.getAddress();
+      boolean isIpv4 = host instanceof Inet4Address;
+      // A link-local IPv6 address is of no use without its scope, which differs at the peer.
+      if (!host.isLoopbackAddress() && (isIpv4 || !host.isLinkLocalAddress()) && device.isUp()) {
+        // IPv4 first: a device often has many IPv6 addresses.
+        target.add(isIpv4 ? 0 : target.size(), prefix);
+        lowestMtuBytes = device.getMTU() > 0 ? Math.min(lowestMtuBytes, device.getMTU()) : lowestMtuBytes;
+      }
+    }
+  }
+
+  private static boolean isBridge(String name) {
+    for (String prefix : BRIDGE_NAME_PREFIXES) {
+      if (name.startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<InetSocketAddress> expandWildcard() {
+    List<InetSocketAddress> expanded = new ArrayList<>();
+    for (InterfaceAddress prefix : prefixes.subList(0, Math.min(prefixes.size(), MAX_ADDRESS_COUNT))) {
+      expanded.add(new InetSocketAddress(prefix.getAddress(), bound.getPort()));
+    }
+    return expanded.isEmpty() ? List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), bound.getPort())) : List.copyOf(expanded);
+  }
+}

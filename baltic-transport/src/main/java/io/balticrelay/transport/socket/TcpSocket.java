@@ -1,0 +1,109 @@
+package io.balticrelay.transport.socket;
+
+import io.netty.buffer.ByteBuf;
+import java.security.cert.CertificateException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.balticrelay.protocol.port.Connection;
+import java.net.InetSocketAddress;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.balticrelay.transport.Network;
+import org.jspecify.annotations.Nullable;
+import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.packet.PacketCodec;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.channel.WriteBufferWaterMark;
+/**
+ * A TLS connection between two members that carries packets, each after its 16-bit length. The
+ * packets keep their own protection, since the other member may be only a relay.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.Socket {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TcpSocket.class);
+
+  /** Above the high mark, packets are dropped, as in a router's queue. */
+  private static final WriteBufferWaterMark QUEUE_LIMITS = new WriteBufferWaterMark(480 << 10, 512 << 10);
+
+  private final NettyNetwork network;
+  private final Channel channel;
+  private final InetSocketAddress peer;
+  private boolean isAuthenticated;
+  private Connection.@Nullable Failure failure;
+
+  TcpSocket(NettyNetwork network, Channel channel, InetSocketAddress peer) {
+    this.network = network;
+    this.channel = channel;
+    this.peer = peer;
+  }
+
+  void addHandlers(@Nullable ChannelHandler byteHandler, boolean isClient) {
+    channel.config().setWriteBufferWaterMark(QUEUE_LIMITS).setOption(ChannelOption.TCP_NODELAY, true);
+    if (byteHandler != null) {
+      channel.pipeline().addLast(byteHandler);
+    }
+    channel.pipeline().addLast(new SslHandler(network.security.createEngine(isClient)), new LengthFieldBasedFrameDecoder(Short.BYTES + Packet.MAX_BYTES, 0, Short.BYTES, 0, Short.BYTES), this);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent completion) {
+      SslHandler tls = context.pipeline().get(SslHandler.class);
+      isAuthenticated = completion.isSuccess() && network.security.verifyPeer(tls.engine()) != null;
+      for (Throwable cause = completion.cause(); cause != null; cause = cause.getCause()) {
+        failure = cause instanceof CertificateException ? Connection.Failure.UNTRUSTED_PEER : failure;
+      }
+      if (isAuthenticated) {
+        network.tcpHandshakes.remove(channel);
+      } else {
+        context.close();
+      }
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    Packet packet = network.codec.decodePacket(bytes);
+    bytes.release();
+    if (packet != null && isAuthenticated) {
+      network.transport.receivePacket(packet, this, peer);
+    }
+  }
+
+  /** Netty reports this in a task of its own, also after a failed connect. */
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    network.transport.onSocketClosed(this, failure);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.debug("The TCP connection with {} fails: {}", peer, cause.toString());
+    context.close();
+  }
+
+  @Override
+  public void sendPacket(Packet packet, InetSocketAddress recipient) {
+    if (channel.isWritable()) {
+      ByteBuf bytes = channel.alloc().directBuffer(Short.BYTES + packet.getByteCount());
+      channel.write(PacketCodec.encodePacket(packet, bytes.writeShort(packet.getByteCount())));
+      network.requestFlush(channel);
+    }
+  }
+
+  @Override
+  public boolean isTcp() {
+    return true;
+  }
+
+  @Override
+  public void close() {
+    channel.flush().close();
+  }
+}

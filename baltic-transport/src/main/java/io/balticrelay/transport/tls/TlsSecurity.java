@@ -1,0 +1,174 @@
+package io.balticrelay.transport.tls;
+
+import java.security.cert.CertificateException;
+import java.nio.ByteBuffer;
+import io.balticrelay.transport.ConnectionIds;
+import org.conscrypt.Conscrypt;
+import io.balticrelay.transport.DeviceKeys;
+import java.security.GeneralSecurityException;
+import io.balticrelay.transport.packet.HandshakePacket;
+import java.net.InetSocketAddress;
+import javax.net.ssl.KeyManager;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import io.balticrelay.protocol.identity.MemberId;
+import org.jspecify.annotations.Nullable;
+import org.conscrypt.OpenSSLX509Certificate;
+import java.security.Provider;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+import java.security.SecureRandom;
+import io.balticrelay.transport.Security;
+import javax.net.ssl.TrustManager;
+/** Conscrypt's TLS 1.3 with mutual authentication. One instance serves one thread at a time. */
+public final class TlsSecurity implements Security {
+  private static final Provider PROVIDER = Conscrypt.newProvider();
+  private static final String EXPORTER_LABEL = "EXPORTER-baltic-relay packet protection 2";
+
+  /** One key protects 2^23 packets, the limit for AES-GCM in RFC 9001, section 6.6. */
+  private static final int KEY_EPOCH_BITS = 23;
+
+  private final SSLContext context;
+  private final CredentialTrustManager trustManager;
+  private final SecureRandom random;
+  private final byte[] cookieKey = new byte[32];
+  private final AeadSession.Buffers buffers = new AeadSession.Buffers();
+
+  // Direct, because for heap buffers each engine would allocate a direct one of its own.
+  private final ByteBuffer input = ByteBuffer.allocateDirect(HandshakePacket.MAX_FRAGMENT_COUNT * HandshakePacket.MAX_FRAGMENT_BYTES);
+  private final ByteBuffer output = ByteBuffer.allocateDirect(2 * Conscrypt.maxEncryptedPacketLength());
+
+  /** Creates a TLS key, and certifies it with the device's key. */
+  public TlsSecurity(DeviceKeys keys) {
+    trustManager = new CredentialTrustManager(keys.isTrusted(), PROVIDER);
+    try {
+      // Conscrypt registers BoringSSL's generator under this name.
+      random = SecureRandom.getInstance("SHA1PRNG", PROVIDER);
+      random.nextBytes(cookieKey);
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", PROVIDER);
+      generator.initialize(256, random);
+      KeyPair pair = generator.generateKeyPair();
+      byte[] certificate = CredentialCertificate.createCertificate(keys, pair.getPublic().getEncoded(), PROVIDER);
+      context = SSLContext.getInstance("TLSv1.3", PROVIDER);
+      context.init(new KeyManager[] {new DeviceKeyManager(OpenSSLX509Certificate.fromX509Der(certificate), pair.getPrivate())}, new TrustManager[] {trustManager}, random);
+      context.getServerSessionContext().setSessionCacheSize(1);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Conscrypt cannot create a TLS 1.3 context", e);
+    }
+  }
+
+  /** Creates an engine that requires a trusted credential of its peer. */
+  public SSLEngine createEngine(boolean isClient) {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(isClient);
+    SSLParameters parameters = new X25519Parameters();
+    parameters.setProtocols(new String[] {"TLSv1.3"});
+    parameters.setNeedClientAuth(true);
+    engine.setSSLParameters(parameters);
+    return engine;
+  }
+
+  /** Returns the peer of a completed handshake, or null. A resumed session is checked again. */
+  public @Nullable MemberId verifyPeer(SSLEngine engine) {
+    try {
+      return trustManager.verifyChain(engine.getSession().getPeerCertificates());
+    } catch (CertificateException | SSLException e) {
+      return null;
+    }
+  }
+
+  @Override
+  public KeyExchange startKeyExchange(long localId) {
+    return new TlsExchange(localId);
+  }
+
+  @Override
+  public long generateRandomLong() {
+    return random.nextLong();
+  }
+
+  @Override
+  public long computeCookie(InetSocketAddress address, long value) {
+    byte[] host = address.getAddress().getAddress();
+    ByteBuffer message = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + host.length).putLong(value).putInt(address.getPort()).put(host);
+    return ByteBuffer.wrap(PacketKey.computeHmac(cookieKey, message.array())).getLong();
+  }
+
+  /**
+   * Selects X25519, with which each flight fits one packet. Conscrypt finds the method, which Java
+   * 20 added, by reflection. Without it the first two flights have a hybrid key and two packets.
+   */
+  public static final class X25519Parameters extends SSLParameters {
+    @SuppressWarnings("MissingOverride")
+    public String[] getNamedGroups() {
+      return new String[] {"X25519"};
+    }
+  }
+
+  private final class TlsExchange implements KeyExchange {
+    private final long localId;
+    private final SSLEngine engine;
+
+    TlsExchange(long localId) {
+      this.localId = localId;
+      engine = createEngine(!ConnectionIds.isAcceptor(localId));
+    }
+
+    @Override
+    public byte[] processFlight(byte[] flight) throws GeneralSecurityException {
+      input.clear();
+      input.put(flight).flip();
+      output.clear();
+      try {
+        while (input.hasRemaining()) {
+          SSLEngineResult result = engine.unwrap(input, output);
+          if (result.bytesProduced() > 0 || (result.bytesConsumed() == 0 && !writeRecords())) {
+            throw new GeneralSecurityException("a flight has bytes that are not of the handshake");
+          }
+        }
+        writeRecords();
+      } catch (SSLException e) {
+        throw new GeneralSecurityException("the TLS handshake failed: " + e.getMessage(), e);
+      }
+      output.flip();
+      byte[] reply = new byte[output.remaining()];
+      output.get(reply);
+      return reply;
+    }
+
+    /** Returns false if the engine had nothing to send. */
+    private boolean writeRecords() throws SSLException {
+      int start = output.position();
+      SSLEngineResult result;
+      do {
+        result = engine.wrap(ByteBuffer.allocate(0), output);
+      } while (result.bytesProduced() > 0);
+      return output.position() > start;
+    }
+
+    @Override
+    public Session createSession() throws GeneralSecurityException {
+      MemberId peer = verifyPeer(engine);
+      if (peer == null || engine.getHandshakeStatus() != SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING || engine.isInboundDone() || engine.isOutboundDone()) {
+        throw new GeneralSecurityException("the peer has not completed a full TLS handshake");
+      }
+      return new AeadSession(peer, exportKey(ConnectionIds.toPeerId(localId)), exportKey(localId), KEY_EPOCH_BITS, buffers);
+    }
+
+    /** The id binds the key to one direction and, for a link, to the ticket's nonce. */
+    private PacketKey exportKey(long receiverId) throws GeneralSecurityException {
+      try {
+        byte[] material = Conscrypt.exportKeyingMaterial(engine, EXPORTER_LABEL, ByteBuffer.allocate(Long.BYTES).putLong(receiverId).array(), PacketKey.MATERIAL_BYTES);
+        if (material == null) {
+          throw new GeneralSecurityException("the TLS handshake is incomplete");
+        }
+        return new PacketKey(material);
+      } catch (SSLException e) {
+        throw new GeneralSecurityException("TLS cannot export the packet keys", e);
+      }
+    }
+  }
+}

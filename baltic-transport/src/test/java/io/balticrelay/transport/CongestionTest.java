@@ -1,0 +1,129 @@
+package io.balticrelay.transport;
+
+import io.balticrelay.protocol.port.Connection;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.balticrelay.protocol.wire.Lane;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Goodput in Mbit/s and live delay, in virtual time. */
+class CongestionTest {
+  @ParameterizedTest
+  @CsvSource({
+    // senders, Mbit/s, round trip, loss, queue, policer, seconds, least goodput, most drops
+    "8, 50, 70, 0.1, 100, 0, 3, 45, 4",
+    "1, 50, 60, 3, 100, 0, 5, 44, 2",
+    "1, 50, 60, 0, 10, 0, 5, 45, 6",
+    "1, 10, 60, 20, 100, 0, 10, 1.5, 2",
+    "1, 10, 600, 1, 100, 0, 12, 6.8, 12",
+    "4, 4, 60, 0, 0, 32000, 9, 3.7, 30",
+    "4, 4, 0.5, 0, 0, 32000, 9, 3.7, 35",
+  })
+  void fillsDownlink(int senderCount, int mbitPerSecond, double roundTripMillis, double lossPercent, int queueMillis, int policerBytes, long seconds, double minGoodput, double maxDropPercent) {
+    Transfer transfer = new Transfer(1, senderCount, 1, roundTripMillis);
+    transfer.getDownlink().mbitPerSecond = mbitPerSecond;
+    transfer.getDownlink().queueMillis = queueMillis;
+    transfer.getDownlink().policerBytes = policerBytes;
+    transfer.setLossPercent(lossPercent);
+    transfer.startTransfer();
+
+    assertThat(transfer.measureGoodput(1000 * seconds)).isGreaterThan(minGoodput);
+    assertThat(transfer.getDropPercent()).isLessThan(maxDropPercent);
+  }
+
+  private static Transfer startTransfer(int senderCount, int receiverCount, double mbitPerSecond) {
+    Transfer transfer = new Transfer(1, senderCount, receiverCount, 60);
+    VirtualLink bottleneck = receiverCount > 1 ? transfer.getUplink() : transfer.getDownlink();
+    bottleneck.mbitPerSecond = mbitPerSecond;
+    bottleneck.queueMillis = 8000;
+    transfer.startTransfer();
+    return transfer;
+  }
+
+  @Test
+  void flowsThatShareDeepQueueDoNotFillIt() {
+    Transfer transfer = startTransfer(8, 1, 1);
+    transfer.clock.runFor(100_000);
+
+    assertThat(transfer.measureGoodput(30_000)).isGreaterThan(0.85);
+    assertThat(transfer.getLiveDelayMillis(99)).isLessThan(2000);
+  }
+
+  @Test
+  void toleratesReordering() {
+    Transfer transfer = startTransfer(1, 1, 20);
+    transfer.getDownlink().jitterMicros = 20_000;
+
+    assertThat(transfer.measureGoodput(5000)).isGreaterThan(18);
+  }
+
+  @Test
+  void followsRateDownAndUp() {
+    Transfer transfer = startTransfer(1, 1, 20);
+    transfer.clock.runFor(2000);
+    transfer.getDownlink().mbitPerSecond = 2;
+    transfer.clock.runFor(4000);
+    assertThat(transfer.measureGoodput(2000)).isGreaterThan(1.7);
+    assertThat(transfer.getLiveDelayMillis(99)).isLessThan(150);
+
+    transfer.getDownlink().mbitPerSecond = 20;
+    transfer.clock.runFor(1200);
+
+    assertThat(transfer.measureGoodput(1000)).isGreaterThan(18);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void recoversWhenPathGetsLonger(int receiverCount) {
+    Transfer transfer = startTransfer(1, receiverCount, 5);
+    transfer.clock.runFor(3000);
+    transfer.getUplink().delayMicros = 600_000;
+    transfer.clock.runFor(25_000);
+
+    assertThat(transfer.measureGoodput(5000)).isGreaterThan(3.5);
+  }
+
+  @Test
+  void recoversAfterOutage() {
+    Transfer transfer = startTransfer(1, 1, 10);
+    transfer.clock.runFor(2000);
+    transfer.setLossPercent(100);
+    transfer.clock.runFor(20_000);
+    transfer.setLossPercent(0);
+    transfer.clock.runFor(1500);
+
+    assertThat(transfer.measureGoodput(1000)).isGreaterThan(9);
+  }
+
+  @Test
+  void keepsSharedUplinkQueueShortAndReportsCapacity() {
+    Transfer transfer = startTransfer(1, 8, 4);
+    transfer.clock.runFor(10_000);
+
+    assertThat(transfer.measureGoodput(20_000)).isGreaterThan(3.6);
+    assertThat(transfer.getLiveDelayMillis(90)).isLessThan(110);
+    assertThat(transfer.senders.get(0).transport.getUplinkStatus().capacityBytesPerSecond()).isBetween(450_000L, 550_000L);
+  }
+
+  @Test
+  void attributesQueueToItsDirectionAndNotToUplink() {
+    Transfer transfer = new Transfer(1, 4, 4, 60);
+    transfer.getDownlink().mbitPerSecond = 2;
+    transfer.getDownlink().queueMillis = 2000;
+    transfer.connectHosts();
+    for (int index = 0; index < 4; index++) {
+      Transfer.fillQueue(transfer.connections.get(4 * index));
+    }
+    Connection reverse = transfer.receivers.get(0).connected.get(0);
+    reverse.sendFrame(TestFrame.createRandom(Lane.LIVE, 1, 1));
+    transfer.clock.repeatTask(200, () -> reverse.sendFrame(TestFrame.createRandom(Lane.LIVE, 1, 1)));
+    transfer.clock.runFor(5000);
+
+    assertThat(transfer.senders.get(0).transport.getUplinkStatus().capacityBytesPerSecond()).isZero();
+    assertThat(transfer.connections.get(0).getPathStatistics().outboundQueueMillis()).isGreaterThan(50);
+    assertThat(transfer.connections.get(0).getPathStatistics().inboundQueueMillis()).isLessThan(5);
+    assertThat(reverse.getPathStatistics().inboundQueueMillis()).isGreaterThan(50);
+    assertThat(reverse.getPathStatistics().outboundQueueMillis()).isLessThan(5);
+  }
+}

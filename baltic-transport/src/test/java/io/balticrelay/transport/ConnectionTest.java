@@ -1,0 +1,202 @@
+package io.balticrelay.transport;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import io.balticrelay.protocol.port.Connection;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.balticrelay.protocol.wire.WireWriter;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+class ConnectionTest {
+  private final VirtualClock clock = new VirtualClock(1);
+  private final VirtualHost sender = new VirtualHost(clock);
+  private final VirtualHost receiver = new VirtualHost(clock);
+  private final Connection connection = sender.dialContact(receiver);
+  private final List<Frame> sentFrames = new ArrayList<>();
+
+  @BeforeEach
+  void connectHosts() {
+    clock.runFor(1000);
+  }
+
+  private void sendFrames(Lane lane, int frameCount, int frameBytes) {
+    for (int index = 0; index < frameCount; index++) {
+      sentFrames.add(TestFrame.createRandom(lane, frameBytes, sentFrames.size()));
+      connection.sendFrame(sentFrames.get(sentFrames.size() - 1));
+    }
+  }
+
+  private void assertDeliveredWithin(long timeoutMillis) {
+    clock.runFor(timeoutMillis);
+    assertThat(receiver.frames.size()).isEqualTo(sentFrames.size());
+    for (Lane lane : Lane.values()) {
+      assertThat(receiver.frames.stream().filter(frame -> frame.getLane() == lane).toList()).isEqualTo(sentFrames.stream().filter(frame -> frame.getLane() == lane).toList());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void keepsEachLaneInOrderUnderLossReorderingAndDuplication(int seed) {
+    clock.random.setSeed(seed);
+    for (VirtualLink link : List.of(sender.uplink, sender.downlink)) {
+      link.lossPercent = 6 * seed;
+      link.jitterMicros = 30_000;
+    }
+    sender.isDropped = (packet, recipient) -> {
+      byte[] bytes = VirtualHost.encodePacket(packet);
+      if (clock.random.nextInt(10) == 0) {
+        clock.scheduleTask(clock.random.nextInt(500_000), () -> receiver.receiveBytes(bytes, sender.address));
+      }
+      return false;
+    };
+
+    for (int index = 0; index < 400; index++) {
+      sendFrames(Lane.values()[clock.random.nextInt(3)], 1, 1 + clock.random.nextInt(1 << clock.random.nextInt(16)));
+      clock.runFor(clock.random.nextInt(20));
+    }
+
+    assertDeliveredWithin(50_000);
+  }
+
+  @Test
+  void controlFrameOvertakesQueuedBulkFrames() {
+    sendFrames(Lane.BULK, 20, 200_000);
+    clock.runFor(15);
+    sendFrames(Lane.CONTROL, 1, 10);
+    clock.runFor(11);
+
+    assertThat(receiver.frames).containsExactly(sentFrames.get(20));
+  }
+
+  @Test
+  void periodicFramesCauseNoOtherPacketsAndAreStillReliable() {
+    long previousCount = sender.sentPacketCount + receiver.sentPacketCount;
+    for (int index = 0; index < 10; index++) {
+      sendFrames(Lane.CONTROL, 1, 0);
+      clock.runFor(3000);
+      receiver.connected.get(0).sendFrame(sentFrames.get(0));
+      clock.runFor(2000);
+    }
+    assertThat(sender.sentPacketCount + receiver.sentPacketCount).isEqualTo(previousCount + 20);
+    assertThat(connection.getRoundTripMillis()).isEqualTo(21);
+
+    sender.uplink.lossPercent = 100;
+    sendFrames(Lane.CONTROL, 1, 0);
+    clock.runFor(1000);
+    sender.uplink.lossPercent = 0;
+    sendFrames(Lane.CONTROL, 1, 0);
+    assertDeliveredWithin(31);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1472, 1472", "1460, 1452", "1252, 1232", "1200, 1200"})
+  void followsPathMtuThatShrinksSilently(int limitBytes, int expectedBytes) {
+    sendFrames(Lane.BULK, 10, 100_000);
+    assertDeliveredWithin(1000);
+    int[] largestBytes = {0};
+    sender.isDropped = (packet, recipient) -> {
+      boolean isTooLarge = packet.getByteCount() > limitBytes;
+      largestBytes[0] = Math.max(largestBytes[0], isTooLarge ? 0 : packet.getByteCount());
+      return isTooLarge;
+    };
+    sender.uplink.mbitPerSecond = 20;
+
+    sendFrames(Lane.BULK, 30, 100_000);
+
+    assertDeliveredWithin(4000);
+    assertThat(largestBytes[0]).isEqualTo(expectedBytes);
+  }
+
+  @Test
+  void closesConnectionWhenSendQueueOverflows() {
+    sendFrames(Lane.CONTROL, 22, 200_000);
+    assertThat(sender.closed).isEmpty();
+    clock.runFor(1000);
+
+    assertThat(sender.closed).containsExactly(connection);
+    assertThat(receiver.closed).hasSize(1);
+  }
+
+  @Test
+  void rejectsOversizedFrame() {
+    assertThatThrownBy(() -> sendFrames(Lane.BULK, 1, Frame.MAX_BYTES)).isInstanceOf(IllegalArgumentException.class).hasMessageContaining("at most " + Frame.MAX_BYTES);
+  }
+
+  @Test
+  void closesConnectionOnMalformedFrame() {
+    connection.sendFrame(new Frame() {
+      @Override
+      public int getType() { return 0; }
+
+      @Override
+      public Lane getLane() { return Lane.CONTROL; }
+
+      @Override
+      public void writeTo(WireWriter writer) { writer.writeVarint(100); }
+    });
+    sendFrames(Lane.CONTROL, 1, 10);
+    clock.runFor(100);
+
+    assertThat(receiver.frames).isEmpty();
+    assertThat(receiver.closed).hasSize(1);
+    assertThat(sender.closed).hasSize(1);
+  }
+
+  @Test
+  void sendsQueuedControlFramesBeforeClosing() {
+    sendFrames(Lane.CONTROL, 5, 1000);
+    connection.close();
+
+    assertDeliveredWithin(100);
+    assertThat(receiver.closed).hasSize(1);
+    assertThat(sender.closed).isEmpty();
+  }
+
+  @Test
+  void repeatsLostCloseWhenPeerSends() {
+    sender.uplink.lossPercent = 100;
+    connection.close();
+    clock.runFor(100);
+    sender.uplink.lossPercent = 0;
+
+    receiver.connected.get(0).sendFrame(TestFrame.createRandom(Lane.LIVE, 10, 1));
+    clock.runFor(21);
+
+    assertThat(receiver.closed).hasSize(1);
+  }
+
+  @Test
+  void closesSilentConnectionAfterOneMinute() {
+    clock.runFor(55_000);
+    assertThat(sender.closed).isEmpty();
+    clock.runFor(15_000);
+
+    assertThat(sender.closed).containsExactly(connection);
+  }
+
+  @Test
+  void releasesEverythingAfterClosesInEveryStateUnderLoss() {
+    sender.uplink.lossPercent = 30;
+    sender.downlink.lossPercent = 30;
+    for (int index = 0; index < 200; index++) {
+      Connection attempt = sender.dialContact(receiver);
+      attempt.sendFrame(TestFrame.createRandom(Lane.CONTROL, 3000, index));
+      clock.runFor(clock.random.nextInt(80));
+      attempt.close();
+    }
+    clock.runFor(70_000);
+    long packetCount = sender.sentPacketCount + receiver.sentPacketCount;
+    clock.runFor(70_000);
+
+    assertThat(sender.transport.getConnections(0)).isEmpty();
+    assertThat(receiver.transport.getConnections(0)).isEmpty();
+    assertThat(receiver.closed).containsExactlyInAnyOrderElementsOf(receiver.connected);
+    assertThat(sender.sentPacketCount + receiver.sentPacketCount).isEqualTo(packetCount).isLessThan(3000);
+  }
+}

@@ -1,0 +1,213 @@
+package io.balticrelay.transport;
+
+import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.transport.packet.HandshakePacket;
+import java.net.InetSocketAddress;
+import io.balticrelay.protocol.wire.Lane;
+import java.util.List;
+import io.balticrelay.transport.packet.Packet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class HandshakeTest {
+  private static final long NONCE = 0x1234_5678_9ABCL;
+
+  private final VirtualClock clock = new VirtualClock(1);
+  private final VirtualHost dialer = new VirtualHost(clock);
+  private final VirtualHost acceptor = new VirtualHost(clock);
+
+  private Connection openLink(VirtualHost host, VirtualHost peer, boolean isDialer) {
+    return host.openLink(NONCE, peer, isDialer, Candidate.createDirect(peer.address));
+  }
+
+  private static boolean isStep(Packet packet, HandshakePacket.Step step) {
+    return packet instanceof HandshakePacket flight && flight.step() == step;
+  }
+
+  @Test
+  void deliversFirstFrameWithThirdFlight() {
+    dialer.dialContact(acceptor).sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1));
+
+    assertThat(clock.runUntil(() -> !acceptor.frames.isEmpty(), 1000)).isEqualTo(30);
+    assertThat(acceptor.connected.get(0).getPeer()).isEqualTo(dialer.id);
+    assertThat(dialer.connected.get(0).getPeer()).isEqualTo(acceptor.id);
+    assertThat(acceptor.connected.get(0).getRoundTripMillis()).isEqualTo(21);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HELLO", "REPLY", "FINISH"})
+  void repeatsLostFlight(HandshakePacket.Step step) {
+    int[] lostCount = {0};
+    dialer.isDropped = (packet, recipient) -> isStep(packet, step) && lostCount[0]++ < 3;
+    acceptor.isDropped = dialer.isDropped;
+
+    dialer.dialContact(acceptor);
+    clock.runFor(2000);
+
+    assertThat(acceptor.connected).hasSize(1);
+  }
+
+  @Test
+  void refusesContactOfAnotherDeployment() {
+    VirtualHost stranger = new VirtualHost(clock, TestEndpoint.createKeys(2));
+
+    Connection connection = dialer.dialContact(stranger);
+    clock.runFor(15_000);
+
+    assertThat(connection.getFailure()).isEqualTo(Connection.Failure.UNTRUSTED_PEER);
+    assertThat(dialer.closed).containsExactly(connection);
+    assertThat(dialer.connected).isEmpty();
+    assertThat(stranger.connected).isEmpty();
+    assertThat(stranger.closed).isEmpty();
+    assertThat(stranger.transport.getConnections(0)).isEmpty();
+  }
+
+  @Test
+  void refusesUntrustedDialerThatTrustsAcceptor() {
+    DeviceKeys keys = TestEndpoint.createKeys(2);
+    assertRefused(new DeviceKeys(keys.privateKey(), keys.credential(), credential -> true));
+  }
+
+  @Test
+  void refusesCredentialWithoutItsPrivateKey() {
+    assertRefused(new DeviceKeys(new byte[32], TestEndpoint.createKeys(1).credential(), credential -> true));
+  }
+
+  private void assertRefused(DeviceKeys keys) {
+    VirtualHost stranger = new VirtualHost(clock, keys);
+    Connection connection = stranger.dialContact(acceptor);
+    connection.sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1));
+    clock.runFor(1000);
+
+    assertThat(connection.getFailure()).isEqualTo(Connection.Failure.REFUSED);
+    assertThat(stranger.closed).containsExactly(connection);
+    assertThat(acceptor.connected).isEmpty();
+    assertThat(acceptor.frames).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesLinkWithAnotherMemberThanThatOfTicket(boolean isDialer) {
+    VirtualHost other = new VirtualHost(clock);
+    Connection connection = dialer.openLink(NONCE, acceptor, isDialer, Candidate.createDirect(other.address));
+    connection.sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1));
+    openLink(other, dialer, !isDialer);
+    clock.runFor(1000);
+
+    assertThat(dialer.closed).containsExactly(connection);
+    assertThat(dialer.connected).isEmpty();
+    assertThat(other.frames).isEmpty();
+  }
+
+  @Test
+  void refusesUsedNonce() {
+    Connection first = openLink(acceptor, dialer, false);
+    openLink(dialer, acceptor, true);
+    clock.runFor(1000);
+    Connection whileOpen = openLink(acceptor, dialer, false);
+    clock.runFor(1000);
+    assertThat(acceptor.transport.getConnections(0)).containsExactly(first);
+    first.close();
+    clock.runFor(1000);
+    Connection afterClose = openLink(acceptor, dialer, false);
+    clock.runFor(1000);
+
+    assertThat(acceptor.connected).containsExactly(first);
+    assertThat(acceptor.closed).containsExactly(whileOpen, afterClose);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresUnknownNonceUntilItsTicketArrivesAndThenUsesItsSource(boolean isDialerFirst) {
+    openLink(dialer, acceptor, isDialerFirst);
+    clock.runFor(2500);
+    assertThat(acceptor.sentPacketCount).isZero();
+
+    acceptor.openLink(NONCE, dialer, !isDialerFirst);
+    clock.runFor(50);
+
+    assertThat(acceptor.connected).hasSize(1);
+  }
+
+  @Test
+  void reportsCandidatesWithoutRouteAndAcceptsLaterOnes() {
+    Connection connection = dialer.transport.dialContact(new InetSocketAddress("::1", 1));
+    clock.runFor(1000);
+    assertThat(connection.getFailure()).isEqualTo(Connection.Failure.NO_ROUTE);
+
+    connection.addCandidates(List.of(Candidate.createDirect(acceptor.address)));
+    clock.runFor(50);
+
+    assertThat(dialer.connected).containsExactly(connection);
+    assertThat(connection.getFailure()).isNull();
+  }
+
+  @Test
+  void keepsLittleStateAndSendsFewerBytesThanItReceivesForUnprovenAddresses() {
+    VirtualHost silent = new VirtualHost(clock);
+    long[] answerBytes = {0};
+    acceptor.isDropped = (packet, recipient) -> recipient.equals(silent.address) && (answerBytes[0] += packet.getByteCount()) > 0;
+    for (int index = 0; index < 2 * ConnectionTable.RETRY_HANDSHAKE_COUNT; index++) {
+      silent.dialContact(acceptor);
+    }
+    clock.runFor(1000);
+    assertThat(acceptor.transport.getConnections(0)).hasSize(ConnectionTable.RETRY_HANDSHAKE_COUNT);
+    assertThat(answerBytes[0]).isLessThan(silent.uplink.offeredBytes);
+
+    dialer.dialContact(acceptor);
+    clock.runFor(60);
+
+    assertThat(acceptor.connected).hasSize(1);
+  }
+
+  @Test
+  void replacesStalledHandshakeWhileTooManyArePending() {
+    VirtualHost stalling = new VirtualHost(clock);
+    stalling.isDropped = (packet, recipient) -> !isStep(packet, HandshakePacket.Step.HELLO);
+    for (int index = 0; index < ConnectionTable.MAX_INBOUND_HANDSHAKE_COUNT; index++) {
+      stalling.dialContact(acceptor);
+    }
+    clock.runFor(500);
+
+    dialer.dialContact(acceptor);
+    clock.runFor(1000);
+    assertThat(acceptor.connected).isEmpty();
+    clock.runFor(2000);
+
+    assertThat(acceptor.connected).hasSize(1);
+  }
+
+  @Test
+  void refusesConnectionsBeyondLimits() {
+    for (int index = 0; index < ConnectionTable.MAX_INBOUND_COUNT; index++) {
+      dialer.dialContact(acceptor);
+      clock.runFor(1);
+    }
+    VirtualHost late = new VirtualHost(clock);
+    late.dialContact(acceptor);
+    Connection excess = dialer.dialContact(late);
+    clock.runFor(1000);
+
+    assertThat(acceptor.connected).hasSize(ConnectionTable.MAX_INBOUND_COUNT);
+    assertThat(late.connected).isEmpty();
+    assertThat(dialer.closed).containsExactly(excess);
+  }
+
+  @Test
+  void reportsPeerOfAnotherVersion() {
+    dialer.isDropped = (packet, recipient) -> {
+      byte[] bytes = VirtualHost.encodePacket(packet);
+      bytes[4]++;
+      clock.scheduleTask(0, () -> acceptor.receiveBytes(bytes, dialer.address));
+      return true;
+    };
+
+    Connection connection = dialer.dialContact(acceptor);
+    clock.runFor(100);
+
+    assertThat(connection.getFailure()).isEqualTo(Connection.Failure.VERSION_MISMATCH);
+    assertThat(acceptor.transport.getConnections(0)).isEmpty();
+  }
+}

@@ -1,0 +1,174 @@
+package io.balticrelay.transport;
+
+import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import java.util.List;
+import io.balticrelay.transport.packet.PunchPacket;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class PathTest {
+  private static final long NONCE = 1L << 40;
+
+  private final VirtualClock clock = new VirtualClock(1);
+  private final VirtualHost dialer = new VirtualHost(clock);
+  private final VirtualHost acceptor = new VirtualHost(clock);
+  private final VirtualHost relay = new VirtualHost(clock);
+  private final Candidate relayed = new Candidate(Candidate.Kind.RELAY, relay.address);
+  private List<Connection> ends;
+
+  private void openLink() {
+    ends = List.of(dialer.openLink(NONCE, acceptor, true, Candidate.createDirect(acceptor.address), relayed), acceptor.openLink(NONCE, dialer, false, Candidate.createDirect(dialer.address), relayed));
+  }
+
+  private void openRelayedLink() {
+    setDirectPathBlocked(true);
+    relay.transport.openRelay(NONCE);
+    openLink();
+    assertWorksOver(Candidate.Kind.RELAY, 300);
+  }
+
+  private void setDirectPathBlocked(boolean isBlocked) {
+    dialer.isDropped = (packet, recipient) -> isBlocked && !recipient.equals(relay.address);
+    acceptor.isDropped = dialer.isDropped;
+  }
+
+  private void assertWorksOver(Candidate.Kind kind, long timeoutMillis) {
+    Frame frame = TestFrame.createRandom(Lane.LIVE, 3000, clock.nowMicros);
+    ends.forEach(end -> end.sendFrame(frame));
+    clock.runFor(timeoutMillis);
+    assertThat(dialer.frames).containsOnlyOnce(frame);
+    assertThat(acceptor.frames).containsOnlyOnce(frame);
+    assertThat(ends).extracting(end -> end.getPath().kind()).containsOnly(kind);
+  }
+
+  @Test
+  void startsRelayedAndMovesToDirectPathDuringTransfer() {
+    openRelayedLink();
+    relay.uplink.mbitPerSecond = 1;
+    for (int index = 0; index < 50; index++) {
+      ends.get(0).sendFrame(TestFrame.createRandom(Lane.BULK, 100_000, index));
+    }
+    clock.runFor(1000);
+
+    setDirectPathBlocked(false);
+
+    assertWorksOver(Candidate.Kind.DIRECT, 2000);
+    assertThat(acceptor.frames).hasSize(52);
+  }
+
+  @Test
+  void movesToAddedRelayWhenDirectPathFails() {
+    openLink();
+    assertWorksOver(Candidate.Kind.DIRECT, 20_000);
+    relay.transport.openRelay(NONCE);
+    ends.forEach(end -> end.addCandidates(List.of(relayed)));
+    assertWorksOver(Candidate.Kind.DIRECT, 10_000);
+
+    setDirectPathBlocked(true);
+
+    assertWorksOver(Candidate.Kind.RELAY, 1500);
+  }
+
+  @Test
+  void linksThroughRelayThatOpensLate() {
+    setDirectPathBlocked(true);
+    openLink();
+    clock.runFor(2500);
+
+    relay.transport.openRelay(NONCE);
+
+    assertWorksOver(Candidate.Kind.RELAY, 100);
+  }
+
+  @Test
+  void followsPeerToNewAddressAfterValidation() {
+    openLink();
+    clock.runFor(1000);
+
+    dialer.changeAddress();
+
+    assertWorksOver(Candidate.Kind.DIRECT, 100);
+    assertThat(ends.get(1).getRemoteAddress()).isEqualTo(dialer.address);
+  }
+
+  @Test
+  void relayFollowsEndThatChangesItsAddress() {
+    openRelayedLink();
+    dialer.changeAddress();
+
+    assertWorksOver(Candidate.Kind.RELAY, 300);
+  }
+
+  @Test
+  void keepsPathAndSendsLittleWhenCopiesArriveFirstFromAnotherAddress() {
+    openLink();
+    clock.runFor(1000);
+    VirtualHost bystander = new VirtualHost(clock);
+    dialer.isDropped = (packet, recipient) -> {
+      byte[] bytes = VirtualHost.encodePacket(packet);
+      clock.scheduleTask(0, () -> acceptor.receiveBytes(bytes, bystander.address));
+      return false;
+    };
+
+    assertWorksOver(Candidate.Kind.DIRECT, 10_000);
+
+    assertThat(ends.get(1).getRemoteAddress()).isEqualTo(dialer.address);
+    assertThat(bystander.downlink.offeredBytes).isLessThan(1500);
+  }
+
+  @Test
+  void relayKeepsItsOwnLiveFramesAheadOfRelayedBulk() {
+    openRelayedLink();
+    relay.uplink.mbitPerSecond = 2;
+    relay.uplink.queueMillis = 5000;
+    List<Connection> own = List.of(relay.dialContact(dialer), relay.dialContact(acceptor));
+    dialer.writableHandler = Transfer::fillQueue;
+    Transfer.fillQueue(ends.get(0));
+    clock.runFor(10_000);
+
+    assertThat(relay.transport.getUplinkStatus().capacityBytesPerSecond()).isBetween(200_000L, 300_000L);
+    Frame frame = TestFrame.createRandom(Lane.LIVE, 100, 1);
+    own.get(0).sendFrame(frame);
+    assertThat(clock.runUntil(() -> dialer.frames.contains(frame), 1000)).isLessThan(100);
+  }
+
+  @Test
+  void relayLimitsItsRate() {
+    openRelayedLink();
+    dialer.writableHandler = Transfer::fillQueue;
+    Transfer.fillQueue(ends.get(0));
+    clock.runFor(2000);
+
+    assertThat(relay.uplink.offeredBytes).isBetween(15_000_000L, 28_000_000L);
+  }
+
+  @Test
+  void relayExpiresIfOnlyOneEndUsesIt() {
+    setDirectPathBlocked(true);
+    relay.transport.openRelay(NONCE);
+    dialer.openLink(NONCE, acceptor, true, relayed);
+    clock.runFor(RelayTable.UNUSED_EXPIRY_MICROS / 1000);
+    acceptor.openLink(NONCE, dialer, false, relayed);
+    clock.runFor(3000);
+
+    assertThat(relay.sentPacketCount).isZero();
+  }
+
+  @Test
+  void fullRelayEvictsUnusedLinksAndRefusesUntilUsedOnesExpire() {
+    relay.transport.openRelay(NONCE);
+    for (int nonce = 0; nonce < RelayTable.MAX_RELAY_COUNT; nonce++) {
+      assertThat(relay.transport.openRelay(nonce)).isTrue();
+      long dialerId = ConnectionIds.fromNonce(nonce);
+      relay.transport.receivePacket(new PunchPacket(dialerId), relay, acceptor.address);
+      relay.transport.receivePacket(new PunchPacket(ConnectionIds.toPeerId(dialerId)), relay, dialer.address);
+    }
+    assertThat(relay.transport.openRelay(NONCE)).isFalse();
+
+    clock.runFor(RelayTable.EXPIRY_MICROS / 1000 + 1);
+
+    assertThat(relay.transport.openRelay(NONCE)).isTrue();
+  }
+}

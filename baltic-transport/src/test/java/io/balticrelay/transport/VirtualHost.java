@@ -1,0 +1,186 @@
+package io.balticrelay.transport;
+
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import io.netty.buffer.ByteBufUtil;
+import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.port.Connection;
+import java.util.function.Consumer;
+import io.balticrelay.protocol.wire.Frame;
+import java.security.GeneralSecurityException;
+import io.balticrelay.transport.packet.HandshakePacket;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.packet.PacketCodec;
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.transport.tls.TlsSecurity;
+import io.balticrelay.protocol.port.Transport;
+import io.netty.buffer.Unpooled;
+/** A transport with the real cryptography and encoding, on a link in virtual time. */
+final class VirtualHost implements Network, Network.Socket, Transport.Listener {
+  final VirtualLink uplink = new VirtualLink();
+  final VirtualLink downlink = new VirtualLink();
+  final List<Connection> connected = new ArrayList<>();
+  final List<Connection> closed = new ArrayList<>();
+  final List<Frame> frames = new ArrayList<>();
+  final MemberId id;
+  final PacedTransport transport;
+  InetSocketAddress address;
+  BiConsumer<Connection, Frame> frameHandler = (connection, frame) -> frames.add(frame);
+  Consumer<Connection> writableHandler = connection -> {};
+
+  /** Sees each outbound packet and its recipient. */
+  BiPredicate<Packet, InetSocketAddress> isDropped = (packet, recipient) -> false;
+
+  /** The session of the latest handshake, with which a test can act as a faulty member. */
+  Security.Session lastSession;
+
+  long sentPacketCount;
+  private final VirtualClock clock;
+  private final long clockOffsetMicros;
+  private final PacketCodec codec = new PacketCodec();
+
+  VirtualHost(VirtualClock clock) {
+    this(clock, TestEndpoint.createKeys(1));
+  }
+
+  VirtualHost(VirtualClock clock, DeviceKeys keys) {
+    this.clock = clock;
+    clockOffsetMicros = clock.random.nextInt(Integer.MAX_VALUE);
+    id = keys.credential().getMemberId();
+    changeAddress();
+    transport = new PacedTransport(this, new RecordingSecurity(new TlsSecurity(keys)), TestFrame::decode) {
+      @Override
+      protected void reportException(PacedConnection connection, RuntimeException exception) {
+        if (!(exception instanceof MalformedDataException)) {
+          throw exception;
+        }
+      }
+    };
+    transport.setListener(this);
+  }
+
+  void changeAddress() {
+    clock.hosts.put(address, null);
+    address = new InetSocketAddress(InetAddress.getLoopbackAddress(), clock.hosts.size());
+    clock.hosts.put(address, this);
+  }
+
+  Connection dialContact(VirtualHost contact) {
+    return transport.dialContact(contact.address);
+  }
+
+  Connection openLink(long nonce, VirtualHost peer, boolean isDialer, Candidate... candidates) {
+    return transport.openLink(new Ticket(nonce, peer.id, List.of(candidates), isDialer));
+  }
+
+  static byte[] encodePacket(Packet packet) {
+    return ByteBufUtil.getBytes(PacketCodec.encodePacket(packet, Unpooled.buffer(packet.getByteCount())));
+  }
+
+  void receiveBytes(byte[] bytes, InetSocketAddress source) {
+    Packet packet = codec.decodePacket(Unpooled.wrappedBuffer(bytes));
+    if (packet != null) {
+      transport.receivePacket(packet, this, source);
+    }
+  }
+
+  @Override
+  public void sendPacket(Packet packet, InetSocketAddress recipient) {
+    sentPacketCount++;
+    VirtualHost target = clock.hosts.get(recipient);
+    if (isDropped.test(packet, recipient) || target == null) {
+      return;
+    }
+    byte[] bytes = encodePacket(packet);
+    InetSocketAddress source = address;
+    // The size of an ECDSA signature varies, and must not change the timing between runs.
+    int ipBytes = 28 + (packet instanceof HandshakePacket ? Packet.BASE_BYTES : bytes.length);
+    uplink.carryPacket(clock, ipBytes, () -> target.downlink.carryPacket(clock, ipBytes, () -> target.receiveBytes(bytes, source)));
+  }
+
+  @Override
+  public long getTimeMicros() { return clock.nowMicros + clockOffsetMicros; }
+
+  @Override
+  public Scheduler.Timer scheduleTask(long delayMicros, Runnable task) { return clock.scheduleTask(delayMicros, task); }
+
+  @Override
+  public void deferTask(Runnable task) { clock.scheduleTask(0, task); }
+
+  @Override
+  public Socket getMainSocket() { return this; }
+
+  @Override
+  public Socket openUdpSocket() { return null; }
+
+  @Override
+  public Socket connectTcp(InetSocketAddress target) { return null; }
+
+  @Override
+  public void flushSockets() {}
+
+  @Override
+  public List<InetSocketAddress> getLocalAddresses() { return List.of(address); }
+
+  @Override
+  public boolean isOnLink(InetAddress target) { return false; }
+
+  @Override
+  public boolean canReach(InetAddress target) { return target instanceof Inet4Address; }
+
+  @Override
+  public int getMtuBytes() { return 1500; }
+
+  @Override
+  public boolean isTcp() { return false; }
+
+  @Override
+  public void close() {}
+
+  @Override
+  public void onConnected(Connection connection) { connected.add(connection); }
+
+  @Override
+  public void onFrame(Connection connection, Frame frame) { frameHandler.accept(connection, frame); }
+
+  @Override
+  public void onWritable(Connection connection) { writableHandler.accept(connection); }
+
+  @Override
+  public void onClosed(Connection connection) { closed.add(connection); }
+
+  private final class RecordingSecurity implements Security {
+    private final Security security;
+
+    RecordingSecurity(Security security) { this.security = security; }
+
+    @Override
+    public KeyExchange startKeyExchange(long localId) {
+      KeyExchange exchange = security.startKeyExchange(localId);
+      return new KeyExchange() {
+        @Override
+        public byte[] processFlight(byte[] flight) throws GeneralSecurityException { return exchange.processFlight(flight); }
+
+        @Override
+        public Session createSession() throws GeneralSecurityException {
+          lastSession = exchange.createSession();
+          return lastSession;
+        }
+      };
+    }
+
+    @Override
+    public long generateRandomLong() { return clock.random.nextLong(); }
+
+    @Override
+    public long computeCookie(InetSocketAddress source, long value) { return security.computeCookie(source, value); }
+  }
+}
