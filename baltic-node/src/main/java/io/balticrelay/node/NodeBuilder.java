@@ -1,14 +1,13 @@
 package io.balticrelay.node;
 
-import io.balticrelay.transport.socket.SocketSettings;
-import java.util.function.Supplier;
-import java.util.ArrayDeque;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.transport.socket.SocketSettings;
 import io.netty.channel.ChannelHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +115,10 @@ public final class NodeBuilder {
     return this;
   }
 
-  /** For testbeds: puts {@code handler}, such as a simulated firewall, in front of the listening UDP socket. */
+  /**
+   * For testbeds: puts {@code handler}, such as a simulated firewall, in front of the listening UDP
+   * socket.
+   */
   public NodeBuilder setPacketHandler(ChannelHandler handler) {
     udpHandlers = new ArrayDeque<>(List.of(handler))::poll;
     return this;

@@ -1,6 +1,5 @@
 package io.balticrelay.node;
 
-import io.balticrelay.transport.socket.SocketSettings;
 import io.balticrelay.node.identity.Crypto;
 import io.balticrelay.node.identity.DeviceAuthenticator;
 import io.balticrelay.node.identity.DeviceIdentity;
@@ -13,6 +12,7 @@ import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.transport.DeviceKeys;
+import io.balticrelay.transport.socket.SocketSettings;
 import io.balticrelay.transport.socket.SocketTransport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
@@ -206,12 +206,17 @@ final class NodeEngine {
     DeviceKeys keys =
         new DeviceKeys(identity.getPrivateKey(), identity.getCredential(), identity::isTrusted);
     Future<SocketTransport> binding =
-        SocketTransport.bind(eventLoop, new SocketSettings(settings.listenAddress, settings.extraTcpAddress, settings.udpHandlers, settings.tcpHandlers), keys)
+        SocketTransport.bind(
+                eventLoop,
+                new SocketSettings(
+                    settings.listenAddress,
+                    settings.extraTcpAddress,
+                    settings.udpHandlers,
+                    settings.tcpHandlers),
+                keys)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      throw new IOException(
-          binding.cause().getMessage(),
-          binding.cause());
+      throw new IOException(binding.cause().getMessage(), binding.cause());
     }
     return binding.getNow();
   }

@@ -1,31 +1,40 @@
 package io.balticrelay.transport;
 
-import java.util.ArrayList;
 import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.transport.packet.PunchPacket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import io.balticrelay.transport.packet.PunchPacket;
+
 /**
- * Opens a direct path between a symmetric NAT and a cone NAT. The symmetric end creates many
- * mappings towards the cone end, which probes random ports until it hits one.
+ * Opens a direct path between a symmetric NAT and a cone NAT. The symmetric end sends to the cone
+ * end from many sockets, and the cone end to random ports of the other. Whichever packet comes
+ * second passes if the ports match.
  *
- * <p>Each socket and each probe occupies a mapping of its own NAT for about 30 s, so both have a
- * budget for that period. Carriers limit mappings more tightly than home routers do, so the
- * symmetric end opens few: 64 sockets and 4,096 probes succeed 98 times in 100.
+ * <p>Each socket and each probe occupies a mapping of its own NAT for about 30 s, and NATs limit
+ * mappings, so both count against one budget. The symmetric end needs several links, and therefore
+ * adds sockets in stages: against 768 probes, they succeed 68, 90 and 97 times in 100.
  */
 final class BirthdayPuncher {
-  static final int SOCKET_COUNT = 64;
-  static final int SOCKET_BUDGET = 4 * SOCKET_COUNT;
-  static final int MAX_PROBE_COUNT = 4096;
+  private static final int MAX_MAPPING_COUNT = 768;
+  private static final long MAPPING_MICROS = 31_000_000;
+  private static final int SOCKETS_PER_STAGE = 96;
+  private static final int STAGE_COUNT = 3;
 
-  private static final int PROBE_BUDGET = 3 * MAX_PROBE_COUNT;
-  private static final long BUDGET_PERIOD_MICROS = 30_000_000;
-  private static final long TICK_MICROS = 25_000;
-  private static final int PROBES_PER_TICK = 50;
-  private static final long PUNCH_DURATION_MICROS = 8_000_000;
-  private static final long FIRST_REPEAT_MICROS = 700_000;
-  private static final int PROBE_IP_BYTES = 37;
+  /** Leaves most of a limit of 1,024 descriptors to the store. */
+  private static final int MAX_OPEN_SOCKET_COUNT = 4 * SOCKETS_PER_STAGE;
+
+  private static final long TICK_MICROS = 20_000;
+  private static final int PROBES_PER_TICK = 32;
+
+  /** The time that the peer needs for all its probes. */
+  private static final long STAGE_MICROS = TICK_MICROS * MAX_MAPPING_COUNT / PROBES_PER_TICK;
+
+  /** How long a punch may wait for its budget. */
+  private static final long TIMEOUT_MICROS = 10_000_000;
+
   private static final int FIRST_PORT = 1024;
   private static final int PORT_COUNT = 65_536 - FIRST_PORT;
 
@@ -33,133 +42,161 @@ final class BirthdayPuncher {
   private static final int PORT_STRIDE = 39_871;
 
   private final PacedTransport transport;
-  private final List<SocketPunch> socketPunches = new ArrayList<>();
-  private final List<PortSearch> portSearches = new ArrayList<>();
-  private long budgetEndMicros;
-  private int socketBudget;
-  private int probeBudget;
-  private boolean isTickScheduled;
-
-  private static final class SocketPunch {
-    final PacedConnection connection;
-    final InetSocketAddress target;
-    final List<Network.Socket> sockets = new ArrayList<>();
-    final long endMicros;
-    long nextSendMicros;
-    long intervalMicros = FIRST_REPEAT_MICROS;
-
-    SocketPunch(PacedConnection connection, InetSocketAddress target, long endMicros) {
-      this.connection = connection;
-      this.target = target;
-      this.endMicros = endMicros;
-    }
-  }
-
-  private static final class PortSearch {
-    final PacedConnection connection;
-    final InetAddress target;
-    final long endMicros;
-    int portIndex;
-    int probeCount;
-
-    PortSearch(PacedConnection connection, InetAddress target, long endMicros, int portIndex) {
-      this.connection = connection;
-      this.target = target;
-      this.endMicros = endMicros;
-      this.portIndex = portIndex;
-    }
-  }
+  private final List<Punch> punches = new ArrayList<>();
+  private final ArrayDeque<Long> mappingExpiryMicros = new ArrayDeque<>();
+  private int openSocketCount;
 
   BirthdayPuncher(PacedTransport transport) {
     this.transport = transport;
   }
 
   void openSockets(PacedConnection connection, InetSocketAddress conePeer) {
-    if (needsPunch(connection) && socketPunches.stream().noneMatch(punch -> punch.connection.equals(connection))) {
-      socketPunches.add(new SocketPunch(connection, conePeer, getEndMicros()));
-      connection.paths.allowPrompts();
-      scheduleTick(0);
+    if (!conePeer.isUnresolved()) {
+      startPunch(new SocketPunch(connection, conePeer), conePeer.getAddress());
     }
   }
 
   void probePorts(PacedConnection connection, InetAddress symmetricPeer) {
-    if (needsPunch(connection) && portSearches.stream().noneMatch(search -> search.connection.equals(connection))) {
-      int portIndex = (int) ((transport.security.generateRandomLong() >>> 1) % PORT_COUNT);
-      portSearches.add(new PortSearch(connection, symmetricPeer, getEndMicros(), portIndex));
-      connection.paths.allowPrompts();
-      scheduleTick(0);
-    }
+    startPunch(new PortPunch(connection, symmetricPeer), symmetricPeer);
   }
 
-  private long getEndMicros() {
-    return transport.network.getTimeMicros() + PUNCH_DURATION_MICROS;
-  }
-
-  private static boolean needsPunch(PacedConnection connection) {
-    return connection.isEstablished() && connection.getPath().kind() != Candidate.Kind.DIRECT;
-  }
-
-  private void scheduleTick(long delayMicros) {
-    if (!isTickScheduled) {
-      isTickScheduled = true;
-      transport.network.scheduleTask(delayMicros, this::runTick);
+  private void startPunch(Punch punch, InetAddress target) {
+    // A peer must not be able to direct the packets at this device or its LAN.
+    boolean isLocal =
+        target.isLoopbackAddress()
+            || target.isAnyLocalAddress()
+            || target.isMulticastAddress()
+            || target.isLinkLocalAddress()
+            || transport.isOnLink(target);
+    if (!isLocal
+        && punches.stream().noneMatch(other -> other.connection.equals(punch.connection))) {
+      if (punches.isEmpty()) {
+        transport.network.deferTask(this::runTick);
+      }
+      punches.add(punch);
+      punch.connection.paths.allowPrompts();
     }
   }
 
   private void runTick() {
-    isTickScheduled = false;
     long nowMicros = transport.network.getTimeMicros();
-    if (nowMicros >= budgetEndMicros) {
-      budgetEndMicros = nowMicros + BUDGET_PERIOD_MICROS;
-      socketBudget = SOCKET_BUDGET;
-      probeBudget = PROBE_BUDGET;
+    while (!mappingExpiryMicros.isEmpty() && mappingExpiryMicros.element() <= nowMicros) {
+      mappingExpiryMicros.remove();
     }
-    socketPunches.removeIf(punch -> !advancePunch(punch, nowMicros));
-    portSearches.removeIf(search -> !needsPunch(search.connection) || nowMicros >= search.endMicros || search.probeCount >= MAX_PROBE_COUNT);
-    // On a saturated uplink the probes take a quarter of the rate.
-    long rateLimit = transport.uplink.getRateLimit();
-    long probeCount = rateLimit == 0 ? PROBES_PER_TICK : Math.min(PROBES_PER_TICK, 1 + rateLimit * TICK_MICROS / 1_000_000 / (4 * PROBE_IP_BYTES));
-    for (; probeCount > 0 && probeBudget > 0 && !portSearches.isEmpty(); probeCount--) {
-      PortSearch search = portSearches.get(probeBudget-- % portSearches.size());
-      search.portIndex = (search.portIndex + PORT_STRIDE) % PORT_COUNT;
-      if (search.probeCount++ < MAX_PROBE_COUNT) {
-        sendPunch(search.connection, transport.network.getMainSocket(), new InetSocketAddress(search.target, FIRST_PORT + search.portIndex));
+    for (Punch punch : new ArrayList<>(punches)) {
+      boolean isNeeded =
+          punch.connection.isEstablished()
+              && punch.connection.getPath().kind() != Candidate.Kind.DIRECT;
+      if (!isNeeded || nowMicros >= punch.endMicros || !punch.advancePunch(nowMicros)) {
+        punches.remove(punch);
+        punch.endPunch();
       }
     }
-    if (!socketPunches.isEmpty() || !portSearches.isEmpty()) {
-      scheduleTick(TICK_MICROS);
+    if (!punches.isEmpty()) {
+      transport.network.scheduleTask(TICK_MICROS, this::runTick);
     }
   }
 
-  /** Returns false once the punch has ended. The sockets that the peer has reached stay open. */
-  private boolean advancePunch(SocketPunch punch, long nowMicros) {
-    PacedConnection connection = punch.connection;
-    if (!needsPunch(connection) || nowMicros >= punch.endMicros) {
-      for (Network.Socket socket : punch.sockets) {
+  private abstract class Punch {
+    final PacedConnection connection;
+    final long endMicros = transport.network.getTimeMicros() + TIMEOUT_MICROS;
+
+    Punch(PacedConnection connection) {
+      this.connection = connection;
+    }
+
+    /** Sends what is due. Returns false if nothing is left to try. */
+    abstract boolean advancePunch(long nowMicros);
+
+    void endPunch() {}
+
+    final void sendPunch(Network.Socket socket, InetSocketAddress target, long nowMicros) {
+      mappingExpiryMicros.add(nowMicros + MAPPING_MICROS);
+      transport.sendPacket(
+          new PunchPacket(ConnectionIds.toPeerId(connection.localId)), socket, target);
+    }
+  }
+
+  private final class PortPunch extends Punch {
+    private final InetAddress target;
+    private int portIndex = (int) ((transport.security.generateRandomLong() >>> 1) % PORT_COUNT);
+    private int probeCount;
+
+    PortPunch(PacedConnection connection, InetAddress target) {
+      super(connection);
+      this.target = target;
+    }
+
+    @Override
+    boolean advancePunch(long nowMicros) {
+      for (int index = 0;
+          index < PROBES_PER_TICK && mappingExpiryMicros.size() < MAX_MAPPING_COUNT;
+          index++) {
+        portIndex = (portIndex + PORT_STRIDE) % PORT_COUNT;
+        probeCount++;
+        sendPunch(
+            transport.network.getMainSocket(),
+            new InetSocketAddress(target, FIRST_PORT + portIndex),
+            nowMicros);
+      }
+      return probeCount < MAX_MAPPING_COUNT;
+    }
+  }
+
+  private final class SocketPunch extends Punch {
+    private final InetSocketAddress target;
+    private final List<Network.Socket> sockets = new ArrayList<>();
+    private int stageCount;
+    private long stageEndMicros;
+
+    SocketPunch(PacedConnection connection, InetSocketAddress target) {
+      super(connection);
+      this.target = target;
+    }
+
+    @Override
+    boolean advancePunch(long nowMicros) {
+      if (nowMicros < stageEndMicros) {
+        return true;
+      }
+      if (stageCount == STAGE_COUNT
+          || mappingExpiryMicros.size() + SOCKETS_PER_STAGE > MAX_MAPPING_COUNT) {
+        return stageCount == 0;
+      }
+      // The peer has finished its probes, so the earlier sockets have missed.
+      closeUnusedSockets();
+      if (openSocketCount + SOCKETS_PER_STAGE <= MAX_OPEN_SOCKET_COUNT) {
+        stageCount++;
+        stageEndMicros = nowMicros + STAGE_MICROS + 2000L * connection.getRoundTripMillis();
+        for (int index = 0; index < SOCKETS_PER_STAGE; index++) {
+          Network.Socket socket = transport.network.openUdpSocket();
+          if (socket == null) {
+            return false;
+          }
+          openSocketCount++;
+          sockets.add(socket);
+          sendPunch(socket, target, nowMicros);
+        }
+      }
+      return true;
+    }
+
+    @Override
+    void endPunch() {
+      closeUnusedSockets();
+    }
+
+    /** Passes those that the peer has reached to the connection. */
+    private void closeUnusedSockets() {
+      for (Network.Socket socket : sockets) {
         if (connection.isEstablished() && connection.paths.usesSocket(socket)) {
           connection.adoptSocket(socket);
         } else {
           socket.close();
         }
       }
-      return false;
+      openSocketCount -= sockets.size();
+      sockets.clear();
     }
-    if (punch.sockets.isEmpty() && socketBudget >= SOCKET_COUNT) {
-      socketBudget -= SOCKET_COUNT;
-      for (Network.Socket socket; punch.sockets.size() < SOCKET_COUNT && (socket = transport.network.openUdpSocket()) != null; ) {
-        punch.sockets.add(socket);
-      }
-    }
-    // A repeat passes the cone NAT if a probe of its port was lost or came before the mapping.
-    if (!punch.sockets.isEmpty() && nowMicros >= punch.nextSendMicros) {
-      punch.sockets.forEach(socket -> sendPunch(connection, socket, punch.target));
-      punch.nextSendMicros = nowMicros + punch.intervalMicros;
-      punch.intervalMicros *= 2;
-    }
-    return true;
-  }
-
-  private void sendPunch(PacedConnection connection, Network.Socket socket, InetSocketAddress target) {
-    transport.sendPacket(new PunchPacket(ConnectionIds.toPeerId(connection.localId)), socket, target);
   }
 }

@@ -1,6 +1,7 @@
 package io.balticrelay.transport;
 
 import io.netty.buffer.ByteBuf;
+
 /**
  * The 8-byte connection ids, by which endpoints and relays route every packet.
  *
@@ -56,7 +57,8 @@ public final class ConnectionIds {
     // The source id is used because release 0.1.0 sends a random destination id.
     int lengthIndex = start + DESTINATION_LENGTH_OFFSET;
     lengthIndex += 1 + packet.getUnsignedByte(lengthIndex);
-    if (lengthIndex + Long.BYTES >= packet.writerIndex() || packet.getByte(lengthIndex) != Long.BYTES) {
+    if (lengthIndex + Long.BYTES >= packet.writerIndex()
+        || packet.getByte(lengthIndex) != Long.BYTES) {
       return INVALID;
     }
     return toPeerId(packet.getLong(lengthIndex + 1));

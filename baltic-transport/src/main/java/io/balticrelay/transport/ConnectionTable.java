@@ -1,13 +1,14 @@
 package io.balticrelay.transport;
 
-import java.util.Collection;
+import io.balticrelay.transport.packet.Packet;
 import java.net.InetSocketAddress;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.balticrelay.transport.packet.Packet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** The open connections by id, the limits on their number, and the ids that have been used. */
 final class ConnectionTable {
   static final int RETRY_HANDSHAKE_COUNT = 64;
@@ -55,7 +56,9 @@ final class ConnectionTable {
 
   /** Tells whether the protocol may open a connection with {@code localId}. */
   boolean admitRequested(long localId) {
-    return connections.size() - inboundCount < MAX_REQUESTED_COUNT && !connections.containsKey(localId) && !tombstones.containsKey(localId);
+    return connections.size() - inboundCount < MAX_REQUESTED_COUNT
+        && !connections.containsKey(localId)
+        && !tombstones.containsKey(localId);
   }
 
   /** Tells whether an unknown peer must prove its address before it may start a handshake. */

@@ -1,11 +1,12 @@
 package io.balticrelay.transport;
 
-import java.util.Arrays;
+import io.balticrelay.transport.packet.HandshakePacket;
+import io.balticrelay.transport.packet.PunchPacket;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import io.balticrelay.transport.packet.HandshakePacket;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import io.balticrelay.transport.packet.PunchPacket;
+
 /**
  * Carries the three flights of a key exchange over unreliable paths. Only the dialer repeats a
  * flight by itself. The acceptor answers each padded HELLO once, which bounds amplification.
@@ -66,11 +67,14 @@ final class Handshake {
 
   /** Tells whether {@code packet} is the acceptor's refusal of this dialer's last flight. */
   boolean isRejection(HandshakePacket packet) {
-    return packet.step() == HandshakePacket.Step.REJECT && sentStep == HandshakePacket.Step.FINISH && packet.token() == token;
+    return packet.step() == HandshakePacket.Step.REJECT
+        && sentStep == HandshakePacket.Step.FINISH
+        && packet.token() == token;
   }
 
   /** Returns the session if {@code packet} completes this end's handshake. */
-  Security.@Nullable Session onPacket(HandshakePacket packet, Path source, Network clock) throws GeneralSecurityException {
+  Security.@Nullable Session onPacket(HandshakePacket packet, Path source, Network clock)
+      throws GeneralSecurityException {
     long arrivalMicros = clock.getTimeMicros();
     HandshakePacket.Step step = packet.step();
     peerClockOffsetMicros = packet.timeMicros() - (int) arrivalMicros;
@@ -98,23 +102,30 @@ final class Handshake {
   }
 
   private boolean isLastFlight(HandshakePacket packet, Path source) {
-    return sentStep != null && (isDialer ? packet.step() == HandshakePacket.Step.REPLY : packet.step() == HandshakePacket.Step.FINISH && paths.isProvenBy(source, packet.token()));
+    return sentStep != null
+        && (isDialer
+            ? packet.step() == HandshakePacket.Step.REPLY
+            : packet.step() == HandshakePacket.Step.FINISH
+                && paths.isProvenBy(source, packet.token()));
   }
 
-  private Security.KeyExchange advanceExchange(byte[] flight, HandshakePacket.Step nextStep) throws GeneralSecurityException {
+  private Security.KeyExchange advanceExchange(byte[] flight, HandshakePacket.Step nextStep)
+      throws GeneralSecurityException {
     if (exchange == null) {
       exchange = security.startKeyExchange(localId);
     }
     sentFlight = exchange.processFlight(flight);
     sentStep = nextStep;
     if (getFragmentCount() > HandshakePacket.MAX_FRAGMENT_COUNT) {
-      throw new GeneralSecurityException("a flight of " + sentFlight.length + " bytes is too large");
+      throw new GeneralSecurityException(
+          "a flight of " + sentFlight.length + " bytes is too large");
     }
     return exchange;
   }
 
   private int getFragmentCount() {
-    return (sentFlight.length + HandshakePacket.MAX_FRAGMENT_BYTES - 1) / HandshakePacket.MAX_FRAGMENT_BYTES;
+    return (sentFlight.length + HandshakePacket.MAX_FRAGMENT_BYTES - 1)
+        / HandshakePacket.MAX_FRAGMENT_BYTES;
   }
 
   /** Returns the flight if {@code packet} is its last missing fragment. */
@@ -139,8 +150,22 @@ final class Handshake {
     sentMicros = nowMicros;
     for (int index = 0; sentStep != null && index < getFragmentCount(); index++) {
       int start = index * HandshakePacket.MAX_FRAGMENT_BYTES;
-      byte[] fragment = Arrays.copyOfRange(sentFlight, start, Math.min(sentFlight.length, start + HandshakePacket.MAX_FRAGMENT_BYTES));
-      paths.sendPacket(new HandshakePacket(ConnectionIds.toPeerId(localId), sentStep, isDialer ? token : path.challenge, (int) nowMicros, (int) nowMicros + peerClockOffsetMicros, index, getFragmentCount(), fragment), path);
+      byte[] fragment =
+          Arrays.copyOfRange(
+              sentFlight,
+              start,
+              Math.min(sentFlight.length, start + HandshakePacket.MAX_FRAGMENT_BYTES));
+      paths.sendPacket(
+          new HandshakePacket(
+              ConnectionIds.toPeerId(localId),
+              sentStep,
+              isDialer ? token : path.challenge,
+              (int) nowMicros,
+              (int) nowMicros + peerClockOffsetMicros,
+              index,
+              getFragmentCount(),
+              fragment),
+          path);
     }
   }
 }

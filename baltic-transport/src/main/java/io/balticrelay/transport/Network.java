@@ -1,16 +1,20 @@
 package io.balticrelay.transport;
 
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.transport.packet.Packet;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.balticrelay.transport.packet.Packet;
-import io.balticrelay.protocol.port.Scheduler;
+
 /**
  * What {@link PacedTransport} needs from its host: a clock, timers and sockets. All calls in both
  * directions happen on one thread, and no method calls the transport back before it returns.
  */
 public interface Network {
+  /** Beyond this backlog a TCP connection drops packets, as a router does. */
+  int MAX_TCP_QUEUE_BYTES = 512 << 10;
+
   /** A UDP socket or a TCP connection. It may lose any packet. */
   interface Socket {
     /** Queues {@code packet} until {@link Network#flushSockets}. TCP ignores {@code recipient}. */
@@ -37,7 +41,10 @@ public interface Network {
   /** Opens a UDP socket at an unused port. Returns null if the system refuses. */
   @Nullable Socket openUdpSocket();
 
-  /** Starts a TCP connection, or returns null if the system refuses. {@link PacedTransport#onSocketClosed} reports its failure or end. */
+  /**
+   * Starts a TCP connection, or returns null if the system refuses. {@link
+   * PacedTransport#onSocketClosed} reports its failure or end.
+   */
   @Nullable Socket connectTcp(InetSocketAddress address);
 
   /** Transmits what the sockets have queued. */

@@ -1,31 +1,32 @@
 package io.balticrelay.transport;
 
-import io.balticrelay.transport.packet.Acknowledgement;
-import java.util.ArrayList;
+import io.balticrelay.protocol.FrameCodec;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
-import io.balticrelay.transport.packet.DataPacket;
-import io.balticrelay.protocol.wire.Frame;
-import io.balticrelay.protocol.FrameCodec;
-import java.security.GeneralSecurityException;
-import io.balticrelay.transport.packet.HandshakePacket;
-import java.net.Inet4Address;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import io.balticrelay.protocol.wire.Lane;
-import java.util.List;
-import io.balticrelay.protocol.wire.MalformedDataException;
-import io.balticrelay.protocol.identity.MemberId;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.protocol.port.PathStatistics;
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.transport.packet.Acknowledgement;
+import io.balticrelay.transport.packet.DataPacket;
+import io.balticrelay.transport.packet.HandshakePacket;
+import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.PunchPacket;
+import io.balticrelay.transport.packet.VersionPacket;
 import io.balticrelay.transport.recovery.ReliableReceiver;
 import io.balticrelay.transport.recovery.ReliableSender;
 import io.balticrelay.transport.recovery.RoundTripEstimator;
-import io.balticrelay.protocol.port.Scheduler;
-import io.balticrelay.transport.packet.VersionPacket;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One connection, from the attempt to its end. The protocol's calls only change state, and the
  * uplink's scheduler acts on it after the current event, so that no event is reentrant.
@@ -74,14 +75,19 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   private long timerMicros = NEVER;
 
   /** With {@code expectedPeer} null, any member of the deployment is accepted. */
-  PacedConnection(PacedTransport transport, long localId, Network.Socket udpSocket, @Nullable MemberId expectedPeer) {
+  PacedConnection(
+      PacedTransport transport,
+      long localId,
+      Network.Socket udpSocket,
+      @Nullable MemberId expectedPeer) {
     this.transport = transport;
     this.localId = localId;
     peer = expectedPeer;
     startMicros = getTimeMicros();
     paths = new PathSet(transport, udpSocket);
     handshake = new Handshake(paths, transport.security, localId);
-    receiver = new ReliableReceiver(transport.reorderBudget, transport.frameDecoder, this::deliverFrame);
+    receiver =
+        new ReliableReceiver(transport.reorderBudget, transport.frameDecoder, this::deliverFrame);
     isKnownToListener = !isInboundSignaling();
   }
 
@@ -133,9 +139,19 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
     int frameBytes = FrameCodec.getEncodedSize(frame);
     if (frameBytes > Frame.MAX_BYTES) {
-      throw new IllegalArgumentException("a frame must have at most " + Frame.MAX_BYTES + " bytes, got " + frameBytes + " for type " + frame.getType());
+      throw new IllegalArgumentException(
+          "a frame must have at most "
+              + Frame.MAX_BYTES
+              + " bytes, got "
+              + frameBytes
+              + " for type "
+              + frame.getType());
     }
-    if (sender.offerFrame(transport.interceptFrame(this, frame, frameBytes), frameBytes, transport.uplink.getStatus().capacityBytesPerSecond(), getTimeMicros())) {
+    if (sender.offerFrame(
+        transport.interceptFrame(this, frame, frameBytes),
+        frameBytes,
+        transport.uplink.getStatus().capacityBytesPerSecond(),
+        getTimeMicros())) {
       isWriterBlocked |= !sender.isWritable();
       transport.scheduler.requestTurn(this);
     } else {
@@ -163,7 +179,12 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   @Override
   public PathStatistics getPathStatistics() {
     RoundTripEstimator roundTrip = sender.getRoundTrip();
-    return new PathStatistics(getRoundTripMillis(), toMillis(roundTrip.getMinMicros()), (int) (roundTrip.getOutboundQueueMicros() / 1000), (int) (roundTrip.getInboundQueueMicros() / 1000), sender.getBandwidth());
+    return new PathStatistics(
+        getRoundTripMillis(),
+        toMillis(roundTrip.getMinMicros()),
+        (int) (roundTrip.getOutboundQueueMicros() / 1000),
+        (int) (roundTrip.getInboundQueueMicros() / 1000),
+        sender.getBandwidth());
   }
 
   private static int toMillis(long micros) {
@@ -268,7 +289,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
   }
 
-  private void onHandshakePacket(HandshakePacket packet, Network.Socket socket, InetSocketAddress source) {
+  private void onHandshakePacket(
+      HandshakePacket packet, Network.Socket socket, InetSocketAddress source) {
     Handshake pending = handshake;
     if (pending != null && pending.isRejection(packet)) {
       failure = Failure.REFUSED;
@@ -290,7 +312,10 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       failure = Failure.UNTRUSTED_PEER;
       failConnection(e);
       if (packet.step() == HandshakePacket.Step.FINISH) {
-        paths.sendPacket(HandshakePacket.createEmpty(ConnectionIds.toPeerId(localId), HandshakePacket.Step.REJECT, packet.token()), path);
+        paths.sendPacket(
+            HandshakePacket.createEmpty(
+                ConnectionIds.toPeerId(localId), HandshakePacket.Step.REJECT, packet.token()),
+            path);
       }
     }
   }
@@ -340,7 +365,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     Acknowledgement acknowledgement = packet.acknowledgement;
     if (acknowledgement != null) {
       if (acknowledgement.ranges()[0] >= output.nextNumber) {
-        throw new MalformedDataException("the peer acknowledged the unsent packet " + acknowledgement.ranges()[0]);
+        throw new MalformedDataException(
+            "the peer acknowledged the unsent packet " + acknowledgement.ranges()[0]);
       }
       sender.onAcknowledgement(acknowledgement, nowMicros);
     }
@@ -358,7 +384,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       if (path.rank < paths.getCurrent().rank) {
         paths.validatePath(path, nowMicros);
       }
-    } else if (paths.onResponse(path, packet.response, roundTrip.getProbeTimeoutMicros(), nowMicros)) {
+    } else if (paths.onResponse(
+        path, packet.response, roundTrip.getProbeTimeoutMicros(), nowMicros)) {
       selectPath(path, roundTrip.getMinMicros(), nowMicros);
       sender.requestPing(); // Measures the path, and shows the peer that this end has moved.
       transport.getListener().onPathChanged(this);
@@ -423,13 +450,19 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   private void updateTimer(long nowMicros) {
     long deadlineMicros = paths.getProbeDeadlineMicros();
     if (isEstablished()) {
-      deadlineMicros = Math.min(Math.min(deadlineMicros, receiver.getAckDeadlineMicros()), Math.min(sender.getRecoveryDeadlineMicros(), isWaitingForUplink() ? NEVER : sender.getPacingDeadlineMicros()));
+      deadlineMicros =
+          Math.min(
+              Math.min(deadlineMicros, receiver.getAckDeadlineMicros()),
+              Math.min(
+                  sender.getRecoveryDeadlineMicros(),
+                  isWaitingForUplink() ? NEVER : sender.getPacingDeadlineMicros()));
     }
     if (deadlineMicros < timerMicros || deadlineMicros == NEVER) {
       cancelTimer();
       if (deadlineMicros != NEVER) {
         timerMicros = deadlineMicros;
-        timer = transport.network.scheduleTask(Math.max(1, deadlineMicros - nowMicros), this::onTimer);
+        timer =
+            transport.network.scheduleTask(Math.max(1, deadlineMicros - nowMicros), this::onTimer);
       }
     }
   }
@@ -484,7 +517,12 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   @Override
   public String toString() {
-    return (ConnectionIds.isLink(localId) ? "link " : "signaling ") + Long.toHexString(ConnectionIds.toDialerId(localId)) + " over " + getPath().kind() + " " + getRemoteAddress();
+    return (ConnectionIds.isLink(localId) ? "link " : "signaling ")
+        + Long.toHexString(ConnectionIds.toDialerId(localId))
+        + " over "
+        + getPath().kind()
+        + " "
+        + getRemoteAddress();
   }
 
   /** The only source of packet numbers, each of which is the nonce of one encryption. */
@@ -502,7 +540,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     public void sendPacket(DataPacket packet) {
       Packet sealed = Objects.requireNonNull(session).sealPacket(packet);
       if (usesUplink()) {
-        transport.scheduler.chargePacket(sealed.getByteCount(), packet.ackMode != DataPacket.AckMode.NONE);
+        transport.scheduler.chargePacket(
+            sealed.getByteCount(), packet.ackMode != DataPacket.AckMode.NONE);
       }
       paths.sendPacket(sealed, paths.getCurrent());
     }

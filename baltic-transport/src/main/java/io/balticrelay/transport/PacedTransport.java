@@ -1,25 +1,26 @@
 package io.balticrelay.transport;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
-import io.balticrelay.protocol.wire.Frame;
-import java.util.function.Function;
-import io.balticrelay.transport.packet.HandshakePacket;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.List;
-import io.balticrelay.protocol.identity.MemberId;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.balticrelay.transport.packet.Packet;
-import io.balticrelay.transport.packet.PunchPacket;
-import io.balticrelay.transport.recovery.ReliableReceiver;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.port.UplinkStatus;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.transport.packet.HandshakePacket;
+import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.packet.PunchPacket;
 import io.balticrelay.transport.packet.VersionPacket;
+import io.balticrelay.transport.recovery.ReliableReceiver;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The transport as a deterministic state machine over a {@link Network}: connections, hole punching
  * and relaying. Subclasses attach it to real sockets and to the simulator.
@@ -48,7 +49,8 @@ public abstract class PacedTransport implements Transport {
   private boolean isSweepScheduled;
   private boolean isStopped;
 
-  protected PacedTransport(Network network, Security security, Function<ByteBuffer, Frame> frameDecoder) {
+  protected PacedTransport(
+      Network network, Security security, Function<ByteBuffer, Frame> frameDecoder) {
     this.network = network;
     this.security = security;
     this.frameDecoder = frameDecoder;
@@ -131,7 +133,12 @@ public abstract class PacedTransport implements Transport {
   @Override
   public final Connection dialFromFreshPort(InetSocketAddress address) {
     Network.Socket socket = network.openUdpSocket();
-    PacedConnection connection = openConnection(createSignalingId(), socket == null ? network.getMainSocket() : socket, List.of(Candidate.createDirect(address)), null);
+    PacedConnection connection =
+        openConnection(
+            createSignalingId(),
+            socket == null ? network.getMainSocket() : socket,
+            List.of(Candidate.createDirect(address)),
+            null);
     if (socket == null) {
       connection.failConnection("no UDP socket can be opened");
     } else {
@@ -148,15 +155,22 @@ public abstract class PacedTransport implements Transport {
   public Connection openLink(Ticket ticket) {
     long dialerId = ConnectionIds.fromNonce(ticket.nonce());
     long localId = ticket.isDialer() ? dialerId : ConnectionIds.toPeerId(dialerId);
-    PacedConnection connection = openConnection(localId, network.getMainSocket(), ticket.candidates(), ticket.peer());
+    PacedConnection connection =
+        openConnection(localId, network.getMainSocket(), ticket.candidates(), ticket.peer());
     Route early = earlySources.remove(localId);
     if (early != null) {
-      connection.paths.startProbing(connection.paths.findOrLearnPath(early.socket(), early.address()), network.getTimeMicros());
+      connection.paths.startProbing(
+          connection.paths.findOrLearnPath(early.socket(), early.address()),
+          network.getTimeMicros());
     }
     return connection;
   }
 
-  private PacedConnection openConnection(long localId, Network.Socket socket, List<Candidate> candidates, @Nullable MemberId expectedPeer) {
+  private PacedConnection openConnection(
+      long localId,
+      Network.Socket socket,
+      List<Candidate> candidates,
+      @Nullable MemberId expectedPeer) {
     PacedConnection connection = new PacedConnection(this, localId, socket, expectedPeer);
     connection.addCandidates(candidates);
     if (isStopped) {
@@ -173,7 +187,10 @@ public abstract class PacedTransport implements Transport {
   @Override
   public boolean openRelay(long nonce) {
     long dialerId = ConnectionIds.fromNonce(nonce);
-    return relays.openRelay(dialerId, earlySources.remove(ConnectionIds.toPeerId(dialerId)), earlySources.remove(dialerId));
+    return relays.openRelay(
+        dialerId,
+        earlySources.remove(ConnectionIds.toPeerId(dialerId)),
+        earlySources.remove(dialerId));
   }
 
   @Override
@@ -194,7 +211,8 @@ public abstract class PacedTransport implements Transport {
       connection.receivePacket(packet, socket, source);
     } else if (packet instanceof VersionPacket version) {
       if (!version.isRefusal()) {
-        sendPacket(new VersionPacket(ConnectionIds.toPeerId(packet.receiverId()), true), socket, source);
+        sendPacket(
+            new VersionPacket(ConnectionIds.toPeerId(packet.receiverId()), true), socket, source);
         onVersionMismatch(source);
       }
     } else if (!relays.forwardPacket(packet, new Route(socket, source))) {
@@ -202,10 +220,14 @@ public abstract class PacedTransport implements Transport {
     }
   }
 
-  private void receiveUnknownPacket(Packet packet, Network.Socket socket, InetSocketAddress source) {
+  private void receiveUnknownPacket(
+      Packet packet, Network.Socket socket, InetSocketAddress source) {
     long localId = packet.receiverId();
     ConnectionTable.Tombstone tombstone = connections.getTombstone(localId);
-    HandshakePacket hello = packet instanceof HandshakePacket flight && flight.step() == HandshakePacket.Step.HELLO ? flight : null;
+    HandshakePacket hello =
+        packet instanceof HandshakePacket flight && flight.step() == HandshakePacket.Step.HELLO
+            ? flight
+            : null;
     if (tombstone != null) {
       Packet answer = tombstone.answerPacket(source);
       if (answer != null) {
@@ -220,18 +242,24 @@ public abstract class PacedTransport implements Transport {
     }
   }
 
-  private void acceptSignaling(HandshakePacket hello, Network.Socket socket, InetSocketAddress source) {
+  private void acceptSignaling(
+      HandshakePacket hello, Network.Socket socket, InetSocketAddress source) {
     long localId = hello.receiverId();
     long nowMicros = network.getTimeMicros();
     if (connections.requiresRetry() && !socket.isTcp()) {
       long cookie = security.computeCookie(source, nowMicros / COOKIE_PERIOD_MICROS);
       if (hello.token() != cookie) {
-        sendPacket(HandshakePacket.createEmpty(ConnectionIds.toPeerId(localId), HandshakePacket.Step.RETRY, cookie), socket, source);
+        sendPacket(
+            HandshakePacket.createEmpty(
+                ConnectionIds.toPeerId(localId), HandshakePacket.Step.RETRY, cookie),
+            socket,
+            source);
         return;
       }
     }
     if (connections.admitInbound(nowMicros)) {
-      PacedConnection connection = new PacedConnection(this, localId, network.getMainSocket(), null);
+      PacedConnection connection =
+          new PacedConnection(this, localId, network.getMainSocket(), null);
       connections.add(connection);
       scheduleSweep();
       connection.receivePacket(hello, socket, source);
@@ -266,7 +294,10 @@ public abstract class PacedTransport implements Transport {
     isSweepScheduled = false;
     long nowMicros = network.getTimeMicros();
     for (PacedConnection connection : connections.getAll()) {
-      if (connection.isEstablished() ? nowMicros - connection.receivedMicros >= IDLE_TIMEOUT_MICROS : connection.isInboundSignaling() && nowMicros - connection.startMicros >= INBOUND_HANDSHAKE_TIMEOUT_MICROS) {
+      if (connection.isEstablished()
+          ? nowMicros - connection.receivedMicros >= IDLE_TIMEOUT_MICROS
+          : connection.isInboundSignaling()
+              && nowMicros - connection.startMicros >= INBOUND_HANDSHAKE_TIMEOUT_MICROS) {
         connection.failConnection("the peer is silent");
       }
     }

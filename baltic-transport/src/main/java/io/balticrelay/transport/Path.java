@@ -3,6 +3,7 @@ package io.balticrelay.transport;
 import io.balticrelay.protocol.port.Candidate;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
+
 /** One way to a connection's peer, and the state of its validation. */
 final class Path {
   final Candidate candidate;
@@ -35,6 +36,7 @@ final class Path {
 
   /** A relay may still answer over an earlier TCP connection to the same address. */
   boolean matchesSource(Network.Socket sourceSocket, InetSocketAddress source) {
-    return (candidate.isTcp() ? sourceSocket.isTcp() : sourceSocket.equals(socket)) && candidate.address().equals(source);
+    return (candidate.isTcp() ? sourceSocket.isTcp() : sourceSocket.equals(socket))
+        && candidate.address().equals(source);
   }
 }

@@ -1,13 +1,14 @@
 package io.balticrelay.transport;
 
-import java.util.ArrayList;
 import io.balticrelay.protocol.port.Candidate;
-import java.util.function.Consumer;
-import java.net.InetSocketAddress;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.balticrelay.transport.packet.Packet;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The paths of one connection: which of them are probed when, and which one carries the data.
  *
@@ -50,7 +51,9 @@ final class PathSet {
     if (current != null) {
       return current.candidate;
     }
-    return paths.isEmpty() ? Candidate.createDirect(new InetSocketAddress(0)) : paths.get(0).candidate;
+    return paths.isEmpty()
+        ? Candidate.createDirect(new InetSocketAddress(0))
+        : paths.get(0).candidate;
   }
 
   boolean hasRoute() {
@@ -81,7 +84,8 @@ final class PathSet {
 
   private @Nullable Path findOrAddCandidate(Candidate candidate) {
     for (Path path : paths) {
-      if (path.candidate.kind() == candidate.kind() && path.candidate.address().equals(candidate.address())) {
+      if (path.candidate.kind() == candidate.kind()
+          && path.candidate.address().equals(candidate.address())) {
         path.isLearned = false;
         return path;
       }
@@ -98,7 +102,12 @@ final class PathSet {
   @SuppressWarnings("EnumOrdinal") // The kinds are declared from the best to the worst.
   private Path addPath(Candidate candidate, Network.@Nullable Socket socket) {
     boolean isOnLink = transport.network.isOnLink(candidate.address().getAddress());
-    Path path = new Path(candidate, 2 * candidate.kind().ordinal() + (isOnLink ? 0 : 1), socket, createChallenge());
+    Path path =
+        new Path(
+            candidate,
+            2 * candidate.kind().ordinal() + (isOnLink ? 0 : 1),
+            socket,
+            createChallenge());
     paths.add(path);
     return path;
   }
@@ -124,14 +133,20 @@ final class PathSet {
     if (learned.size() >= MAX_LEARNED_COUNT) {
       paths.remove(learned.get(0));
     }
-    Path path = addPath(new Candidate(socket.isTcp() ? Candidate.Kind.TCP : Candidate.Kind.DIRECT, source), socket);
+    Path path =
+        addPath(
+            new Candidate(socket.isTcp() ? Candidate.Kind.TCP : Candidate.Kind.DIRECT, source),
+            socket);
     path.isLearned = true;
     return path;
   }
 
   /** Tells whether {@code token} proves {@code source}. A relay may have several addresses. */
   boolean isProvenBy(Path source, long token) {
-    return source.challenge == token || (source.candidate.isRelayed() && paths.stream().anyMatch(path -> path.candidate.isRelayed() && path.challenge == token));
+    return source.challenge == token
+        || (source.candidate.isRelayed()
+            && paths.stream()
+                .anyMatch(path -> path.candidate.isRelayed() && path.challenge == token));
   }
 
   /** Returns false once unauthenticated packets have prompted too many answers. */
@@ -150,7 +165,8 @@ final class PathSet {
   /** Probes {@code path} for some seconds; a candidate of an attempt, until the attempt ends. */
   void startProbing(Path path, long startMicros) {
     path.probeStartMicros = startMicros;
-    path.probeEndMicros = current == null && !path.isLearned ? NEVER : startMicros + PROBE_DURATION_MICROS;
+    path.probeEndMicros =
+        current == null && !path.isLearned ? NEVER : startMicros + PROBE_DURATION_MICROS;
   }
 
   /** Starts to validate a path on which the peer has appeared, unless that is under way. */
@@ -206,7 +222,9 @@ final class PathSet {
       }
     }
     // Last, because a relay answers at the source of the newest packet.
-    if (current != null && isProbing && (needsComparison || current.candidate.kind() == Candidate.Kind.RELAY_TCP)) {
+    if (current != null
+        && isProbing
+        && (needsComparison || current.candidate.kind() == Candidate.Kind.RELAY_TCP)) {
       if (current.unansweredCount++ == 0) {
         current.firstUnansweredMicros = nowMicros;
       }
@@ -230,8 +248,12 @@ final class PathSet {
       stopProbingWorsePaths(nowMicros);
       return false;
     }
-    boolean hasPeerMoved = path.equals(peerPath) && path.candidate.kind() == used.candidate.kind() && used.unansweredCount > 0;
-    boolean hasFailed = used.unansweredCount > 2 && nowMicros - used.firstUnansweredMicros > timeoutMicros;
+    boolean hasPeerMoved =
+        path.equals(peerPath)
+            && path.candidate.kind() == used.candidate.kind()
+            && used.unansweredCount > 0;
+    boolean hasFailed =
+        used.unansweredCount > 2 && nowMicros - used.firstUnansweredMicros > timeoutMicros;
     return path.rank < used.rank || hasPeerMoved || hasFailed;
   }
 
@@ -252,7 +274,10 @@ final class PathSet {
 
   private void stopProbingWorsePaths(long nowMicros) {
     for (Path path : paths) {
-      path.probeEndMicros = path.rank < getCurrent().rank ? Math.min(path.probeEndMicros, nowMicros + PROBE_DURATION_MICROS) : 0;
+      path.probeEndMicros =
+          path.rank < getCurrent().rank
+              ? Math.min(path.probeEndMicros, nowMicros + PROBE_DURATION_MICROS)
+              : 0;
     }
   }
 

@@ -1,15 +1,16 @@
 package io.balticrelay.transport;
 
-import java.util.ArrayDeque;
 import io.balticrelay.transport.packet.Chunk;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.PunchPacket;
 import io.balticrelay.transport.recovery.ReliableSender;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Forwards the packets of other members' links, which it cannot decrypt. */
 final class RelayTable {
   static final int MAX_RELAY_COUNT = 512;
@@ -89,7 +90,8 @@ final class RelayTable {
     (isFromDialer ? relay.toDialer : relay.toAcceptor).route = source;
     if (relay.isInUse()) {
       relay.lastPacketMicros = nowMicros;
-      long debtNanos = Math.max(0, paidUntilNanos - 1000 * nowMicros) + packet.getByteCount() * NANOS_PER_BYTE;
+      long debtNanos =
+          Math.max(0, paidUntilNanos - 1000 * nowMicros) + packet.getByteCount() * NANOS_PER_BYTE;
       // Bulk packets leave a part of the budget to the others.
       if (debtNanos <= (packet.isBulk() ? BURST_BYTES * 7 / 8 : BURST_BYTES) * NANOS_PER_BYTE) {
         paidUntilNanos = 1000 * nowMicros + debtNanos;
@@ -126,8 +128,12 @@ final class RelayTable {
     @Nullable Route route;
 
     void offerPacket(Packet packet, long nowMicros) {
-      boolean isLate = packet.isBulk() && queue.size() >= MIN_QUEUED_COUNT && nowMicros - queue.element().arrivalMicros() > MAX_QUEUE_MICROS;
-      if (queue.isEmpty() || (!isLate && queue.size() < MAX_QUEUED_COUNT && queuedBytes < MAX_QUEUED_BYTES)) {
+      boolean isLate =
+          packet.isBulk()
+              && queue.size() >= MIN_QUEUED_COUNT
+              && nowMicros - queue.element().arrivalMicros() > MAX_QUEUE_MICROS;
+      if (queue.isEmpty()
+          || (!isLate && queue.size() < MAX_QUEUED_COUNT && queuedBytes < MAX_QUEUED_BYTES)) {
         queue.add(new QueuedPacket(packet.retainPacket(), nowMicros));
         queuedBytes += packet.getByteCount();
         scheduler.requestTurn(this);

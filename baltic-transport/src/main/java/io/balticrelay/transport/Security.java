@@ -1,11 +1,12 @@
 package io.balticrelay.transport;
 
-import io.balticrelay.transport.packet.DataPacket;
-import java.security.GeneralSecurityException;
-import java.net.InetSocketAddress;
 import io.balticrelay.protocol.identity.MemberId;
-import org.jspecify.annotations.Nullable;
+import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.Packet;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import org.jspecify.annotations.Nullable;
+
 /** The cryptography of {@link PacedTransport}. The simulator substitutes one that costs nothing. */
 public interface Security {
   /** One end of a mutually authenticated key exchange in three flights. */

@@ -1,17 +1,11 @@
 package io.balticrelay.transport;
 
-import io.netty.channel.ChannelFutureListener;
-import org.slf4j.LoggerFactory;
-import io.netty.channel.ChannelException;
-import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -22,13 +16,16 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadFactory;
+import org.slf4j.LoggerFactory;
 
 /** Event loops and sockets of the platform's best kind: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
@@ -58,7 +55,11 @@ public final class Sockets {
   /** Creates an unbound UDP socket, with receive offload where the kernel has it. */
   public static Channel createDatagramChannel() {
     Channel socket = Epoll.isAvailable() ? new EpollDatagramChannel() : new NioDatagramChannel();
-    socket.config().setRecvByteBufAllocator(READ_BUFFER).setWriteBufferWaterMark(new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES));
+    socket
+        .config()
+        .setRecvByteBufAllocator(READ_BUFFER)
+        .setWriteBufferWaterMark(
+            new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES));
     trySetOption(socket, ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES);
     trySetOption(socket, ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES);
     if (Epoll.isAvailable()) {
@@ -76,9 +77,11 @@ public final class Sockets {
 
   /** Binds a UDP socket whose packets go to {@code handler}: at once, if on the event loop. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public static ChannelFuture bindDatagramSocket(EventLoop eventLoop, InetSocketAddress address, ChannelHandler handler) {
+  public static ChannelFuture bindDatagramSocket(
+      EventLoop eventLoop, InetSocketAddress address, ChannelHandler handler) {
     Channel socket = createDatagramChannel();
-    boolean hasOffload = Epoll.isAvailable() && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
+    boolean hasOffload =
+        Epoll.isAvailable() && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
     socket.pipeline().addLast(new SegmentCoalescer(hasOffload), handler);
     eventLoop.register(socket);
     return socket.bind(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
@@ -94,8 +97,10 @@ public final class Sockets {
   }
 
   private static final class LinuxOptions {
-    static final ChannelOption<Integer> IP_MTU_DISCOVER = new IntegerUnixChannelOption("IP_MTU_DISCOVER", 0, 10);
-    static final ChannelOption<Integer> IPV6_MTU_DISCOVER = new IntegerUnixChannelOption("IPV6_MTU_DISCOVER", 41, 23);
+    static final ChannelOption<Integer> IP_MTU_DISCOVER =
+        new IntegerUnixChannelOption("IP_MTU_DISCOVER", 0, 10);
+    static final ChannelOption<Integer> IPV6_MTU_DISCOVER =
+        new IntegerUnixChannelOption("IPV6_MTU_DISCOVER", 41, 23);
 
     /** Sets the don't-fragment bit, and ignores ICMP. */
     static final int PMTUDISC_PROBE = 3;

@@ -1,9 +1,11 @@
 package io.balticrelay.transport;
 
-import java.util.HashMap;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The TCP connections of a device. All paths to one address share an outbound connection. */
 final class TcpPool {
   /** A connection that has been silent for longer may have died with a change of network. */
@@ -17,12 +19,15 @@ final class TcpPool {
     this.network = network;
   }
 
-  Network.Socket getSocket(InetSocketAddress address, long nowMicros) {
+  Network.@Nullable Socket getSocket(InetSocketAddress address, long nowMicros) {
     Network.Socket socket = outboundSockets.get(address);
-    if (socket == null || nowMicros - activityMicros.getOrDefault(socket, 0L) > MAX_REUSE_SILENCE_MICROS) {
+    if (socket == null
+        || nowMicros - activityMicros.getOrDefault(socket, 0L) > MAX_REUSE_SILENCE_MICROS) {
       socket = network.connectTcp(address);
-      if (socket != null) { outboundSockets.put(address, socket);
- recordActivity(socket, nowMicros); }
+      if (socket != null) {
+        outboundSockets.put(address, socket);
+        recordActivity(socket, nowMicros);
+      }
     }
     return socket;
   }
@@ -42,11 +47,13 @@ final class TcpPool {
 
   /** Closes the connections that have received nothing since {@code limitMicros}. */
   void closeSilentSockets(long limitMicros) {
-    new LinkedHashMap<>(activityMicros).forEach((socket, timeMicros) -> {
-      if (timeMicros < limitMicros) {
-        removeSocket(socket);
-        socket.close();
-      }
-    });
+    new LinkedHashMap<>(activityMicros)
+        .forEach(
+            (socket, timeMicros) -> {
+              if (timeMicros < limitMicros) {
+                removeSocket(socket);
+                socket.close();
+              }
+            });
   }
 }

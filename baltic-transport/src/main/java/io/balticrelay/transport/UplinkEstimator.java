@@ -1,13 +1,14 @@
 package io.balticrelay.transport;
 
-import java.util.ArrayList;
-import java.util.Collection;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Lane;
-import java.util.List;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.recovery.ReliableSender;
 import io.balticrelay.transport.recovery.RoundTripEstimator;
-import io.balticrelay.protocol.port.UplinkStatus;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
 /**
  * Detects that the device's own uplink is the bottleneck, and measures it.
  *
@@ -96,20 +97,26 @@ final class UplinkEstimator {
       return;
     }
     Sample sample = collectSample(nowMicros);
-    rates[(int) (++sampleCount % RATE_SAMPLE_COUNT)] = (sample.deliveredBytes + untrackedBytes) * 1_000_000 / elapsedMicros;
-    boolean isLoaded = rateLimit > 0 || sample.inFlightBytes + untrackedBytes * SAMPLE_MICROS / elapsedMicros / 2 >= MIN_LOAD_BYTES;
+    rates[(int) (++sampleCount % RATE_SAMPLE_COUNT)] =
+        (sample.deliveredBytes + untrackedBytes) * 1_000_000 / elapsedMicros;
+    boolean isLoaded =
+        rateLimit > 0
+            || sample.inFlightBytes + untrackedBytes * SAMPLE_MICROS / elapsedMicros / 2
+                >= MIN_LOAD_BYTES;
     sampleStartMicros = nowMicros;
     untrackedBytes = 0;
 
     int connectionCount = sample.measuredCount + sample.idleConnections.size();
-    boolean isConclusive = sample.measuredCount >= Math.max(2, Math.min(REQUIRED_CONNECTION_COUNT, connectionCount));
+    boolean isConclusive =
+        sample.measuredCount >= Math.max(2, Math.min(REQUIRED_CONNECTION_COUNT, connectionCount));
     if (isLoaded && sample.minQueueMicros >= SATURATED_QUEUE_MICROS) {
       pingIdleConnections(sample, scheduler);
     }
     if (!isLoaded || sample.measuredCount == 0) {
       queueMicros = 0;
     } else {
-      queueMicros = isConclusive ? sample.minQueueMicros : Math.min(queueMicros, sample.minQueueMicros);
+      queueMicros =
+          isConclusive ? sample.minQueueMicros : Math.min(queueMicros, sample.minQueueMicros);
     }
     updateForeignQueue(nowMicros);
     long ownQueueMicros = queueMicros - foreignQueueMicros;
@@ -118,8 +125,15 @@ final class UplinkEstimator {
     boolean isSaturated = saturatedCount >= (rateLimit > 0 ? 1 : 2);
     updateLimit(isSaturated, ownQueueMicros, nowMicros);
 
-    long waitMicros = rateLimit == 0 ? 0 : ownQueueMicros + sample.urgentBytes * 1_000_000 / Math.max(capacity, MIN_RATE_LIMIT);
-    status = new UplinkStatus(capacity, getAverageRate(RATE_SAMPLE_COUNT), (int) Math.min(Integer.MAX_VALUE, waitMicros / 1000));
+    long waitMicros =
+        rateLimit == 0
+            ? 0
+            : ownQueueMicros + sample.urgentBytes * 1_000_000 / Math.max(capacity, MIN_RATE_LIMIT);
+    status =
+        new UplinkStatus(
+            capacity,
+            getAverageRate(RATE_SAMPLE_COUNT),
+            (int) Math.min(Integer.MAX_VALUE, waitMicros / 1000));
   }
 
   private Sample collectSample(long nowMicros) {
@@ -143,7 +157,8 @@ final class UplinkEstimator {
       }
       if (isMeasured || sender.getTimeoutCount() == 0) {
         sample.inFlightBytes += sender.getInFlightBytes();
-        sample.urgentBytes += sender.getQueuedBytes(Lane.CONTROL) + sender.getQueuedBytes(Lane.LIVE);
+        sample.urgentBytes +=
+            sender.getQueuedBytes(Lane.CONTROL) + sender.getQueuedBytes(Lane.LIVE);
       }
     }
     return sample;
@@ -151,7 +166,8 @@ final class UplinkEstimator {
 
   private void pingIdleConnections(Sample sample, UplinkScheduler scheduler) {
     List<PacedConnection> idle = sample.idleConnections;
-    int pingCount = Math.min(idle.size(), Math.max(1, REQUIRED_CONNECTION_COUNT - sample.measuredCount));
+    int pingCount =
+        Math.min(idle.size(), Math.max(1, REQUIRED_CONNECTION_COUNT - sample.measuredCount));
     for (int index = 0; index < pingCount; index++) {
       PacedConnection connection = idle.get((int) ((sampleCount + index) % idle.size()));
       connection.sender.requestPing();
@@ -166,7 +182,9 @@ final class UplinkEstimator {
     if (isDraining && nowMicros - drainStartMicros < DRAIN_CHECK_MICROS + 2 * queueMicros) {
       return;
     }
-    if (isDraining && queueMicros > drainStartQueueMicros * 9 / 10 && capacity < drainStartCapacity * 9 / 10) {
+    if (isDraining
+        && queueMicros > drainStartQueueMicros * 9 / 10
+        && capacity < drainStartCapacity * 9 / 10) {
       foreignQueueMicros = queueMicros;
     }
     if (!isDraining || queueMicros <= drainStartQueueMicros * 9 / 10) {
@@ -180,15 +198,22 @@ final class UplinkEstimator {
     if (isSaturated) {
       saturatedMicros = nowMicros;
       limitedCount = rateLimit == 0 ? 1 : Math.min(limitedCount + 1, RATE_SAMPLE_COUNT);
- capacity = getAverageRate(limitedCount);
+      capacity = getAverageRate(limitedCount);
       drainStartCapacity = Math.max(drainStartCapacity, capacity);
-      double gain = Math.max(MIN_GAIN, 1 + (double) (TARGET_QUEUE_MICROS - ownQueueMicros) / DRAIN_MICROS);
+      double gain =
+          Math.max(MIN_GAIN, 1 + (double) (TARGET_QUEUE_MICROS - ownQueueMicros) / DRAIN_MICROS);
       rateLimit = Math.max(MIN_RATE_LIMIT, (long) (gain * (double) capacity));
       return;
     }
     long ageMicros = nowMicros - saturatedMicros;
-    capacity = capacity == 0 || ageMicros > CAPACITY_EXPIRY_MICROS ? 0 : Math.max(capacity, getAverageRate(2));
-    rateLimit = rateLimit == 0 || ageMicros > LIMIT_EXPIRY_MICROS ? 0 : (long) (PROBE_GAIN * (double) Math.max(rateLimit, capacity));
+    capacity =
+        capacity == 0 || ageMicros > CAPACITY_EXPIRY_MICROS
+            ? 0
+            : Math.max(capacity, getAverageRate(2));
+    rateLimit =
+        rateLimit == 0 || ageMicros > LIMIT_EXPIRY_MICROS
+            ? 0
+            : (long) (PROBE_GAIN * (double) Math.max(rateLimit, capacity));
   }
 
   private long getAverageRate(int count) {

@@ -1,11 +1,12 @@
 package io.balticrelay.transport;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import io.balticrelay.transport.packet.Chunk;
-import java.util.List;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.recovery.ReliableSender;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Decides which connection or relayed link sends next: control, then live, then bulk, and round
  * robin within a lane. While the uplink is saturated it also limits their total rate, so that the
@@ -56,7 +57,8 @@ final class UplinkScheduler {
 
   private final Network network;
   private final UplinkEstimator estimator;
-  private final List<ArrayDeque<Flow>> queues = Arrays.asList(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+  private final List<ArrayDeque<Flow>> queues =
+      Arrays.asList(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
   private final ArrayDeque<Flow> turnFlows = new ArrayDeque<>();
   private final Runnable turnTask = this::runTurn;
   private boolean isTurnScheduled;
@@ -103,7 +105,9 @@ final class UplinkScheduler {
     estimator.addUntrackedBytes(IP_UDP_HEADER_BYTES + (isTracked ? 0 : byteCount));
     long limit = estimator.getRateLimit();
     if (limit > 0) {
-      busyUntilMicros = Math.max(busyUntilMicros, network.getTimeMicros() - BURST_MICROS) + (byteCount + IP_UDP_HEADER_BYTES) * 1_000_000L / limit;
+      busyUntilMicros =
+          Math.max(busyUntilMicros, network.getTimeMicros() - BURST_MICROS)
+              + (byteCount + IP_UDP_HEADER_BYTES) * 1_000_000L / limit;
     }
   }
 
@@ -158,7 +162,8 @@ final class UplinkScheduler {
 
   private void sendBursts(long startMicros) {
     long limit = estimator.getRateLimit();
-    long burstBytes = limit == 0 ? MAX_BURST_BYTES : Math.min(MAX_BURST_BYTES, limit * BURST_MICROS / 1_000_000);
+    long burstBytes =
+        limit == 0 ? MAX_BURST_BYTES : Math.min(MAX_BURST_BYTES, limit * BURST_MICROS / 1_000_000);
     long nowMicros = startMicros;
     int queueIndex = 0;
     while (queueIndex < Chunk.LANE_COUNT) {
@@ -191,12 +196,14 @@ final class UplinkScheduler {
   private void startTimer(long deadlineMicros, long nowMicros) {
     if (deadlineMicros < timerMicros) {
       timerMicros = deadlineMicros;
-      network.scheduleTask(deadlineMicros - nowMicros, () -> {
-        if (timerMicros == deadlineMicros) {
-          timerMicros = Long.MAX_VALUE;
-          runTurn();
-        }
-      });
+      network.scheduleTask(
+          deadlineMicros - nowMicros,
+          () -> {
+            if (timerMicros == deadlineMicros) {
+              timerMicros = Long.MAX_VALUE;
+              runTurn();
+            }
+          });
     }
   }
 }

@@ -1,12 +1,14 @@
 package io.balticrelay.transport;
 
-import io.balticrelay.protocol.port.Connection;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.balticrelay.protocol.wire.Lane;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.wire.Lane;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Goodput in Mbit/s and live delay, in virtual time. */
 class CongestionTest {
   @ParameterizedTest
@@ -20,7 +22,16 @@ class CongestionTest {
     "4, 4, 60, 0, 0, 32000, 9, 3.7, 30",
     "4, 4, 0.5, 0, 0, 32000, 9, 3.7, 35",
   })
-  void fillsDownlink(int senderCount, int mbitPerSecond, double roundTripMillis, double lossPercent, int queueMillis, int policerBytes, long seconds, double minGoodput, double maxDropPercent) {
+  void fillsDownlink(
+      int senderCount,
+      int mbitPerSecond,
+      double roundTripMillis,
+      double lossPercent,
+      int queueMillis,
+      int policerBytes,
+      long seconds,
+      double minGoodput,
+      double maxDropPercent) {
     Transfer transfer = new Transfer(1, senderCount, 1, roundTripMillis);
     transfer.getDownlink().mbitPerSecond = mbitPerSecond;
     transfer.getDownlink().queueMillis = queueMillis;
@@ -103,7 +114,8 @@ class CongestionTest {
 
     assertThat(transfer.measureGoodput(20_000)).isGreaterThan(3.6);
     assertThat(transfer.getLiveDelayMillis(90)).isLessThan(110);
-    assertThat(transfer.senders.get(0).transport.getUplinkStatus().capacityBytesPerSecond()).isBetween(450_000L, 550_000L);
+    assertThat(transfer.senders.get(0).transport.getUplinkStatus().capacityBytesPerSecond())
+        .isBetween(450_000L, 550_000L);
   }
 
   @Test
@@ -117,11 +129,14 @@ class CongestionTest {
     }
     Connection reverse = transfer.receivers.get(0).connected.get(0);
     reverse.sendFrame(TestFrame.createRandom(Lane.LIVE, 1, 1));
-    transfer.clock.repeatTask(200, () -> reverse.sendFrame(TestFrame.createRandom(Lane.LIVE, 1, 1)));
+    transfer.clock.repeatTask(
+        200, () -> reverse.sendFrame(TestFrame.createRandom(Lane.LIVE, 1, 1)));
     transfer.clock.runFor(5000);
 
-    assertThat(transfer.senders.get(0).transport.getUplinkStatus().capacityBytesPerSecond()).isZero();
-    assertThat(transfer.connections.get(0).getPathStatistics().outboundQueueMillis()).isGreaterThan(50);
+    assertThat(transfer.senders.get(0).transport.getUplinkStatus().capacityBytesPerSecond())
+        .isZero();
+    assertThat(transfer.connections.get(0).getPathStatistics().outboundQueueMillis())
+        .isGreaterThan(50);
     assertThat(transfer.connections.get(0).getPathStatistics().inboundQueueMillis()).isLessThan(5);
     assertThat(reverse.getPathStatistics().inboundQueueMillis()).isGreaterThan(50);
     assertThat(reverse.getPathStatistics().outboundQueueMillis()).isLessThan(5);

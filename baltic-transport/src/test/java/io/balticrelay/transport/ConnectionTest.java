@@ -1,18 +1,20 @@
 package io.balticrelay.transport;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.balticrelay.protocol.port.Connection;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.balticrelay.protocol.wire.Frame;
-import io.balticrelay.protocol.wire.Lane;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.balticrelay.protocol.wire.WireWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class ConnectionTest {
   private final VirtualClock clock = new VirtualClock(1);
   private final VirtualHost sender = new VirtualHost(clock);
@@ -36,7 +38,8 @@ class ConnectionTest {
     clock.runFor(timeoutMillis);
     assertThat(receiver.frames.size()).isEqualTo(sentFrames.size());
     for (Lane lane : Lane.values()) {
-      assertThat(receiver.frames.stream().filter(frame -> frame.getLane() == lane).toList()).isEqualTo(sentFrames.stream().filter(frame -> frame.getLane() == lane).toList());
+      assertThat(receiver.frames.stream().filter(frame -> frame.getLane() == lane).toList())
+          .isEqualTo(sentFrames.stream().filter(frame -> frame.getLane() == lane).toList());
     }
   }
 
@@ -48,16 +51,21 @@ class ConnectionTest {
       link.lossPercent = 6 * seed;
       link.jitterMicros = 30_000;
     }
-    sender.isDropped = (packet, recipient) -> {
-      byte[] bytes = VirtualHost.encodePacket(packet);
-      if (clock.random.nextInt(10) == 0) {
-        clock.scheduleTask(clock.random.nextInt(500_000), () -> receiver.receiveBytes(bytes, sender.address));
-      }
-      return false;
-    };
+    sender.isDropped =
+        (packet, recipient) -> {
+          byte[] bytes = VirtualHost.encodePacket(packet);
+          if (clock.random.nextInt(10) == 0) {
+            clock.scheduleTask(
+                clock.random.nextInt(500_000), () -> receiver.receiveBytes(bytes, sender.address));
+          }
+          return false;
+        };
 
     for (int index = 0; index < 400; index++) {
-      sendFrames(Lane.values()[clock.random.nextInt(3)], 1, 1 + clock.random.nextInt(1 << clock.random.nextInt(16)));
+      sendFrames(
+          List.of(Lane.values()).get(clock.random.nextInt(3)),
+          1,
+          1 + clock.random.nextInt(1 << clock.random.nextInt(16)));
       clock.runFor(clock.random.nextInt(20));
     }
 
@@ -100,11 +108,12 @@ class ConnectionTest {
     sendFrames(Lane.BULK, 10, 100_000);
     assertDeliveredWithin(1000);
     int[] largestBytes = {0};
-    sender.isDropped = (packet, recipient) -> {
-      boolean isTooLarge = packet.getByteCount() > limitBytes;
-      largestBytes[0] = Math.max(largestBytes[0], isTooLarge ? 0 : packet.getByteCount());
-      return isTooLarge;
-    };
+    sender.isDropped =
+        (packet, recipient) -> {
+          boolean isTooLarge = packet.getByteCount() > limitBytes;
+          largestBytes[0] = Math.max(largestBytes[0], isTooLarge ? 0 : packet.getByteCount());
+          return isTooLarge;
+        };
     sender.uplink.mbitPerSecond = 20;
 
     sendFrames(Lane.BULK, 30, 100_000);
@@ -125,21 +134,30 @@ class ConnectionTest {
 
   @Test
   void rejectsOversizedFrame() {
-    assertThatThrownBy(() -> sendFrames(Lane.BULK, 1, Frame.MAX_BYTES)).isInstanceOf(IllegalArgumentException.class).hasMessageContaining("at most " + Frame.MAX_BYTES);
+    assertThatThrownBy(() -> sendFrames(Lane.BULK, 1, Frame.MAX_BYTES))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("at most " + Frame.MAX_BYTES);
   }
 
   @Test
   void closesConnectionOnMalformedFrame() {
-    connection.sendFrame(new Frame() {
-      @Override
-      public int getType() { return 0; }
+    connection.sendFrame(
+        new Frame() {
+          @Override
+          public int getType() {
+            return 0;
+          }
 
-      @Override
-      public Lane getLane() { return Lane.CONTROL; }
+          @Override
+          public Lane getLane() {
+            return Lane.CONTROL;
+          }
 
-      @Override
-      public void writeTo(WireWriter writer) { writer.writeVarint(100); }
-    });
+          @Override
+          public void writeTo(WireWriter writer) {
+            writer.writeVarint(100);
+          }
+        });
     sendFrames(Lane.CONTROL, 1, 10);
     clock.runFor(100);
 
@@ -197,6 +215,8 @@ class ConnectionTest {
     assertThat(sender.transport.getConnections(0)).isEmpty();
     assertThat(receiver.transport.getConnections(0)).isEmpty();
     assertThat(receiver.closed).containsExactlyInAnyOrderElementsOf(receiver.connected);
-    assertThat(sender.sentPacketCount + receiver.sentPacketCount).isEqualTo(packetCount).isLessThan(3000);
+    assertThat(sender.sentPacketCount + receiver.sentPacketCount)
+        .isEqualTo(packetCount)
+        .isLessThan(3000);
   }
 }

@@ -1,16 +1,19 @@
 package io.balticrelay.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
-import io.balticrelay.transport.packet.HandshakePacket;
-import java.net.InetSocketAddress;
 import io.balticrelay.protocol.wire.Lane;
-import java.util.List;
+import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
-import org.junit.jupiter.params.ParameterizedTest;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class HandshakeTest {
   private static final long NONCE = 0x1234_5678_9ABCL;
 
@@ -72,7 +75,8 @@ class HandshakeTest {
 
   @Test
   void refusesCredentialWithoutItsPrivateKey() {
-    assertRefused(new DeviceKeys(new byte[32], TestEndpoint.createKeys(1).credential(), credential -> true));
+    assertRefused(
+        new DeviceKeys(new byte[32], TestEndpoint.createKeys(1).credential(), credential -> true));
   }
 
   private void assertRefused(DeviceKeys keys) {
@@ -91,7 +95,8 @@ class HandshakeTest {
   @ValueSource(booleans = {false, true})
   void refusesLinkWithAnotherMemberThanThatOfTicket(boolean isDialer) {
     VirtualHost other = new VirtualHost(clock);
-    Connection connection = dialer.openLink(NONCE, acceptor, isDialer, Candidate.createDirect(other.address));
+    Connection connection =
+        dialer.openLink(NONCE, acceptor, isDialer, Candidate.createDirect(other.address));
     connection.sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1));
     openLink(other, dialer, !isDialer);
     clock.runFor(1000);
@@ -133,7 +138,8 @@ class HandshakeTest {
 
   @Test
   void reportsCandidatesWithoutRouteAndAcceptsLaterOnes() {
-    Connection connection = dialer.transport.dialContact(new InetSocketAddress("::1", 1));
+    Connection connection =
+        dialer.transport.dialContact(new InetSocketAddress(NetUtil.LOCALHOST6, 1));
     clock.runFor(1000);
     assertThat(connection.getFailure()).isEqualTo(Connection.Failure.NO_ROUTE);
 
@@ -148,7 +154,9 @@ class HandshakeTest {
   void keepsLittleStateAndSendsFewerBytesThanItReceivesForUnprovenAddresses() {
     VirtualHost silent = new VirtualHost(clock);
     long[] answerBytes = {0};
-    acceptor.isDropped = (packet, recipient) -> recipient.equals(silent.address) && (answerBytes[0] += packet.getByteCount()) > 0;
+    acceptor.isDropped =
+        (packet, recipient) ->
+            recipient.equals(silent.address) && (answerBytes[0] += packet.getByteCount()) > 0;
     for (int index = 0; index < 2 * ConnectionTable.RETRY_HANDSHAKE_COUNT; index++) {
       silent.dialContact(acceptor);
     }
@@ -197,12 +205,13 @@ class HandshakeTest {
 
   @Test
   void reportsPeerOfAnotherVersion() {
-    dialer.isDropped = (packet, recipient) -> {
-      byte[] bytes = VirtualHost.encodePacket(packet);
-      bytes[4]++;
-      clock.scheduleTask(0, () -> acceptor.receiveBytes(bytes, dialer.address));
-      return true;
-    };
+    dialer.isDropped =
+        (packet, recipient) -> {
+          byte[] bytes = VirtualHost.encodePacket(packet);
+          bytes[4]++;
+          clock.scheduleTask(0, () -> acceptor.receiveBytes(bytes, dialer.address));
+          return true;
+        };
 
     Connection connection = dialer.dialContact(acceptor);
     clock.runFor(100);

@@ -1,13 +1,15 @@
 package io.balticrelay.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
-import java.util.List;
 import io.balticrelay.transport.packet.PunchPacket;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class PathTest {
   private static final long NONCE = 1L << 40;
 
@@ -19,7 +21,12 @@ class PathTest {
   private List<Connection> ends;
 
   private void openLink() {
-    ends = List.of(dialer.openLink(NONCE, acceptor, true, Candidate.createDirect(acceptor.address), relayed), acceptor.openLink(NONCE, dialer, false, Candidate.createDirect(dialer.address), relayed));
+    ends =
+        List.of(
+            dialer.openLink(
+                NONCE, acceptor, true, Candidate.createDirect(acceptor.address), relayed),
+            acceptor.openLink(
+                NONCE, dialer, false, Candidate.createDirect(dialer.address), relayed));
   }
 
   private void openRelayedLink() {
@@ -106,11 +113,12 @@ class PathTest {
     openLink();
     clock.runFor(1000);
     VirtualHost bystander = new VirtualHost(clock);
-    dialer.isDropped = (packet, recipient) -> {
-      byte[] bytes = VirtualHost.encodePacket(packet);
-      clock.scheduleTask(0, () -> acceptor.receiveBytes(bytes, bystander.address));
-      return false;
-    };
+    dialer.isDropped =
+        (packet, recipient) -> {
+          byte[] bytes = VirtualHost.encodePacket(packet);
+          clock.scheduleTask(0, () -> acceptor.receiveBytes(bytes, bystander.address));
+          return false;
+        };
 
     assertWorksOver(Candidate.Kind.DIRECT, 10_000);
 
@@ -125,10 +133,15 @@ class PathTest {
     relay.uplink.queueMillis = 5000;
     List<Connection> own = List.of(relay.dialContact(dialer), relay.dialContact(acceptor));
     dialer.writableHandler = Transfer::fillQueue;
-    Transfer.fillQueue(ends.get(0));
+    for (int nonce = 0; nonce < 6; nonce++) {
+      relay.transport.openRelay(nonce);
+      acceptor.openLink(nonce, dialer, false, relayed);
+      Transfer.fillQueue(dialer.openLink(nonce, acceptor, true, relayed));
+    }
     clock.runFor(10_000);
 
-    assertThat(relay.transport.getUplinkStatus().capacityBytesPerSecond()).isBetween(200_000L, 300_000L);
+    assertThat(relay.transport.getUplinkStatus().capacityBytesPerSecond())
+        .isBetween(200_000L, 300_000L);
     Frame frame = TestFrame.createRandom(Lane.LIVE, 100, 1);
     own.get(0).sendFrame(frame);
     assertThat(clock.runUntil(() -> dialer.frames.contains(frame), 1000)).isLessThan(100);
@@ -163,7 +176,8 @@ class PathTest {
       assertThat(relay.transport.openRelay(nonce)).isTrue();
       long dialerId = ConnectionIds.fromNonce(nonce);
       relay.transport.receivePacket(new PunchPacket(dialerId), relay, acceptor.address);
-      relay.transport.receivePacket(new PunchPacket(ConnectionIds.toPeerId(dialerId)), relay, dialer.address);
+      relay.transport.receivePacket(
+          new PunchPacket(ConnectionIds.toPeerId(dialerId)), relay, dialer.address);
     }
     assertThat(relay.transport.openRelay(NONCE)).isFalse();
 

@@ -1,37 +1,39 @@
 package io.balticrelay.transport;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import io.balticrelay.protocol.port.Candidate;
-import io.netty.channel.Channel;
-import io.balticrelay.protocol.port.Connection;
-import java.net.DatagramSocket;
-import io.netty.channel.EventLoopGroup;
-import io.balticrelay.protocol.wire.Frame;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import io.balticrelay.protocol.wire.Lane;
-import java.util.List;
-import java.net.NetworkInterface;
-import io.balticrelay.transport.socket.SocketSettings;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import io.balticrelay.protocol.port.Ticket;
-import java.util.concurrent.TimeUnit;
+import static io.balticrelay.transport.TestEndpoint.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.balticrelay.transport.TestEndpoint.takeNext;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.transport.socket.SocketSettings;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.util.NetUtil;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** Real sockets, which send only to loopback addresses. */
 class SocketTransportTest {
-  private static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
+  private static final InetSocketAddress ANY_PORT = new InetSocketAddress(NetUtil.LOCALHOST4, 0);
 
   private final EventLoopGroup group = Sockets.createEventLoopGroup(1, Thread::new);
   private final List<TestEndpoint> endpoints = new ArrayList<>();
   private final TestEndpoint dialer = createEndpoint(new SocketSettings(ANY_PORT));
-  private final TestEndpoint acceptor = createEndpoint(new SocketSettings(ANY_PORT, ANY_PORT, () -> null, () -> null));
+  private final TestEndpoint acceptor =
+      createEndpoint(new SocketSettings(ANY_PORT, ANY_PORT, () -> null, () -> null));
 
   private TestEndpoint createEndpoint(SocketSettings settings) {
     endpoints.add(new TestEndpoint(group.next(), TestEndpoint.createKeys(1), settings));
@@ -44,7 +46,9 @@ class SocketTransportTest {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
-  private static void assertDelivers(TestEndpoint sender, Connection connection, TestEndpoint receiver) throws InterruptedException {
+  private static void assertDelivers(
+      TestEndpoint sender, Connection connection, TestEndpoint receiver)
+      throws InterruptedException {
     for (int index = 0; index < 10; index++) {
       Frame frame = TestFrame.createRandom(Lane.BULK, 200_000, index);
       sender.runOnEventLoop(() -> connection.sendFrame(frame));
@@ -69,8 +73,15 @@ class SocketTransportTest {
   @Test
   void fallsBackToExtraTcpPortWhenUdpIsSilent() throws Exception {
     try (DatagramSocket silent = new DatagramSocket(ANY_PORT)) {
-      Candidate tcp = new Candidate(Candidate.Kind.TCP, new InetSocketAddress("127.0.0.1", acceptor.transport.getExtraTcpPort()));
-      Connection connection = dialCandidates(dialer, Candidate.createDirect((InetSocketAddress) silent.getLocalSocketAddress()), tcp);
+      Candidate tcp =
+          new Candidate(
+              Candidate.Kind.TCP,
+              new InetSocketAddress(NetUtil.LOCALHOST4, acceptor.transport.getExtraTcpPort()));
+      Connection connection =
+          dialCandidates(
+              dialer,
+              Candidate.createDirect((InetSocketAddress) silent.getLocalSocketAddress()),
+              tcp);
 
       assertDelivers(dialer, connection, acceptor);
       assertThat(dialer.callOnEventLoop(connection::getPath)).isEqualTo(tcp);
@@ -81,8 +92,17 @@ class SocketTransportTest {
   void relayBridgesTcpAndUdpAndItsEndClosesLink() throws InterruptedException {
     TestEndpoint relay = createEndpoint(new SocketSettings(ANY_PORT));
     relay.callOnEventLoop(() -> relay.transport.openRelay(7));
-    Connection udpEnd = acceptor.openLink(new Ticket(7, dialer.id, List.of(new Candidate(Candidate.Kind.RELAY, relay.address)), false));
-    Connection tcpEnd = dialer.openLink(new Ticket(7, acceptor.id, List.of(new Candidate(Candidate.Kind.RELAY_TCP, relay.address)), true));
+    Connection udpEnd =
+        acceptor.openLink(
+            new Ticket(
+                7, dialer.id, List.of(new Candidate(Candidate.Kind.RELAY, relay.address)), false));
+    Connection tcpEnd =
+        dialer.openLink(
+            new Ticket(
+                7,
+                acceptor.id,
+                List.of(new Candidate(Candidate.Kind.RELAY_TCP, relay.address)),
+                true));
 
     assertDelivers(dialer, tcpEnd, acceptor);
     assertDelivers(acceptor, udpEnd, dialer);
@@ -92,17 +112,22 @@ class SocketTransportTest {
 
   @Test
   void closesTcpConnectionThatIsNotTls() throws Exception {
-    try (java.net.Socket socket = new java.net.Socket("127.0.0.1", acceptor.address.getPort())) {
+    try (java.net.Socket socket =
+        new java.net.Socket(NetUtil.LOCALHOST4, acceptor.address.getPort())) {
       socket.setSoTimeout(1000 * TestEndpoint.TIMEOUT_SECONDS);
       socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
       assertThat(socket.getInputStream().readAllBytes().length).isLessThan(20);
     }
-    assertDelivers(dialer, dialCandidates(dialer, new Candidate(Candidate.Kind.TCP, acceptor.address)), acceptor);
+    assertDelivers(
+        dialer,
+        dialCandidates(dialer, new Candidate(Candidate.Kind.TCP, acceptor.address)),
+        acceptor);
   }
 
   @Test
   void dialsFromFreshPortAndReleasesIt() throws Exception {
-    Connection connection = dialer.callOnEventLoop(() -> dialer.transport.dialFromFreshPort(acceptor.address));
+    Connection connection =
+        dialer.callOnEventLoop(() -> dialer.transport.dialFromFreshPort(acceptor.address));
     InetSocketAddress source = takeNext(acceptor.connected).getRemoteAddress();
     assertThat(source).isNotEqualTo(dialer.address);
 
@@ -114,22 +139,33 @@ class SocketTransportTest {
 
   @Test
   void runsWithoutDefaultTcpPortButNotWithoutExtraOne() throws Exception {
-    InetSocketAddress taken = new InetSocketAddress("127.0.0.1", acceptor.transport.getExtraTcpPort());
+    InetSocketAddress taken =
+        new InetSocketAddress(NetUtil.LOCALHOST4, acceptor.transport.getExtraTcpPort());
     TestEndpoint endpoint = createEndpoint(new SocketSettings(taken));
     assertDelivers(dialer, dialer.dialContact(endpoint), endpoint);
 
-    assertThatThrownBy(() -> createEndpoint(new SocketSettings(ANY_PORT, taken, () -> null, () -> null))).hasMessageContaining("cannot listen on TCP 127.0.0.1:" + taken.getPort());
-    assertThatThrownBy(() -> createEndpoint(new SocketSettings(taken))).hasMessageContaining("cannot listen on UDP 127.0.0.1:" + taken.getPort());
+    assertThatThrownBy(
+            () -> createEndpoint(new SocketSettings(ANY_PORT, taken, () -> null, () -> null)))
+        .hasMessageContaining("cannot listen on TCP 127.0.0.1:" + taken.getPort());
+    assertThatThrownBy(() -> createEndpoint(new SocketSettings(taken)))
+        .hasMessageContaining("cannot listen on UDP 127.0.0.1:" + taken.getPort());
   }
 
   @Test
   void ipv4WildcardAcceptsIpv6() throws Exception {
-    assumeTrue(NetworkInterface.getByInetAddress(InetAddress.getByName("::1")) != null);
+    assumeTrue(NetworkInterface.getByInetAddress(NetUtil.LOCALHOST6) != null);
     TestEndpoint contact = createEndpoint(new SocketSettings(new InetSocketAddress("0.0.0.0", 0)));
-    TestEndpoint phone = createEndpoint(new SocketSettings(new InetSocketAddress("::1", 0)));
+    TestEndpoint phone =
+        createEndpoint(new SocketSettings(new InetSocketAddress(NetUtil.LOCALHOST6, 0)));
 
     for (Candidate.Kind kind : List.of(Candidate.Kind.DIRECT, Candidate.Kind.TCP)) {
-      assertDelivers(phone, dialCandidates(phone, new Candidate(kind, new InetSocketAddress("::1", contact.address.getPort()))), contact);
+      assertDelivers(
+          phone,
+          dialCandidates(
+              phone,
+              new Candidate(
+                  kind, new InetSocketAddress(NetUtil.LOCALHOST6, contact.address.getPort()))),
+          contact);
     }
   }
 

@@ -1,26 +1,22 @@
 package io.balticrelay.transport;
 
-import io.balticrelay.transport.socket.SocketSettings;
-import io.balticrelay.transport.socket.SocketTransport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
-import io.netty.channel.ChannelHandler;
+import io.balticrelay.transport.socket.SocketSettings;
+import io.balticrelay.transport.socket.SocketTransport;
 import io.netty.channel.EventLoop;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.interfaces.EdECPrivateKey;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;

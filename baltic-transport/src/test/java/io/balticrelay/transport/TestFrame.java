@@ -33,8 +33,10 @@ record TestFrame(Lane lane, ByteBuffer payload) implements Frame {
   }
 
   /** An empty frame is a heartbeat. */
- @Override
- public boolean isPeriodic() { return !payload.hasRemaining(); }
+  @Override
+  public boolean isPeriodic() {
+    return !payload.hasRemaining();
+  }
 
   @Override
   public void writeTo(WireWriter writer) {

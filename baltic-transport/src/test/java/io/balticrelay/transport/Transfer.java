@@ -1,11 +1,12 @@
 package io.balticrelay.transport;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+
 /** Connections that send bulk frames without end, and a small live frame every 100 ms. */
 final class Transfer {
   private static final Frame BULK_FRAME = TestFrame.createRandom(Lane.BULK, 8000, 0);
@@ -29,9 +30,13 @@ final class Transfer {
     }
   }
 
-  VirtualLink getUplink() { return senders.get(0).uplink; }
+  VirtualLink getUplink() {
+    return senders.get(0).uplink;
+  }
 
-  VirtualLink getDownlink() { return receivers.get(0).downlink; }
+  VirtualLink getDownlink() {
+    return receivers.get(0).downlink;
+  }
 
   void setLossPercent(double percent) {
     getDownlink().lossPercent = percent;
@@ -43,7 +48,15 @@ final class Transfer {
       receivers.forEach(receiver -> connections.add(sender.dialContact(receiver)));
     }
     clock.runFor(5000);
-    clock.repeatTask(100, () -> connections.forEach(connection -> connection.sendFrame(new TestFrame(Lane.LIVE, ByteBuffer.allocate(Long.BYTES).putLong(0, clock.nowMicros)))));
+    clock.repeatTask(
+        100,
+        () ->
+            connections.forEach(
+                connection ->
+                    connection.sendFrame(
+                        new TestFrame(
+                            Lane.LIVE,
+                            ByteBuffer.allocate(Long.BYTES).putLong(0, clock.nowMicros)))));
   }
 
   void startTransfer() {
@@ -74,10 +87,16 @@ final class Transfer {
   }
 
   long getLiveDelayMillis(int percentile) {
-    return liveDelaysMillis.stream().sorted().skip(liveDelaysMillis.size() * (long) percentile / 100).findFirst().orElse(Long.MAX_VALUE);
+    return liveDelaysMillis.stream()
+        .sorted()
+        .skip(liveDelaysMillis.size() * (long) percentile / 100)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   double getDropPercent() {
-    return 100.0 * (double) (getUplink().droppedBytes + getDownlink().droppedBytes) / (double) Math.max(getUplink().offeredBytes, getDownlink().offeredBytes);
+    return 100.0
+        * (double) (getUplink().droppedBytes + getDownlink().droppedBytes)
+        / (double) Math.max(getUplink().offeredBytes, getDownlink().offeredBytes);
   }
 }

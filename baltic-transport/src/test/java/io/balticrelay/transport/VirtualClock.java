@@ -1,18 +1,21 @@
 package io.balticrelay.transport;
 
-import java.util.function.BooleanSupplier;
+import io.balticrelay.protocol.port.Scheduler;
+import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
-import io.balticrelay.protocol.port.Scheduler;
+import java.util.function.BooleanSupplier;
+
 /** Virtual time, and the hosts that share it. */
 final class VirtualClock {
   final Map<InetSocketAddress, VirtualHost> hosts = new HashMap<>();
   final Random random;
-  private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::timeMicros).thenComparingLong(Event::sequence));
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeMicros).thenComparingLong(Event::sequence));
   private long eventCount;
   long nowMicros = 1_000_000;
 
@@ -29,10 +32,12 @@ final class VirtualClock {
   }
 
   void repeatTask(long intervalMillis, Runnable task) {
-    scheduleTask(1000 * intervalMillis, () -> {
-      task.run();
-      repeatTask(intervalMillis, task);
-    });
+    scheduleTask(
+        1000 * intervalMillis,
+        () -> {
+          task.run();
+          repeatTask(intervalMillis, task);
+        });
   }
 
   void runFor(long millis) {

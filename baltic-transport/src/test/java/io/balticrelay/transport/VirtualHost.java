@@ -1,28 +1,29 @@
 package io.balticrelay.transport;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
-import io.netty.buffer.ByteBufUtil;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
-import java.util.function.Consumer;
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
-import java.security.GeneralSecurityException;
+import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.transport.packet.HandshakePacket;
+import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.packet.PacketCodec;
+import io.balticrelay.transport.tls.TlsSecurity;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
-import io.balticrelay.protocol.wire.MalformedDataException;
-import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.transport.packet.Packet;
-import io.balticrelay.transport.packet.PacketCodec;
-import io.balticrelay.protocol.port.Scheduler;
-import io.balticrelay.protocol.port.Ticket;
-import io.balticrelay.transport.tls.TlsSecurity;
-import io.balticrelay.protocol.port.Transport;
-import io.netty.buffer.Unpooled;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
 /** A transport with the real cryptography and encoding, on a link in virtual time. */
 final class VirtualHost implements Network, Network.Socket, Transport.Listener {
   final VirtualLink uplink = new VirtualLink();
@@ -56,14 +57,15 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
     clockOffsetMicros = clock.random.nextInt(Integer.MAX_VALUE);
     id = keys.credential().getMemberId();
     changeAddress();
-    transport = new PacedTransport(this, new RecordingSecurity(new TlsSecurity(keys)), TestFrame::decode) {
-      @Override
-      protected void reportException(PacedConnection connection, RuntimeException exception) {
-        if (!(exception instanceof MalformedDataException)) {
-          throw exception;
-        }
-      }
-    };
+    transport =
+        new PacedTransport(this, new RecordingSecurity(new TlsSecurity(keys)), TestFrame::decode) {
+          @Override
+          protected void reportException(PacedConnection connection, RuntimeException exception) {
+            if (!(exception instanceof MalformedDataException)) {
+              throw exception;
+            }
+          }
+        };
     transport.setListener(this);
   }
 
@@ -82,7 +84,8 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
   }
 
   static byte[] encodePacket(Packet packet) {
-    return ByteBufUtil.getBytes(PacketCodec.encodePacket(packet, Unpooled.buffer(packet.getByteCount())));
+    return ByteBufUtil.getBytes(
+        PacketCodec.encodePacket(packet, Unpooled.buffer(packet.getByteCount())));
   }
 
   void receiveBytes(byte[] bytes, InetSocketAddress source) {
@@ -103,71 +106,109 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
     InetSocketAddress source = address;
     // The size of an ECDSA signature varies, and must not change the timing between runs.
     int ipBytes = 28 + (packet instanceof HandshakePacket ? Packet.BASE_BYTES : bytes.length);
-    uplink.carryPacket(clock, ipBytes, () -> target.downlink.carryPacket(clock, ipBytes, () -> target.receiveBytes(bytes, source)));
+    uplink.carryPacket(
+        clock,
+        ipBytes,
+        () ->
+            target.downlink.carryPacket(clock, ipBytes, () -> target.receiveBytes(bytes, source)));
   }
 
   @Override
-  public long getTimeMicros() { return clock.nowMicros + clockOffsetMicros; }
+  public long getTimeMicros() {
+    return clock.nowMicros + clockOffsetMicros;
+  }
 
   @Override
-  public Scheduler.Timer scheduleTask(long delayMicros, Runnable task) { return clock.scheduleTask(delayMicros, task); }
+  public Scheduler.Timer scheduleTask(long delayMicros, Runnable task) {
+    return clock.scheduleTask(delayMicros, task);
+  }
 
   @Override
-  public void deferTask(Runnable task) { clock.scheduleTask(0, task); }
+  public void deferTask(Runnable task) {
+    clock.scheduleTask(0, task);
+  }
 
   @Override
-  public Socket getMainSocket() { return this; }
+  public Socket getMainSocket() {
+    return this;
+  }
 
   @Override
-  public Socket openUdpSocket() { return null; }
+  public Socket openUdpSocket() {
+    return null;
+  }
 
   @Override
-  public Socket connectTcp(InetSocketAddress target) { return null; }
+  public Socket connectTcp(InetSocketAddress target) {
+    return null;
+  }
 
   @Override
   public void flushSockets() {}
 
   @Override
-  public List<InetSocketAddress> getLocalAddresses() { return List.of(address); }
+  public List<InetSocketAddress> getLocalAddresses() {
+    return List.of(address);
+  }
 
   @Override
-  public boolean isOnLink(InetAddress target) { return false; }
+  public boolean isOnLink(InetAddress target) {
+    return false;
+  }
 
   @Override
-  public boolean canReach(InetAddress target) { return target instanceof Inet4Address; }
+  public boolean canReach(InetAddress target) {
+    return target instanceof Inet4Address;
+  }
 
   @Override
-  public int getMtuBytes() { return 1500; }
+  public int getMtuBytes() {
+    return 1500;
+  }
 
   @Override
-  public boolean isTcp() { return false; }
+  public boolean isTcp() {
+    return false;
+  }
 
   @Override
   public void close() {}
 
   @Override
-  public void onConnected(Connection connection) { connected.add(connection); }
+  public void onConnected(Connection connection) {
+    connected.add(connection);
+  }
 
   @Override
-  public void onFrame(Connection connection, Frame frame) { frameHandler.accept(connection, frame); }
+  public void onFrame(Connection connection, Frame frame) {
+    frameHandler.accept(connection, frame);
+  }
 
   @Override
-  public void onWritable(Connection connection) { writableHandler.accept(connection); }
+  public void onWritable(Connection connection) {
+    writableHandler.accept(connection);
+  }
 
   @Override
-  public void onClosed(Connection connection) { closed.add(connection); }
+  public void onClosed(Connection connection) {
+    closed.add(connection);
+  }
 
   private final class RecordingSecurity implements Security {
     private final Security security;
 
-    RecordingSecurity(Security security) { this.security = security; }
+    RecordingSecurity(Security security) {
+      this.security = security;
+    }
 
     @Override
     public KeyExchange startKeyExchange(long localId) {
       KeyExchange exchange = security.startKeyExchange(localId);
       return new KeyExchange() {
         @Override
-        public byte[] processFlight(byte[] flight) throws GeneralSecurityException { return exchange.processFlight(flight); }
+        public byte[] processFlight(byte[] flight) throws GeneralSecurityException {
+          return exchange.processFlight(flight);
+        }
 
         @Override
         public Session createSession() throws GeneralSecurityException {
@@ -178,9 +219,13 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
     }
 
     @Override
-    public long generateRandomLong() { return clock.random.nextLong(); }
+    public long generateRandomLong() {
+      return clock.random.nextLong();
+    }
 
     @Override
-    public long computeCookie(InetSocketAddress source, long value) { return security.computeCookie(source, value); }
+    public long computeCookie(InetSocketAddress source, long value) {
+      return security.computeCookie(source, value);
+    }
   }
 }

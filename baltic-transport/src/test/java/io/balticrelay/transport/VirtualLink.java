@@ -25,7 +25,11 @@ final class VirtualLink {
     waitMicros += 8 * ipBytes / mbitPerSecond;
     busyUntilMicros = (double) clock.nowMicros + waitMicros;
     if (clock.random.nextDouble() * 100 >= lossPercent) {
-      clock.scheduleTask((policerBytes > 0 ? 0 : (long) waitMicros) + delayMicros + clock.random.nextInt(jitterMicros + 1), arrival);
+      clock.scheduleTask(
+          (policerBytes > 0 ? 0 : (long) waitMicros)
+              + delayMicros
+              + clock.random.nextInt(jitterMicros + 1),
+          arrival);
     }
   }
 }

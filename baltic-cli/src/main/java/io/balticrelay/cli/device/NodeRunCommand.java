@@ -48,7 +48,10 @@ public final class NodeRunCommand implements Callable<Integer> {
       description = "The address for UDP and TCP. Default: a free port on all interfaces.")
   String listenAddress = "0.0.0.0:0";
 
-  @Option(names = "--listen-tcp", paramLabel = "HOST:PORT", description = "A further TCP address of a contact, such as 0.0.0.0:443.")
+  @Option(
+      names = "--listen-tcp",
+      paramLabel = "HOST:PORT",
+      description = "A further TCP address of a contact, such as 0.0.0.0:443.")
   @Nullable String extraTcpAddress;
 
   @Option(
@@ -175,7 +178,9 @@ public final class NodeRunCommand implements Callable<Integer> {
             .setListenAddress(Addresses.parse(listenAddress))
             .setOffline(isOffline)
             .setMetered(isMetered);
-    if (extraTcpAddress != null) { builder.setExtraTcpAddress(Addresses.parse(extraTcpAddress)); }
+    if (extraTcpAddress != null) {
+      builder.setExtraTcpAddress(Addresses.parse(extraTcpAddress));
+    }
     contacts.forEach(contact -> builder.addContact(Addresses.parseContact(contact)));
     channels.forEach(builder::addChannel);
     priorityChannels.forEach(

@@ -15,8 +15,8 @@ public interface Frame {
 
   /**
    * Returns true for a frame, such as a heartbeat, that its successor makes up for. On an otherwise
-   * idle connection it causes no acknowledgement packet, and if it is lost it arrives one round trip
-   * after the next frame is sent.
+   * idle connection it causes no acknowledgement packet, and if it is lost it arrives one round
+   * trip after the next frame is sent.
    */
   default boolean isPeriodic() {
     return false;

@@ -89,6 +89,11 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
+  public int getExtraTcpPort() {
+    return transport.getExtraTcpPort();
+  }
+
+  @Override
   public boolean isOnLink(InetAddress address) {
     return transport.isOnLink(address);
   }

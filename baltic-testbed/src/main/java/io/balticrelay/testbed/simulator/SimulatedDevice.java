@@ -260,7 +260,6 @@ public final class SimulatedDevice {
         new SimulatedStore(storage.getDisk(), getProcess(), context.options().syncMicros());
     SimulatedTransport transport =
         new SimulatedTransport(context.host(), getProcess(), context.getMemberId(), tap);
-    context.host().bindTransport(transport);
     MembershipConfig config =
         new MembershipConfig(
             device.deviceClass(),
@@ -288,7 +287,6 @@ public final class SimulatedDevice {
   private void killProcess() {
     reportTotals();
     getProcess().killProcess();
-    context.host().bindTransport(null);
     context.host().closeSockets();
     storage.closeStreams();
     storage.getDisk().discardUnsyncedWrites(random);

@@ -20,10 +20,6 @@ public final class LinkQueue {
     microsPerByte = 1e6 / bytesPerSecond;
   }
 
-  public double getMicrosPerByte() {
-    return microsPerByte;
-  }
-
   /** Sets the longest wait; 0 selects the policer. */
   public void setQueueMillis(double queueMillis) {
     maxDelayMicros = queueMillis * 1_000;

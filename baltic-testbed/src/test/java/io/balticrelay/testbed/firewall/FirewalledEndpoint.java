@@ -1,6 +1,5 @@
 package io.balticrelay.testbed.firewall;
 
-import io.balticrelay.transport.socket.SocketSettings;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -14,6 +13,7 @@ import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.transport.DeviceKeys;
+import io.balticrelay.transport.socket.SocketSettings;
 import io.balticrelay.transport.socket.SocketTransport;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
@@ -68,7 +68,11 @@ final class FirewalledEndpoint implements Transport.Listener {
     transport =
         SocketTransport.bind(
                 eventLoop,
-                new SocketSettings(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, firewall::createHandler, () -> null),
+                new SocketSettings(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    null,
+                    firewall::createHandler,
+                    () -> null),
                 new DeviceKeys(
                     identity.getPrivateKey(), identity.getCredential(), identity::isTrusted),
                 OpaqueFrame::readFrom)

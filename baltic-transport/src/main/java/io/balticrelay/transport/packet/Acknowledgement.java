@@ -2,8 +2,9 @@ package io.balticrelay.transport.packet;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
 import io.balticrelay.protocol.wire.MalformedDataException;
+import java.io.IOException;
+
 /**
  * The packet numbers that an end has received recently.
  *
@@ -42,7 +43,8 @@ public record Acknowledgement(long delayMicros, short arrivalMillis, long[] rang
     short arrivalMillis = (short) ((input.readRawByte() << 8) | (input.readRawByte() & 0xFF));
     int rangeCount = input.readRawByte();
     if (delayMicros < 0 || rangeCount < 1 || rangeCount > MAX_RANGE_COUNT) {
-      throw new MalformedDataException("an acknowledgement has delayMicros " + delayMicros + " and rangeCount " + rangeCount);
+      throw new MalformedDataException(
+          "an acknowledgement has delayMicros " + delayMicros + " and rangeCount " + rangeCount);
     }
     long[] ranges = new long[2 * rangeCount];
     for (int index = 0; index < ranges.length; index++) {

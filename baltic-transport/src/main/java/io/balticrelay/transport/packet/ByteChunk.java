@@ -1,8 +1,9 @@
 package io.balticrelay.transport.packet;
 
-import java.util.Arrays;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
+
 /** A chunk that was decoded from a packet. */
 final class ByteChunk extends Chunk {
   private final byte[] bytes;
@@ -21,7 +22,8 @@ final class ByteChunk extends Chunk {
 
   @Override
   public Chunk retainChunk() {
-    return new ByteChunk(laneIndex, offset, length, Arrays.copyOfRange(bytes, startIndex, startIndex + length), 0);
+    return new ByteChunk(
+        laneIndex, offset, length, Arrays.copyOfRange(bytes, startIndex, startIndex + length), 0);
   }
 
   @Override

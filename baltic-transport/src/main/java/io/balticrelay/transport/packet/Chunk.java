@@ -2,6 +2,7 @@ package io.balticrelay.transport.packet;
 
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+
 /** Consecutive bytes of one lane. A lane is a sequence of frames, each after its varint length. */
 public abstract class Chunk {
   public static final int CONTROL_LANE = 0;

@@ -1,13 +1,14 @@
 package io.balticrelay.transport.packet;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
-import java.util.List;
 import io.balticrelay.protocol.wire.MalformedDataException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The plaintext of a packet of an established connection. It does not change once it is sent. */
 @SuppressWarnings("EnumOrdinal") // The order of AckMode is part of the format.
 public final class DataPacket implements Packet {
@@ -113,7 +114,14 @@ public final class DataPacket implements Packet {
   public int encodeBody(byte[] target) {
     CodedOutputStream output = CodedOutputStream.newInstance(target);
     try {
-      output.write((byte) (ackMode.ordinal() | (acknowledgement == null ? 0 : HAS_ACKNOWLEDGEMENT) | (challenge == 0 ? 0 : HAS_CHALLENGE) | (response == 0 ? 0 : HAS_RESPONSE) | (isClose ? IS_CLOSE : 0) | (paddingBytes == 0 ? 0 : IS_PADDED)));
+      output.write(
+          (byte)
+              (ackMode.ordinal()
+                  | (acknowledgement == null ? 0 : HAS_ACKNOWLEDGEMENT)
+                  | (challenge == 0 ? 0 : HAS_CHALLENGE)
+                  | (response == 0 ? 0 : HAS_RESPONSE)
+                  | (isClose ? IS_CLOSE : 0)
+                  | (paddingBytes == 0 ? 0 : IS_PADDED)));
       if (acknowledgement != null) {
         acknowledgement.writeTo(output);
       }
@@ -126,7 +134,8 @@ public final class DataPacket implements Packet {
       for (int index = 0; index < chunks.size(); index++) {
         Chunk chunk = chunks.get(index);
         boolean isLast = index == chunks.size() - 1;
-        output.writeUInt64NoTag((chunk.offset << 3) | ((long) chunk.laneIndex << 1) | (isLast ? 1 : 0));
+        output.writeUInt64NoTag(
+            (chunk.offset << 3) | ((long) chunk.laneIndex << 1) | (isLast ? 1 : 0));
         if (!isLast) {
           output.write((byte) (chunk.length >> 8));
           output.write((byte) chunk.length);
@@ -160,15 +169,21 @@ public final class DataPacket implements Packet {
       while (!input.isAtEnd()) {
         long header = input.readUInt64();
         int laneIndex = (int) (header >> 1) & 3;
-        int chunkBytes = (header & 1) == 1 ? length - input.getTotalBytesRead() : (input.readRawByte() << 8) | (input.readRawByte() & 0xFF);
+        int chunkBytes =
+            (header & 1) == 1
+                ? length - input.getTotalBytesRead()
+                : (input.readRawByte() << 8) | (input.readRawByte() & 0xFF);
         if (laneIndex >= Chunk.LANE_COUNT || chunkBytes < 1) {
-          throw new MalformedDataException("a chunk has laneIndex " + laneIndex + " and length " + chunkBytes);
+          throw new MalformedDataException(
+              "a chunk has laneIndex " + laneIndex + " and length " + chunkBytes);
         }
-        chunks.add(new ByteChunk(laneIndex, header >>> 3, chunkBytes, source, input.getTotalBytesRead()));
+        chunks.add(
+            new ByteChunk(laneIndex, header >>> 3, chunkBytes, source, input.getTotalBytesRead()));
         input.skipRawBytes(chunkBytes);
       }
     } catch (IOException e) {
-      throw new MalformedDataException("a packet body of " + length + " bytes is invalid: " + e.getMessage());
+      throw new MalformedDataException(
+          "a packet body of " + length + " bytes is invalid: " + e.getMessage());
     }
   }
 }

@@ -2,6 +2,7 @@ package io.balticrelay.transport.packet;
 
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+
 /** A chunk that refers to the sender's frames. */
 public final class FrameChunk extends Chunk {
   private final QueuedFrame firstFrame;
@@ -39,7 +40,10 @@ public final class FrameChunk extends Chunk {
     QueuedFrame current = firstFrame;
     for (long position = offset; position < getEndOffset(); position = current.endOffset) {
       current = current.findFrame(position);
-      output.write(current.getEncoding(), (int) (position - current.startOffset), (int) (Math.min(current.endOffset, getEndOffset()) - position));
+      output.write(
+          current.getEncoding(),
+          (int) (position - current.startOffset),
+          (int) (Math.min(current.endOffset, getEndOffset()) - position));
     }
   }
 }

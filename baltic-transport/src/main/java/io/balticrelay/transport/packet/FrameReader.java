@@ -1,11 +1,12 @@
 package io.balticrelay.transport.packet;
 
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import io.balticrelay.protocol.wire.Frame;
 import java.util.function.Function;
-import io.balticrelay.protocol.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
+
 /** Cuts the bytes of one lane into frames, each in an array of its own. */
 public final class FrameReader {
   private static final int MAX_LENGTH_SHIFT = 14;
@@ -53,7 +54,11 @@ public final class FrameReader {
       return;
     }
     if (!isLast || length == 0 || length > Frame.MAX_BYTES) {
-      throw new MalformedDataException("a frame must have 1 to " + Frame.MAX_BYTES + " bytes, got " + (isLast ? length : "more"));
+      throw new MalformedDataException(
+          "a frame must have 1 to "
+              + Frame.MAX_BYTES
+              + " bytes, got "
+              + (isLast ? length : "more"));
     }
     frame = new byte[length];
     filledBytes = 0;

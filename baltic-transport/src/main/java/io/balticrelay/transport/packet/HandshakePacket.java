@@ -9,7 +9,16 @@ package io.balticrelay.transport.packet;
  * @param echoMicros the peer's last {@code timeMicros} plus the time since its arrival
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-public record HandshakePacket(long receiverId, Step step, long token, int timeMicros, int echoMicros, int fragmentIndex, int fragmentCount, byte[] fragment) implements Packet {
+public record HandshakePacket(
+    long receiverId,
+    Step step,
+    long token,
+    int timeMicros,
+    int echoMicros,
+    int fragmentIndex,
+    int fragmentCount,
+    byte[] fragment)
+    implements Packet {
   static final int HEADER_BYTES = PacketCodec.LONG_HEADER_BYTES + 21;
   public static final int MAX_FRAGMENT_BYTES = BASE_BYTES - HEADER_BYTES;
 

@@ -1,8 +1,9 @@
 package io.balticrelay.transport.packet;
 
-import io.netty.buffer.ByteBuf;
 import io.balticrelay.transport.ConnectionIds;
+import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Converts packets to datagrams and back. Handshake packets have QUIC's version-independent long
  * header (RFC 8999), so a peer of another version, release 0.1.0 included, answers with a refusal.
@@ -43,11 +44,18 @@ public final class PacketCodec {
         .writeByte(handshake.fragmentCount())
         .writeShort(handshake.fragment().length)
         .writeBytes(handshake.fragment())
-        .writeZero(packet.getByteCount() - HandshakePacket.HEADER_BYTES - handshake.fragment().length);
+        .writeZero(
+            packet.getByteCount() - HandshakePacket.HEADER_BYTES - handshake.fragment().length);
   }
 
   private static ByteBuf writeLongHeader(Packet packet, int version, ByteBuf target) {
-    return target.writeByte(LONG_HEADER_TYPE).writeInt(version).writeByte(Long.BYTES).writeLong(packet.receiverId()).writeByte(Long.BYTES).writeLong(ConnectionIds.toPeerId(packet.receiverId()));
+    return target
+        .writeByte(LONG_HEADER_TYPE)
+        .writeInt(version)
+        .writeByte(Long.BYTES)
+        .writeLong(packet.receiverId())
+        .writeByte(Long.BYTES)
+        .writeLong(ConnectionIds.toPeerId(packet.receiverId()));
   }
 
   /** Returns null for an invalid datagram. The result is valid until the next call. */
@@ -60,7 +68,9 @@ public final class PacketCodec {
     byte type = source.getByte(source.readerIndex());
     if (type == DATA_TYPE || type == BULK_TYPE) {
       source.readBytes(sealedBytes, 0, length);
-      return length > DataPacket.HEADER_BYTES + DataPacket.TAG_BYTES ? new SealedPacket(receiverId, sealedBytes, length) : null;
+      return length > DataPacket.HEADER_BYTES + DataPacket.TAG_BYTES
+          ? new SealedPacket(receiverId, sealedBytes, length)
+          : null;
     } else if (type >= 0) {
       return type == PUNCH_TYPE ? new PunchPacket(receiverId) : null;
     }
@@ -69,7 +79,9 @@ public final class PacketCodec {
       return length < HandshakePacket.HEADER_BYTES ? null : decodeHandshake(receiverId, source);
     }
     boolean isRefusal = version == NEGOTIATION_VERSION;
-    return isRefusal || length >= Packet.BASE_BYTES ? new VersionPacket(receiverId, isRefusal) : null;
+    return isRefusal || length >= Packet.BASE_BYTES
+        ? new VersionPacket(receiverId, isRefusal)
+        : null;
   }
 
   private static @Nullable Packet decodeHandshake(long receiverId, ByteBuf source) {
@@ -81,12 +93,24 @@ public final class PacketCodec {
     int fragmentIndex = source.readUnsignedByte();
     int fragmentCount = source.readUnsignedByte();
     int fragmentBytes = source.readUnsignedShort();
-    if (stepIndex >= STEPS.length || fragmentIndex >= fragmentCount || fragmentCount > HandshakePacket.MAX_FRAGMENT_COUNT || fragmentBytes > Math.min(source.readableBytes(), HandshakePacket.MAX_FRAGMENT_BYTES)) {
+    if (stepIndex >= STEPS.length
+        || fragmentIndex >= fragmentCount
+        || fragmentCount > HandshakePacket.MAX_FRAGMENT_COUNT
+        || fragmentBytes > Math.min(source.readableBytes(), HandshakePacket.MAX_FRAGMENT_BYTES)) {
       return null;
     }
     byte[] fragment = new byte[fragmentBytes];
     source.readBytes(fragment);
-    Packet packet = new HandshakePacket(receiverId, STEPS[stepIndex], token, timeMicros, echoMicros, fragmentIndex, fragmentCount, fragment);
+    Packet packet =
+        new HandshakePacket(
+            receiverId,
+            STEPS[stepIndex],
+            token,
+            timeMicros,
+            echoMicros,
+            fragmentIndex,
+            fragmentCount,
+            fragment);
     return packet.getByteCount() == length ? packet : null;
   }
 }

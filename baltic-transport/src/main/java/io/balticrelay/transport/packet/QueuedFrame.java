@@ -1,12 +1,13 @@
 package io.balticrelay.transport.packet;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.CodedOutputStream;
-import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.FrameCodec;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A frame at its offset in a lane. It is encoded when its first byte is encrypted, so a frame that
  * waits for many peers is in memory once, and the simulator never encodes it.

@@ -1,6 +1,7 @@
 package io.balticrelay.transport.packet;
 
 import java.util.Arrays;
+
 /** An encrypted {@link DataPacket}: the first {@code length} bytes of a buffer that is reused. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record SealedPacket(long receiverId, byte[] bytes, int length) implements Packet {

@@ -1,6 +1,7 @@
 package io.balticrelay.transport.recovery;
 
 import io.balticrelay.transport.packet.Packet;
+
 /**
  * The pacing rate and the window of one path, after BBR: both follow from the highest recent
  * delivery rate and the lowest recent round trip. Rates are in bytes per second.
@@ -35,7 +36,10 @@ final class CongestionController {
     PROBE_UP,
     DRAIN,
     CRUISE,
-    PROBE_ROUND_TRIP
+    /** Refreshes the lowest round trip, at half the rate. */
+    PROBE_ROUND_TRIP,
+    /** Empties this flow's queue, to tell a lower rate from a longer path. */
+    PROBE_PATH
   }
 
   private final RoundTripEstimator roundTrip;
@@ -71,8 +75,15 @@ final class CongestionController {
 
   private long minRoundTripMicros;
   private long minRoundTripTimeMicros;
-  private long bandwidthAtMinRoundTrip;
   private long probedRoundTripMicros;
+  private long probeStartRoundTripMicros;
+  private long probeStartBytes;
+
+  /** Whether the next sample is the first after an idle time, and so contains no own queue. */
+  private boolean isFirstFlight;
+
+  /** The highest bandwidth since the lowest round trip was last confirmed. */
+  private long peakBandwidth;
 
   /** The lowest round trip since this flow last had too little in flight to cause a queue. */
   private long baseRoundTripMicros;
@@ -81,7 +92,6 @@ final class CongestionController {
     this.roundTrip = roundTrip;
     minRoundTripMicros = roundTrip.getMinMicros();
     baseRoundTripMicros = minRoundTripMicros;
-    minRoundTripTimeMicros = -2 * MIN_ROUND_TRIP_EXPIRY_MICROS;
   }
 
   long getBandwidth() {
@@ -103,6 +113,7 @@ final class CongestionController {
         switch (state) {
           case STARTUP -> Math.max(startupWindowBytes, pathBytes * 5 / 2 + ackDelayBytes);
           case PROBE_ROUND_TRIP -> pathBytes / 2;
+          case PROBE_PATH -> MIN_WINDOW_BYTES;
           default -> pathBytes * 3 / 2 + ackDelayBytes + 2 * Packet.BASE_BYTES;
         };
     return Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, windowBytes));
@@ -113,9 +124,16 @@ final class CongestionController {
     int cruisePercent = standingQueueMicros < EMPTY_QUEUE_MICROS && !hasRecentLoss() ? 104 : 99;
     long rate =
         switch (state) {
-          case STARTUP -> Math.max(bandwidth * 277 / 100, 2_000_000L * startupWindowBytes / Math.max(MIN_ROUND_MICROS, minRoundTripMicros));
+          case STARTUP ->
+              Math.max(
+                  bandwidth * 277 / 100,
+                  2_000_000L * startupWindowBytes / Math.max(MIN_ROUND_MICROS, minRoundTripMicros));
           case PROBE_UP -> bandwidth * 5 / 4;
-          case DRAIN -> inFlightBytes > getBytesIn(minRoundTripMicros + RoundTripEstimator.MAX_ACK_DELAY_MICROS) ? bandwidth * 3 / 4 : bandwidth;
+          case DRAIN ->
+              inFlightBytes
+                      > getBytesIn(minRoundTripMicros + RoundTripEstimator.MAX_ACK_DELAY_MICROS)
+                  ? bandwidth * 3 / 4
+                  : bandwidth;
           default -> bandwidth * cruisePercent / 100;
         };
     return Math.max(MIN_PACING_RATE, rate);
@@ -135,12 +153,17 @@ final class CongestionController {
       applicationLimitBytes = deliveredBytes + inFlightBytes;
     }
     // The share of the path that this flow had during its last transfer is out of date.
-    if (nowMicros - busyMicros > IDLE_RESTART_MICROS + 2 * roundTrip.getSmoothedMicros() && inFlightBytes <= MIN_WINDOW_BYTES) {
+    if (nowMicros - busyMicros > IDLE_RESTART_MICROS + 2 * roundTrip.getSmoothedMicros()
+        && inFlightBytes <= MIN_WINDOW_BYTES) {
       busyMicros = nowMicros;
       enterStartup(nowMicros < lossMemoryEndMicros ? RESTART_WINDOW_BYTES : INITIAL_WINDOW_BYTES);
     }
     if (uplinkRate > 0) {
-      startupWindowBytes = (int) Math.min(startupWindowBytes, Math.max(RESTART_WINDOW_BYTES, uplinkRate * minRoundTripMicros / 1_000_000));
+      startupWindowBytes =
+          (int)
+              Math.min(
+                  startupWindowBytes,
+                  Math.max(RESTART_WINDOW_BYTES, uplinkRate * minRoundTripMicros / 1_000_000));
     }
   }
 
@@ -162,6 +185,7 @@ final class CongestionController {
   void onSent(SentPacket packet) {
     packet.isApplicationLimited = deliveredBytes <= applicationLimitBytes;
     if (inFlightBytes == 0 && packet.isApplicationLimited) {
+      isFirstFlight = true;
       intervalStartMicros = packet.sentMicros;
       deliveredMicros = packet.sentMicros;
     }
@@ -192,22 +216,31 @@ final class CongestionController {
   /** Updates the model after an acknowledgement whose highest packet is {@code newest}. */
   void updateModel(SentPacket newest, long nowMicros) {
     updateMinRoundTrip(newest, nowMicros);
-    long queueMicros = Math.min(roundTrip.getLatestOutboundQueueMicros(), roundTrip.getLatestMicros() - minRoundTripMicros);
+    isFirstFlight = false;
+    long queueMicros =
+        Math.min(
+            roundTrip.getLatestOutboundQueueMicros(),
+            roundTrip.getLatestMicros() - minRoundTripMicros);
     roundQueueMicros = Math.min(roundQueueMicros, queueMicros);
-    if (!newest.isApplicationLimited || (queueMicros > STANDING_QUEUE_MICROS && newest.inFlightBytes > 2 * MIN_WINDOW_BYTES)) {
+    if (!newest.isApplicationLimited
+        || (queueMicros > STANDING_QUEUE_MICROS && newest.inFlightBytes > 2 * MIN_WINDOW_BYTES)) {
       isRoundPathLimited = true;
       busyMicros = nowMicros;
     }
 
     intervalStartMicros = newest.sentMicros;
-    long intervalMicros = Math.max(newest.sentMicros - newest.intervalStartMicros, nowMicros - newest.deliveredMicros);
-    long rate = (deliveredBytes - newest.deliveredBytes) * 1_000_000 / Math.max(100, intervalMicros);
+    long intervalMicros =
+        Math.max(
+            newest.sentMicros - newest.intervalStartMicros, nowMicros - newest.deliveredMicros);
+    long rate =
+        (deliveredBytes - newest.deliveredBytes) * 1_000_000 / Math.max(100, intervalMicros);
     // One burst passes a policer at line rate, which says nothing about the sustained rate.
     rate = Math.min(rate, newest.pacingRate);
     roundBandwidths[roundIndex] = Math.max(roundBandwidths[roundIndex], rate);
     bandwidth = Math.max(bandwidth, rate);
 
-    if (newest.deliveredBytes >= roundEndBytes && nowMicros - roundStartMicros >= MIN_ROUND_MICROS) {
+    if (newest.deliveredBytes >= roundEndBytes
+        && nowMicros - roundStartMicros >= MIN_ROUND_MICROS) {
       endRound(nowMicros);
       roundEndBytes = deliveredBytes;
       roundStartMicros = nowMicros;
@@ -222,7 +255,8 @@ final class CongestionController {
     if (sustainedRate > 0) {
       lossMemoryEndMicros = nowMicros + LOSS_MEMORY_MICROS;
       limitBandwidth(sustainedRate);
-      if (state != State.PROBE_ROUND_TRIP) {
+      peakBandwidth = bandwidth;
+      if (!isProbingRoundTrip()) {
         endProbing();
       }
     } else if (isRoundPathLimited) {
@@ -262,12 +296,13 @@ final class CongestionController {
         }
       }
       case CRUISE -> {
-        boolean isGrowing = bandwidth > probedBandwidth * 103 / 100 && standingQueueMicros < EMPTY_QUEUE_MICROS / 2;
+        boolean isGrowing =
+            bandwidth > probedBandwidth * 103 / 100 && standingQueueMicros < EMPTY_QUEUE_MICROS / 2;
         if (isGrowing || stateRoundCount >= CRUISE_ROUND_COUNT) {
           startProbe(isGrowing);
         }
       }
-      case PROBE_ROUND_TRIP -> {}
+      case PROBE_ROUND_TRIP, PROBE_PATH -> {}
     }
   }
 
@@ -275,41 +310,69 @@ final class CongestionController {
     long sampleMicros = roundTrip.getLatestMicros();
     long ageMicros = nowMicros - minRoundTripTimeMicros;
     baseRoundTripMicros = Math.min(baseRoundTripMicros, sampleMicros);
-    if (state == State.PROBE_ROUND_TRIP) {
+    if (isProbingRoundTrip()) {
       probedRoundTripMicros = Math.min(probedRoundTripMicros, sampleMicros);
       if (newest.sentMicros > minRoundTripTimeMicros && newest.inFlightBytes <= getWindowBytes()) {
-        replaceMinRoundTrip(probedRoundTripMicros, newest, nowMicros);
-        startProbe(true);
+        endRoundTripProbe(nowMicros);
       }
     } else if (sampleMicros <= minRoundTripMicros + EMPTY_QUEUE_MICROS) {
-      minRoundTripMicros = Math.min(minRoundTripMicros, sampleMicros);
-      minRoundTripTimeMicros = nowMicros;
-      bandwidthAtMinRoundTrip = bandwidth;
+      setMinRoundTrip(Math.min(minRoundTripMicros, sampleMicros), nowMicros);
     } else if (state == State.STARTUP) {
-      if (ageMicros > MIN_ROUND_TRIP_EXPIRY_MICROS) {
-        replaceMinRoundTrip(sampleMicros, newest, nowMicros);
+      boolean isOutdated =
+          ageMicros > MIN_ROUND_TRIP_EXPIRY_MICROS
+              || sampleMicros > 2 * minRoundTripMicros + STANDING_QUEUE_MICROS;
+      if (isFirstFlight && isOutdated && sampleMicros < MAX_PATH_ROUND_TRIP_MICROS) {
+        baseRoundTripMicros = sampleMicros;
+        setMinRoundTrip(sampleMicros, nowMicros);
       }
-    } else if (ageMicros > MIN_ROUND_TRIP_EXPIRY_MICROS || bandwidth < bandwidthAtMinRoundTrip / 2) {
-      // A window that is too small for a longer round trip lowers the bandwidth in every round.
-      if (bandwidth < bandwidthAtMinRoundTrip / 2 && minRoundTripMicros == baseRoundTripMicros + MAX_FOREIGN_QUEUE_MICROS && sampleMicros < MAX_PATH_ROUND_TRIP_MICROS) {
-        baseRoundTripMicros = sampleMicros - MAX_FOREIGN_QUEUE_MICROS;
-      }
-      enterState(State.PROBE_ROUND_TRIP);
-      probedRoundTripMicros = sampleMicros;
-      minRoundTripTimeMicros = nowMicros;
     } else {
-      bandwidthAtMinRoundTrip = Math.max(bandwidthAtMinRoundTrip, bandwidth);
+      peakBandwidth = Math.max(peakBandwidth, bandwidth);
+      // A window that is too small for a longer round trip lowers the bandwidth in every round.
+      boolean hasPathChanged =
+          bandwidth < peakBandwidth / 2
+              || (state == State.CRUISE
+                  && roundTrip.getSmoothedMicros() > 2 * minRoundTripMicros + EXCESSIVE_QUEUE_MICROS
+                  && sampleMicros > roundTrip.getSmoothedMicros());
+      if (hasPathChanged || ageMicros > MIN_ROUND_TRIP_EXPIRY_MICROS) {
+        enterState(hasPathChanged ? State.PROBE_PATH : State.PROBE_ROUND_TRIP);
+        probedRoundTripMicros = sampleMicros;
+        probeStartRoundTripMicros = sampleMicros;
+        probeStartBytes = deliveredBytes;
+        minRoundTripTimeMicros = nowMicros;
+      }
     }
   }
 
-  /** The bound keeps flows that share a deep queue from raising each other's windows for ever. */
-  private void replaceMinRoundTrip(long sampleMicros, SentPacket newest, long nowMicros) {
-    if (newest.inFlightBytes <= MIN_WINDOW_BYTES && (newest.isApplicationLimited || getBytesIn(minRoundTripMicros) <= MIN_WINDOW_BYTES)) {
-      baseRoundTripMicros = sampleMicros;
+  private boolean isProbingRoundTrip() {
+    return state == State.PROBE_ROUND_TRIP || state == State.PROBE_PATH;
+  }
+
+  private void endRoundTripProbe(long nowMicros) {
+    if (state == State.PROBE_PATH) {
+      limitBandwidth(
+          (deliveredBytes - probeStartBytes)
+              * 1_000_000
+              / Math.max(
+                  MIN_ROUND_MICROS, nowMicros - minRoundTripTimeMicros - probedRoundTripMicros));
     }
-    minRoundTripMicros = Math.min(sampleMicros, baseRoundTripMicros + MAX_FOREIGN_QUEUE_MICROS);
+    boolean isLonger =
+        probedRoundTripMicros > probeStartRoundTripMicros * 3 / 4
+            && probedRoundTripMicros < MAX_PATH_ROUND_TRIP_MICROS;
+    if (state == State.PROBE_PATH && isLonger) {
+      baseRoundTripMicros =
+          Math.max(baseRoundTripMicros, probedRoundTripMicros - MAX_FOREIGN_QUEUE_MICROS);
+      enterStartup(MIN_WINDOW_BYTES);
+    } else {
+      startProbe(true);
+    }
+    setMinRoundTrip(probedRoundTripMicros, nowMicros);
+  }
+
+  /** The bound keeps flows that share a deep queue from raising each other's windows for ever. */
+  private void setMinRoundTrip(long micros, long nowMicros) {
+    minRoundTripMicros = Math.min(micros, baseRoundTripMicros + MAX_FOREIGN_QUEUE_MICROS);
     minRoundTripTimeMicros = nowMicros;
-    bandwidthAtMinRoundTrip = bandwidth;
+    peakBandwidth = bandwidth;
   }
 
   /** Caps the filter's samples at {@code maxRate}, and takes their maximum. */

@@ -1,16 +1,18 @@
 package io.balticrelay.transport.recovery;
 
-import java.util.Comparator;
-import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.FrameChunk;
-import org.jspecify.annotations.Nullable;
+import io.balticrelay.transport.packet.QueuedFrame;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import io.balticrelay.transport.packet.QueuedFrame;
+import org.jspecify.annotations.Nullable;
+
 /** The bytes of one lane that wait for their first transmission or for a retransmission. */
 final class LaneSender {
-  private static final Comparator<FrameChunk> BY_OFFSET = (first, second) -> Long.compare(first.offset, second.offset);
+  private static final Comparator<FrameChunk> BY_OFFSET =
+      (first, second) -> Long.compare(first.offset, second.offset);
 
   private final int laneIndex;
   private final PriorityQueue<FrameChunk> lostChunks = new PriorityQueue<>(1, BY_OFFSET);
@@ -83,7 +85,8 @@ final class LaneSender {
 
   private FrameChunk takeNewChunk(int maxBytes) {
     QueuedFrame frame = Objects.requireNonNull(firstFrame);
-    FrameChunk chunk = new FrameChunk(laneIndex, sentOffset, (int) Math.min(maxBytes, getQueuedBytes()), frame);
+    FrameChunk chunk =
+        new FrameChunk(laneIndex, sentOffset, (int) Math.min(maxBytes, getQueuedBytes()), frame);
     sentOffset += chunk.length;
     if (sentOffset == endOffset) {
       firstFrame = null;

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Decides which sent packets are delivered and which are lost (RFC 9002, section 6.1). Once a loss
  * proves spurious, only time counts, with a window that covers the reordering (RFC 8985).
@@ -45,7 +46,9 @@ final class LossDetector {
   @Nullable SentPacket findPacketToRepeat() {
     SentPacket best = null;
     for (SentPacket packet : packets) {
-      if (packet.isInFlight && !packet.chunks.isEmpty() && (best == null || packet.laneIndex < best.laneIndex)) {
+      if (packet.isInFlight
+          && !packet.chunks.isEmpty()
+          && (best == null || packet.laneIndex < best.laneIndex)) {
         best = packet;
       }
     }
@@ -100,7 +103,8 @@ final class LossDetector {
       long ageMicros = nowMicros - lostPackets.get(index).sentMicros;
       if (containsNumber(ranges, lostPackets.get(index).number)) {
         long excessMicros = Math.max(1, ageMicros - roundTrip.getLossDelayMicros());
-        reorderingMicros = Math.min(Math.max(reorderingMicros, excessMicros), roundTrip.getProbeTimeoutMicros());
+        reorderingMicros =
+            Math.min(Math.max(reorderingMicros, excessMicros), roundTrip.getProbeTimeoutMicros());
         spuriousCount++;
         lostPackets.remove(index);
       } else if (ageMicros > 3 * roundTrip.getProbeTimeoutMicros()) {
@@ -117,7 +121,8 @@ final class LossDetector {
     for (; lostCount < overtakenPackets.size(); lostCount++) {
       SentPacket packet = overtakenPackets.get(lostCount);
       long lossMicros = packet.sentMicros + roundTrip.getLossDelayMicros() + reorderingMicros;
-      if (lossMicros > nowMicros && (reorderingMicros > 0 || largestAcknowledged - packet.number < PACKET_THRESHOLD)) {
+      if (lossMicros > nowMicros
+          && (reorderingMicros > 0 || largestAcknowledged - packet.number < PACKET_THRESHOLD)) {
         deadlineMicros = lossMicros;
         break;
       }

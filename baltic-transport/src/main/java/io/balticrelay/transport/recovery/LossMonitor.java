@@ -71,9 +71,13 @@ final class LossMonitor {
       return 0;
     }
     // The average is too low if the sender paused, and the product if it sent above bandwidth.
-    double averageRate = 1e6 * (double) deliveredBytes / (double) Math.max(1, nowMicros - startMicros);
+    double averageRate =
+        1e6 * (double) deliveredBytes / (double) Math.max(1, nowMicros - startMicros);
     ignoreSentPackets(nowMicros);
-    return 1 + (long) (Math.max(averageRate, (double) bandwidth * Math.max(minFactor, 1 - loss)) / (1 - background));
+    return 1
+        + (long)
+            (Math.max(averageRate, (double) bandwidth * Math.max(minFactor, 1 - loss))
+                / (1 - background));
   }
 
   private void startSample(long nowMicros) {

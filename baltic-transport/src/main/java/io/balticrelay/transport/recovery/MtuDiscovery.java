@@ -1,6 +1,7 @@
 package io.balticrelay.transport.recovery;
 
 import io.balticrelay.transport.packet.Packet;
+
 /**
  * Finds the largest packet that a path carries, with padded probes and without ICMP (RFC 8899). A
  * connection that never fills a packet sends no probe.
@@ -66,7 +67,9 @@ final class MtuDiscovery {
     }
   }
 
-  /** Falls back to the base size, and returns true, once three round trips lost all large packets. */
+  /**
+   * Falls back to the base size, and returns true, once three round trips lost all large packets.
+   */
   boolean onLost(SentPacket packet, long nowMicros) {
     if (packet.isMtuProbe) {
       isProbeInFlight = false;

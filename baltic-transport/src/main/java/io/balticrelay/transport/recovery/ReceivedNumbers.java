@@ -4,6 +4,7 @@ import io.balticrelay.transport.packet.Acknowledgement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+
 /** The packet numbers that have arrived, for acknowledgements and against replays. */
 final class ReceivedNumbers {
   private static final int MAX_RANGE_COUNT = 128;

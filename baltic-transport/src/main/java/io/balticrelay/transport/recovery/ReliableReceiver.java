@@ -1,15 +1,16 @@
 package io.balticrelay.transport.recovery;
 
-import io.balticrelay.transport.packet.Acknowledgement;
-import java.nio.ByteBuffer;
-import io.balticrelay.transport.packet.Chunk;
-import java.util.function.Consumer;
-import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.transport.packet.Acknowledgement;
+import io.balticrelay.transport.packet.Chunk;
+import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.FrameReader;
+import java.nio.ByteBuffer;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
+
 /**
  * The receiving half of a connection. Frames are delivered as soon as they are in order, so only
  * chunks behind a gap occupy memory. A packet that would exceed their budget is not acknowledged,
@@ -47,7 +48,8 @@ public final class ReliableReceiver {
   private long largestElicitingNumber = -1;
   private long arrivalMicros;
 
-  public ReliableReceiver(Budget budget, Function<ByteBuffer, Frame> decoder, Consumer<Frame> consumer) {
+  public ReliableReceiver(
+      Budget budget, Function<ByteBuffer, Frame> decoder, Consumer<Frame> consumer) {
     this.budget = budget;
     for (int index = 0; index < lanes.length; index++) {
       lanes[index] = new LaneState(new FrameReader(decoder, consumer));
@@ -89,13 +91,15 @@ public final class ReliableReceiver {
     if (packet.ackMode == DataPacket.AckMode.IMMEDIATE || revealsLoss) {
       ackDeadlineMicros = nowMicros;
     } else if (packet.ackMode == DataPacket.AckMode.DELAYED || isBehindGap) {
-      ackDeadlineMicros = Math.min(ackDeadlineMicros, nowMicros + RoundTripEstimator.MAX_ACK_DELAY_MICROS);
+      ackDeadlineMicros =
+          Math.min(ackDeadlineMicros, nowMicros + RoundTripEstimator.MAX_ACK_DELAY_MICROS);
     }
     return true;
   }
 
   private boolean isFull() {
-    return bufferedBytes > MAX_CONNECTION_BYTES || (bufferedBytes > GUARANTEED_BYTES && budget.usedBytes > MAX_DEVICE_BYTES);
+    return bufferedBytes > MAX_CONNECTION_BYTES
+        || (bufferedBytes > GUARANTEED_BYTES && budget.usedBytes > MAX_DEVICE_BYTES);
   }
 
   /**
@@ -130,7 +134,8 @@ public final class ReliableReceiver {
     Chunk known = lane.earlyChunks.get(chunk.offset);
     if (known == null || known.length < chunk.length) {
       lane.earlyChunks.put(chunk.offset, chunk.retainChunk());
-      addBufferedBytes(known == null ? chunk.length + CHUNK_OVERHEAD_BYTES : chunk.length - known.length);
+      addBufferedBytes(
+          known == null ? chunk.length + CHUNK_OVERHEAD_BYTES : chunk.length - known.length);
     }
   }
 
@@ -159,7 +164,8 @@ public final class ReliableReceiver {
     }
     isAcknowledgementPending = false;
     ackDeadlineMicros = Long.MAX_VALUE;
-    return new Acknowledgement(nowMicros - arrivalMicros, (short) (arrivalMicros / 1000), numbers.reportRanges());
+    return new Acknowledgement(
+        nowMicros - arrivalMicros, (short) (arrivalMicros / 1000), numbers.reportRanges());
   }
 
   /** Returns the buffered chunks' memory to the device's budget. */

@@ -1,15 +1,16 @@
 package io.balticrelay.transport.recovery;
 
-import org.jspecify.annotations.Nullable;
-import io.balticrelay.transport.packet.Acknowledgement;
-import java.util.Arrays;
-import io.balticrelay.transport.packet.Chunk;
-import java.util.Collections;
-import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.protocol.wire.Frame;
-import io.balticrelay.transport.packet.FrameChunk;
 import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.transport.packet.Acknowledgement;
+import io.balticrelay.transport.packet.Chunk;
+import io.balticrelay.transport.packet.DataPacket;
+import io.balticrelay.transport.packet.FrameChunk;
 import io.balticrelay.transport.packet.Packet;
+import java.util.Arrays;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The sending half of a connection: three lanes by strict priority, pacing, the window and
  * retransmission. A lane's window counts only its own and more urgent bytes, so bulk data in flight
@@ -119,8 +120,12 @@ public final class ReliableSender implements LossDetector.Listener {
   }
 
   public boolean isWritable() {
-    long queuedBytes = lanes[0].getQueuedBytes() + lanes[1].getQueuedBytes() + lanes[2].getQueuedBytes();
-    return queuedBytes < MIN_WRITABLE_BYTES || queuedBytes < Math.min(MAX_WRITABLE_BYTES, controller.getPacingRate() * WRITABLE_MICROS / 1_000_000);
+    long queuedBytes =
+        lanes[0].getQueuedBytes() + lanes[1].getQueuedBytes() + lanes[2].getQueuedBytes();
+    return queuedBytes < MIN_WRITABLE_BYTES
+        || queuedBytes
+            < Math.min(
+                MAX_WRITABLE_BYTES, controller.getPacingRate() * WRITABLE_MICROS / 1_000_000);
   }
 
   public RoundTripEstimator getRoundTrip() {
@@ -196,7 +201,8 @@ public final class ReliableSender implements LossDetector.Listener {
     }
     long rate = controller.getPacingRate();
     int packetBytes = mtu.getPacketBytes();
-    long burstBytes = Math.max(rate / 1000, Math.min(MAX_BURST_BYTES, rate * BURST_MICROS / 1_000_000));
+    long burstBytes =
+        Math.max(rate / 1000, Math.min(MAX_BURST_BYTES, rate * BURST_MICROS / 1_000_000));
     burstBytes = Math.min(maxBytes, Math.max(burstBytes, 2L * packetBytes));
     long sentBytes = 0;
     boolean isLast = false;
@@ -204,7 +210,9 @@ public final class ReliableSender implements LossDetector.Listener {
       boolean isPeriodic = lanes[laneIndex].hasOnlyPeriodicFrames();
       DataPacket packet = output.createPacket(nowMicros);
       lanes[laneIndex].fillPacket(packet, packetBytes);
-      if (laneIndex == Chunk.CONTROL_LANE && lanes[Chunk.LIVE_LANE].getQueuedBytes() < packetBytes && canSend(Chunk.LIVE_LANE)) {
+      if (laneIndex == Chunk.CONTROL_LANE
+          && lanes[Chunk.LIVE_LANE].getQueuedBytes() < packetBytes
+          && canSend(Chunk.LIVE_LANE)) {
         isPeriodic &= lanes[Chunk.LIVE_LANE].hasOnlyPeriodicFrames();
         lanes[Chunk.LIVE_LANE].fillPacket(packet, packetBytes);
       }
@@ -223,7 +231,9 @@ public final class ReliableSender implements LossDetector.Listener {
       output.sendPacket(packet);
     }
     for (int index = laneIndex; index < Chunk.LANE_COUNT; index++) {
-      pacedUntilMicros[index] = Math.max(pacedUntilMicros[index], nowMicros - MAX_PACING_CREDIT_MICROS) + sentBytes * 1_000_000 / rate;
+      pacedUntilMicros[index] =
+          Math.max(pacedUntilMicros[index], nowMicros - MAX_PACING_CREDIT_MICROS)
+              + sentBytes * 1_000_000 / rate;
     }
     if (sentBytes >= packetBytes && laneIndex != Chunk.CONTROL_LANE) {
       sendMtuProbe(output, nowMicros);
@@ -232,7 +242,8 @@ public final class ReliableSender implements LossDetector.Listener {
 
   private boolean isAcknowledgementDue(long nowMicros) {
     long intervalMicros = Math.min(MAX_ACK_INTERVAL_MICROS, roundTrip.getMinMicros() / 4);
-    return nowMicros - ackRequestMicros >= (controller.isInStartup() ? intervalMicros / 4 : intervalMicros);
+    return nowMicros - ackRequestMicros
+        >= (controller.isInStartup() ? intervalMicros / 4 : intervalMicros);
   }
 
   /** Sends what the window allows of the control lane, without pacing, before a close. */
@@ -286,16 +297,22 @@ public final class ReliableSender implements LossDetector.Listener {
     if (newest != null) {
       long sampleMicros = nowMicros - newest.sentMicros - acknowledgement.delayMicros();
       // Over a long delay the two clocks drift or stop, which must not lower the minimum.
-      boolean isExact = acknowledgement.delayMicros() <= 2 * RoundTripEstimator.MAX_ACK_DELAY_MICROS;
+      boolean isExact =
+          acknowledgement.delayMicros() <= 2 * RoundTripEstimator.MAX_ACK_DELAY_MICROS;
       if (sampleMicros > 0) {
-        roundTrip.addSample(isExact ? sampleMicros : Math.max(sampleMicros, roundTrip.getMinMicros()), (short) (acknowledgement.arrivalMillis() - newest.sentMicros / 1000), nowMicros);
+        roundTrip.addSample(
+            isExact ? sampleMicros : Math.max(sampleMicros, roundTrip.getMinMicros()),
+            (short) (acknowledgement.arrivalMillis() - newest.sentMicros / 1000),
+            nowMicros);
       }
       if (timeoutCount >= OUTAGE_TIMEOUT_COUNT) {
         controller.onOutageEnded(nowMicros);
       }
       timeoutCount = 0;
     }
-    for (int count = detector.detectSpuriousLosses(ranges, roundTrip, nowMicros); count > 0; count--) {
+    for (int count = detector.detectSpuriousLosses(ranges, roundTrip, nowMicros);
+        count > 0;
+        count--) {
       controller.onSpuriousLoss();
     }
     lossCheckMicros = detector.detectLosses(roundTrip, nowMicros);
@@ -319,8 +336,8 @@ public final class ReliableSender implements LossDetector.Listener {
   @Override
   public void onLost(SentPacket packet, long nowMicros) {
     if (mtu.onLost(packet, nowMicros)) {
- controller.onBlackHole(nowMicros);
-}
+      controller.onBlackHole(nowMicros);
+    }
     requeueChunks(packet);
     if (packet.isInFlight) {
       lostBytes += packet.byteCount;
@@ -342,7 +359,10 @@ public final class ReliableSender implements LossDetector.Listener {
       return lossCheckMicros;
     }
     long timeoutMicros = roundTrip.getProbeTimeoutMicros();
-    return lastSentMicros + Math.min(timeoutMicros << Math.min(timeoutCount, 10), Math.max(2 * timeoutMicros, MAX_PROBE_INTERVAL_MICROS));
+    return lastSentMicros
+        + Math.min(
+            timeoutMicros << Math.min(timeoutCount, 10),
+            Math.max(2 * timeoutMicros, MAX_PROBE_INTERVAL_MICROS));
   }
 
   /** Detects losses, or prepares probes (RFC 9002, section 6.2). Returns true for the latter. */

@@ -75,9 +75,11 @@ public final class RoundTripEstimator {
       latestOutboundMicros = queueMicros;
       clockOffsetMillis = (short) (transitMillis - (queueMicros + 999) / 1000);
     }
-    double weight = Math.min(1, 0.1 + (double) (nowMicros - sampleTimeMicros) / QUEUE_SMOOTHING_MICROS);
+    double weight =
+        Math.min(1, 0.1 + (double) (nowMicros - sampleTimeMicros) / QUEUE_SMOOTHING_MICROS);
     outboundQueueMicros += (long) (weight * (double) (latestOutboundMicros - outboundQueueMicros));
-    inboundQueueMicros += (long) (weight * (double) (queueMicros - latestOutboundMicros - inboundQueueMicros));
+    inboundQueueMicros +=
+        (long) (weight * (double) (queueMicros - latestOutboundMicros - inboundQueueMicros));
     sampleTimeMicros = nowMicros;
   }
 
@@ -102,7 +104,9 @@ public final class RoundTripEstimator {
   }
 
   public long getProbeTimeoutMicros() {
-    return smoothedMicros + Math.max(4 * variationMicros, GRANULARITY_MICROS) + MAX_ACK_DELAY_MICROS;
+    return smoothedMicros
+        + Math.max(4 * variationMicros, GRANULARITY_MICROS)
+        + MAX_ACK_DELAY_MICROS;
   }
 
   long getLatestMicros() {

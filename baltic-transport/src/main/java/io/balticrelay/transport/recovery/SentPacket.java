@@ -3,6 +3,7 @@ package io.balticrelay.transport.recovery;
 import io.balticrelay.transport.packet.Chunk;
 import io.balticrelay.transport.packet.DataPacket;
 import java.util.List;
+
 /** What the sender remembers of an ack-eliciting packet. */
 final class SentPacket {
   final long number;

@@ -1,21 +1,24 @@
 package io.balticrelay.transport.socket;
 
-import java.util.Enumeration;
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.InterfaceAddress;
-import java.util.List;
-import org.slf4j.LoggerFactory;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
 /** The device's interfaces as a socket sees them, read again when the last reading is old. */
 final class LocalAddresses {
   private static final int MAX_ADDRESS_COUNT = 16;
   private static final long CACHE_NANOS = 2_000_000_000L;
-  private static final String[] BRIDGE_NAME_PREFIXES = {"docker", "br-", "veth", "virbr", "vmnet", "cni", "lxc"};
+  private static final String[] BRIDGE_NAME_PREFIXES = {
+    "docker", "br-", "veth", "virbr", "vmnet", "cni", "lxc"
+  };
 
   private final InetSocketAddress bound;
   private final Consumer<List<InetSocketAddress>> changeListener;
@@ -46,7 +49,10 @@ final class LocalAddresses {
   boolean isOnLink(InetAddress address) {
     getAddresses();
     for (InterfaceAddress prefix : prefixes) {
-      if (sharesPrefix(prefix.getAddress().getAddress(), address.getAddress(), prefix.getNetworkPrefixLength())) {
+      if (sharesPrefix(
+          prefix.getAddress().getAddress(),
+          address.getAddress(),
+          prefix.getNetworkPrefixLength())) {
         return true;
       }
     }
@@ -68,11 +74,13 @@ final class LocalAddresses {
   boolean canReach(InetAddress address) {
     for (InetSocketAddress local : getAddresses()) {
       InetAddress host = local.getAddress();
-      if ((host instanceof Inet4Address) == (address instanceof Inet4Address) && (!host.isLoopbackAddress() || local.equals(bound))) {
+      if ((host instanceof Inet4Address) == (address instanceof Inet4Address)
+          && (!host.isLoopbackAddress() || local.equals(bound))) {
         return true;
       }
     }
-    return bound.getAddress().isAnyLocalAddress() && (address.isLoopbackAddress() || address.isLinkLocalAddress());
+    return bound.getAddress().isAnyLocalAddress()
+        && (address.isLoopbackAddress() || address.isLinkLocalAddress());
   }
 
   int getLowestMtuBytes() {
@@ -98,7 +106,8 @@ final class LocalAddresses {
     prefixes.addAll(bridgePrefixes);
   }
 
-  private void readInterface(NetworkInterface device, List<InterfaceAddress> target) throws SocketException {
+  private void readInterface(NetworkInterface device, List<InterfaceAddress> target)
+      throws SocketException {
     for (InterfaceAddress prefix : device.getInterfaceAddresses()) {
       InetAddress host = prefix.getAddress();
       boolean isIpv4 = host instanceof Inet4Address;
@@ -106,7 +115,8 @@ final class LocalAddresses {
       if (!host.isLoopbackAddress() && (isIpv4 || !host.isLinkLocalAddress()) && device.isUp()) {
         // IPv4 first: a device often has many IPv6 addresses.
         target.add(isIpv4 ? 0 : target.size(), prefix);
-        lowestMtuBytes = device.getMTU() > 0 ? Math.min(lowestMtuBytes, device.getMTU()) : lowestMtuBytes;
+        lowestMtuBytes =
+            device.getMTU() > 0 ? Math.min(lowestMtuBytes, device.getMTU()) : lowestMtuBytes;
       }
     }
   }
@@ -122,9 +132,12 @@ final class LocalAddresses {
 
   private List<InetSocketAddress> expandWildcard() {
     List<InetSocketAddress> expanded = new ArrayList<>();
-    for (InterfaceAddress prefix : prefixes.subList(0, Math.min(prefixes.size(), MAX_ADDRESS_COUNT))) {
+    for (InterfaceAddress prefix :
+        prefixes.subList(0, Math.min(prefixes.size(), MAX_ADDRESS_COUNT))) {
       expanded.add(new InetSocketAddress(prefix.getAddress(), bound.getPort()));
     }
-    return expanded.isEmpty() ? List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), bound.getPort())) : List.copyOf(expanded);
+    return expanded.isEmpty()
+        ? List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), bound.getPort()))
+        : List.copyOf(expanded);
   }
 }

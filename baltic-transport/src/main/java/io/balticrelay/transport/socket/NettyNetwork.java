@@ -1,32 +1,33 @@
 package io.balticrelay.transport.socket;
 
-import io.netty.channel.ChannelException;
-import io.netty.util.NetUtil;
-import java.util.ArrayList;
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.transport.Network;
+import io.balticrelay.transport.PacedTransport;
+import io.balticrelay.transport.Sockets;
+import io.balticrelay.transport.packet.PacketCodec;
+import io.balticrelay.transport.tls.TlsSecurity;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.util.Collections;
 import io.netty.channel.EventLoop;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.balticrelay.transport.Network;
-import org.jspecify.annotations.Nullable;
-import io.balticrelay.transport.PacedTransport;
-import io.balticrelay.transport.packet.PacketCodec;
-import io.balticrelay.protocol.port.Scheduler;
-import java.util.Set;
-import io.balticrelay.transport.Sockets;
-import java.util.concurrent.TimeUnit;
-import io.balticrelay.transport.tls.TlsSecurity;
+
 /** The sockets and timers of one transport, on a Netty event loop. */
 @SuppressWarnings({"FutureReturnValueIgnored", "NullAway.Init"}) // bindSockets initializes.
 final class NettyNetwork implements Network {
@@ -65,7 +66,10 @@ final class NettyNetwork implements Network {
     mainSocket = bindUdpSocket(settings.address());
     Channel channel = mainSocket.getChannel();
     channel.pipeline().addFirst(router);
-    InetSocketAddress bound = new InetSocketAddress(settings.address().getAddress(), ((InetSocketAddress) channel.localAddress()).getPort());
+    InetSocketAddress bound =
+        new InetSocketAddress(
+            settings.address().getAddress(),
+            ((InetSocketAddress) channel.localAddress()).getPort());
     localAddresses = new LocalAddresses(bound, router::setLocalAddresses);
     localAddresses.getAddresses();
     InetSocketAddress extraAddress = settings.extraTcpAddress();
@@ -95,14 +99,23 @@ final class NettyNetwork implements Network {
     Channel server = Sockets.getServerChannelFactory().newChannel();
     server.pipeline().addLast(new TcpAcceptor());
     eventLoop.register(server);
-    return ((InetSocketAddress) requireBound("TCP", address, server.bind(address)).localAddress()).getPort();
+    return ((InetSocketAddress) requireBound("TCP", address, server.bind(address)).localAddress())
+        .getPort();
   }
 
   /** On the event loop, a binding completes at once. */
-  private Channel requireBound(String protocol, InetSocketAddress address, ChannelFuture binding) throws IOException {
+  private Channel requireBound(String protocol, InetSocketAddress address, ChannelFuture binding)
+      throws IOException {
     if (!binding.isSuccess()) {
       binding.channel().close();
-      throw new IOException("cannot listen on " + protocol + " " + NetUtil.toSocketAddressString(address) + ": " + binding.cause().getMessage(), binding.cause());
+      throw new IOException(
+          "cannot listen on "
+              + protocol
+              + " "
+              + NetUtil.toSocketAddressString(address)
+              + ": "
+              + binding.cause().getMessage(),
+          binding.cause());
     }
     trackChannel(binding.channel());
     return binding.channel();
@@ -135,13 +148,17 @@ final class NettyNetwork implements Network {
 
   @Override
   public Scheduler.Timer scheduleTask(long delayMicros, Runnable task) {
-    Future<?> future = eventLoop.schedule(() -> {
-      try {
-        task.run();
-      } catch (RuntimeException e) {
-        LOGGER.error("Unexpected failure in a timer of the transport", e);
-      }
-    }, delayMicros, TimeUnit.MICROSECONDS);
+    Future<?> future =
+        eventLoop.schedule(
+            () -> {
+              try {
+                task.run();
+              } catch (RuntimeException e) {
+                LOGGER.error("Unexpected failure in a timer of the transport", e);
+              }
+            },
+            delayMicros,
+            TimeUnit.MICROSECONDS);
     return () -> future.cancel(false);
   }
 
@@ -177,7 +194,9 @@ final class NettyNetwork implements Network {
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     TcpSocket socket = registerTcpChannel(channel, address, true);
     InetAddress host = settings.address().getAddress();
-    channel.connect(address, host.isAnyLocalAddress() ? null : new InetSocketAddress(host, 0)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    channel
+        .connect(address, host.isAnyLocalAddress() ? null : new InetSocketAddress(host, 0))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     return socket;
   }
 
@@ -190,7 +209,8 @@ final class NettyNetwork implements Network {
   }
 
   void requestFlush(Channel channel) {
-    if (channelsToFlush.isEmpty() || !channelsToFlush.get(channelsToFlush.size() - 1).equals(channel)) {
+    if (channelsToFlush.isEmpty()
+        || !channelsToFlush.get(channelsToFlush.size() - 1).equals(channel)) {
       channelsToFlush.add(channel);
     }
   }
@@ -221,7 +241,9 @@ final class NettyNetwork implements Network {
   /** A probe that the kernel may fragment would succeed at any size. */
   @Override
   public int getMtuBytes() {
-    return Sockets.isFragmentationForbidden() ? ETHERNET_MTU_BYTES : Math.min(ETHERNET_MTU_BYTES, localAddresses.getLowestMtuBytes());
+    return Sockets.isFragmentationForbidden()
+        ? ETHERNET_MTU_BYTES
+        : Math.min(ETHERNET_MTU_BYTES, localAddresses.getLowestMtuBytes());
   }
 
   private final class TcpAcceptor extends ChannelInboundHandlerAdapter {
@@ -241,10 +263,13 @@ final class NettyNetwork implements Network {
       inboundTcpCount++;
       tcpHandshakes.add(channel);
       transport.onSocketActive(registerTcpChannel(channel, peer, false));
-      channel.closeFuture().addListener(closed -> {
-        inboundTcpCount--;
-        tcpHandshakes.remove(channel);
-      });
+      channel
+          .closeFuture()
+          .addListener(
+              closed -> {
+                inboundTcpCount--;
+                tcpHandshakes.remove(channel);
+              });
     }
 
     /** Without a pause, a lack of descriptors would make the event loop spin. */

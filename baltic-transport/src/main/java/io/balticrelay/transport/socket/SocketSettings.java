@@ -2,8 +2,9 @@ package io.balticrelay.transport.socket;
 
 import io.netty.channel.ChannelHandler;
 import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where a {@link SocketTransport} listens, and what sees its packets.
  *
@@ -13,7 +14,11 @@ import java.util.function.Supplier;
  *     sees every {@code DatagramPacket} of that socket, in both directions.
  * @param tcpHandlers called for each TCP connection. Its result, unless null, is placed below TLS.
  */
-public record SocketSettings(InetSocketAddress address, @Nullable InetSocketAddress extraTcpAddress, Supplier<? extends @Nullable ChannelHandler> udpHandlers, Supplier<? extends @Nullable ChannelHandler> tcpHandlers) {
+public record SocketSettings(
+    InetSocketAddress address,
+    @Nullable InetSocketAddress extraTcpAddress,
+    Supplier<? extends @Nullable ChannelHandler> udpHandlers,
+    Supplier<? extends @Nullable ChannelHandler> tcpHandlers) {
   public SocketSettings(InetSocketAddress address) {
     this(address, null, () -> null, () -> null);
   }

@@ -1,20 +1,21 @@
 package io.balticrelay.transport.socket;
 
-import io.balticrelay.transport.Sockets;
-import java.nio.ByteBuffer;
-import io.balticrelay.transport.DeviceKeys;
-import io.netty.channel.EventLoop;
-import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.FrameCodec;
-import java.util.function.Function;
-import io.netty.util.concurrent.Future;
-import java.net.InetSocketAddress;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.transport.DeviceKeys;
 import io.balticrelay.transport.PacedConnection;
 import io.balticrelay.transport.PacedTransport;
+import io.balticrelay.transport.Sockets;
 import io.balticrelay.transport.tls.TlsSecurity;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The transport on real sockets. Except for {@link #bind} and {@link #close}, every method must be
  * called on the event loop.
@@ -35,28 +36,36 @@ public final class SocketTransport extends PacedTransport {
    *
    * @param eventLoop from {@link Sockets#createEventLoopGroup}; it also runs the protocol
    */
-  public static Future<SocketTransport> bind(EventLoop eventLoop, SocketSettings settings, DeviceKeys keys) {
+  public static Future<SocketTransport> bind(
+      EventLoop eventLoop, SocketSettings settings, DeviceKeys keys) {
     return bind(eventLoop, settings, keys, FrameCodec::decodeFrame);
   }
 
   /** Binds sockets whose connections carry the frames that {@code frameDecoder} reads. */
-  public static Future<SocketTransport> bind(EventLoop eventLoop, SocketSettings settings, DeviceKeys keys, Function<ByteBuffer, Frame> frameDecoder) {
+  public static Future<SocketTransport> bind(
+      EventLoop eventLoop,
+      SocketSettings settings,
+      DeviceKeys keys,
+      Function<ByteBuffer, Frame> frameDecoder) {
     TlsSecurity security = new TlsSecurity(keys);
-    return eventLoop.submit(() -> {
-      SocketTransport transport = new SocketTransport(new NettyNetwork(eventLoop, settings, security), frameDecoder);
-      transport.sockets.bindSockets(transport);
-      return transport;
-    });
+    return eventLoop.submit(
+        () -> {
+          SocketTransport transport =
+              new SocketTransport(new NettyNetwork(eventLoop, settings, security), frameDecoder);
+          transport.sockets.bindSockets(transport);
+          return transport;
+        });
   }
 
   /** Closes every connection, telling its peer, and then the sockets. No event follows. */
   public Future<Void> close() {
     Future<Void> closing = sockets.getCloseFuture();
     if (!closing.isDone()) {
-      sockets.eventLoop.execute(() -> {
-        stopTransport();
-        sockets.closeSockets();
-      });
+      sockets.eventLoop.execute(
+          () -> {
+            stopTransport();
+            sockets.closeSockets();
+          });
     }
     return closing;
   }

@@ -1,25 +1,26 @@
 package io.balticrelay.transport.socket;
 
-import io.netty.util.concurrent.PromiseNotifier;
-import io.netty.channel.ChannelException;
-import java.util.ArrayList;
+import io.balticrelay.transport.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DatagramPacket;
-import java.util.HashMap;
+import io.netty.util.concurrent.PromiseNotifier;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.balticrelay.transport.Sockets;
+
 /**
  * Makes a wildcard socket answer from the address that was dialed. The kernel would choose the
  * source by its routes, and the dialer's NAT would drop the answer. Java cannot set a datagram's
@@ -32,7 +33,8 @@ final class SourceAddressRouter extends ChannelDuplexHandler {
   private final Map<InetSocketAddress, Channel> socketsByLocalAddress = new HashMap<>();
 
   /** The socket at which each peer's last packet arrived, the least recent peer first. */
-  private final Map<InetSocketAddress, Channel> socketsByPeer = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<InetSocketAddress, Channel> socketsByPeer =
+      new LinkedHashMap<>(16, 0.75f, true);
 
   private final Set<Channel> socketsToFlush = new LinkedHashSet<>();
   private ChannelHandlerContext wildcard;
@@ -52,8 +54,13 @@ final class SourceAddressRouter extends ChannelDuplexHandler {
     socketsByPeer.clear();
     for (InetSocketAddress address : addresses) {
       boolean isIpv4 = address.getAddress() instanceof Inet4Address;
-      long familyCount = addresses.stream().filter(other -> (other.getAddress() instanceof Inet4Address) == isIpv4).count();
-      if (familyCount > 1 && !socketsByLocalAddress.containsKey(address) && wildcard.channel().isOpen()) {
+      long familyCount =
+          addresses.stream()
+              .filter(other -> (other.getAddress() instanceof Inet4Address) == isIpv4)
+              .count();
+      if (familyCount > 1
+          && !socketsByLocalAddress.containsKey(address)
+          && wildcard.channel().isOpen()) {
         bindSocket(address);
       }
     }
@@ -87,7 +94,8 @@ final class SourceAddressRouter extends ChannelDuplexHandler {
 
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-    Channel socket = socketsByPeer.isEmpty() ? null : socketsByPeer.get(((DatagramPacket) message).recipient());
+    Channel socket =
+        socketsByPeer.isEmpty() ? null : socketsByPeer.get(((DatagramPacket) message).recipient());
     if (socket == null || !socket.isWritable()) {
       context.write(message, promise);
     } else {

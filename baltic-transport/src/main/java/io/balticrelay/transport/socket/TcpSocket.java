@@ -1,24 +1,25 @@
 package io.balticrelay.transport.socket;
 
+import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.transport.Network;
+import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.packet.PacketCodec;
 import io.netty.buffer.ByteBuf;
-import java.security.cert.CertificateException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.balticrelay.protocol.port.Connection;
-import java.net.InetSocketAddress;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.balticrelay.transport.Network;
-import org.jspecify.annotations.Nullable;
-import io.balticrelay.transport.packet.Packet;
-import io.balticrelay.transport.packet.PacketCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.channel.WriteBufferWaterMark;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A TLS connection between two members that carries packets, each after its 16-bit length. The
  * packets keep their own protection, since the other member may be only a relay.
@@ -27,8 +28,8 @@ import io.netty.channel.WriteBufferWaterMark;
 final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.Socket {
   private static final Logger LOGGER = LoggerFactory.getLogger(TcpSocket.class);
 
-  /** Above the high mark, packets are dropped, as in a router's queue. */
-  private static final WriteBufferWaterMark QUEUE_LIMITS = new WriteBufferWaterMark(480 << 10, 512 << 10);
+  private static final WriteBufferWaterMark QUEUE_LIMITS =
+      new WriteBufferWaterMark(Network.MAX_TCP_QUEUE_BYTES, Network.MAX_TCP_QUEUE_BYTES);
 
   private final NettyNetwork network;
   private final Channel channel;
@@ -43,11 +44,20 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   }
 
   void addHandlers(@Nullable ChannelHandler byteHandler, boolean isClient) {
-    channel.config().setWriteBufferWaterMark(QUEUE_LIMITS).setOption(ChannelOption.TCP_NODELAY, true);
+    channel
+        .config()
+        .setWriteBufferWaterMark(QUEUE_LIMITS)
+        .setOption(ChannelOption.TCP_NODELAY, true);
     if (byteHandler != null) {
       channel.pipeline().addLast(byteHandler);
     }
-    channel.pipeline().addLast(new SslHandler(network.security.createEngine(isClient)), new LengthFieldBasedFrameDecoder(Short.BYTES + Packet.MAX_BYTES, 0, Short.BYTES, 0, Short.BYTES), this);
+    channel
+        .pipeline()
+        .addLast(
+            new SslHandler(network.security.createEngine(isClient)),
+            new LengthFieldBasedFrameDecoder(
+                Short.BYTES + Packet.MAX_BYTES, 0, Short.BYTES, 0, Short.BYTES),
+            this);
   }
 
   @Override
@@ -56,7 +66,8 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
       SslHandler tls = context.pipeline().get(SslHandler.class);
       isAuthenticated = completion.isSuccess() && network.security.verifyPeer(tls.engine()) != null;
       for (Throwable cause = completion.cause(); cause != null; cause = cause.getCause()) {
-        failure = cause instanceof CertificateException ? Connection.Failure.UNTRUSTED_PEER : failure;
+        failure =
+            cause instanceof CertificateException ? Connection.Failure.UNTRUSTED_PEER : failure;
       }
       if (isAuthenticated) {
         network.tcpHandshakes.remove(channel);

@@ -1,5 +1,8 @@
 package io.balticrelay.transport.socket;
 
+import io.balticrelay.transport.Network;
+import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.packet.PacketCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -8,12 +11,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.balticrelay.transport.Network;
-import org.jspecify.annotations.Nullable;
-import io.balticrelay.transport.packet.Packet;
-import io.balticrelay.transport.packet.PacketCodec;
+
 /** A UDP socket, as the last handler of its channel. */
 @SuppressWarnings({"FutureReturnValueIgnored", "NullAway.Init"}) // A failed write is a lost packet.
 final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.Socket {
@@ -62,7 +63,8 @@ final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.So
   @Override
   public void sendPacket(Packet packet, InetSocketAddress recipient) {
     if (getChannel().isOpen()) {
-      ByteBuf bytes = PacketCodec.encodePacket(packet, context.alloc().directBuffer(packet.getByteCount()));
+      ByteBuf bytes =
+          PacketCodec.encodePacket(packet, context.alloc().directBuffer(packet.getByteCount()));
       context.write(new DatagramPacket(bytes, recipient), context.voidPromise());
       network.requestFlush(getChannel());
     }

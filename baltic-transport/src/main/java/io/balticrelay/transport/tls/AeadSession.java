@@ -1,17 +1,18 @@
 package io.balticrelay.transport.tls;
 
-import javax.crypto.Cipher;
-import io.balticrelay.transport.packet.DataPacket;
-import java.security.GeneralSecurityException;
 import io.balticrelay.protocol.identity.MemberId;
-import org.jspecify.annotations.Nullable;
-import org.conscrypt.OpenSSLAeadCipherAES;
+import io.balticrelay.transport.Security;
+import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.SealedPacket;
-import io.balticrelay.transport.Security;
+import java.security.GeneralSecurityException;
+import javax.crypto.Cipher;
+import org.conscrypt.OpenSSLAeadCipherAES;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Protects packets with AES-128-GCM, with the header as associated data. The high bits of a packet's
- * number select its key, so keys change without any signal.
+ * Protects packets with AES-128-GCM, with the header as associated data. The high bits of a
+ * packet's number select its key, so keys change without any signal.
  */
 final class AeadSession implements Security.Session {
   /** The working memory that the sessions of one thread share. */
@@ -34,7 +35,8 @@ final class AeadSession implements Security.Session {
 
   private long receiveEpoch;
 
-  AeadSession(MemberId peer, PacketKey sendKey, PacketKey receiveKey, int epochBits, Buffers buffers) {
+  AeadSession(
+      MemberId peer, PacketKey sendKey, PacketKey receiveKey, int epochBits, Buffers buffers) {
     this.peer = peer;
     this.sendKey = sendKey;
     this.receiveKey = receiveKey;
@@ -57,7 +59,9 @@ final class AeadSession implements Security.Session {
     int bodyBytes = packet.encodeBody(buffers.outboundBody);
     try {
       buffers.encryption.startPacket(Cipher.ENCRYPT_MODE, sendKey, packet.number, target);
-      int sealedBytes = buffers.encryption.transformBody(buffers.outboundBody, 0, bodyBytes, target, DataPacket.HEADER_BYTES);
+      int sealedBytes =
+          buffers.encryption.transformBody(
+              buffers.outboundBody, 0, bodyBytes, target, DataPacket.HEADER_BYTES);
       return new SealedPacket(packet.receiverId(), target, DataPacket.HEADER_BYTES + sealedBytes);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM cannot seal packet " + packet.number, e);
@@ -81,7 +85,13 @@ final class AeadSession implements Security.Session {
     int bodyBytes;
     try {
       buffers.decryption.startPacket(Cipher.DECRYPT_MODE, key, number, sealed.bytes());
-      bodyBytes = buffers.decryption.transformBody(sealed.bytes(), DataPacket.HEADER_BYTES, sealed.length() - DataPacket.HEADER_BYTES, buffers.inboundBody, 0);
+      bodyBytes =
+          buffers.decryption.transformBody(
+              sealed.bytes(),
+              DataPacket.HEADER_BYTES,
+              sealed.length() - DataPacket.HEADER_BYTES,
+              buffers.inboundBody,
+              0);
     } catch (GeneralSecurityException e) {
       return null;
     }
@@ -99,12 +109,14 @@ final class AeadSession implements Security.Session {
    * on some JDKs, refuses a provider in a repackaged jar.
    */
   private static final class AesGcm extends OpenSSLAeadCipherAES.GCM {
-    void startPacket(int mode, PacketKey key, long number, byte[] header) throws GeneralSecurityException {
+    void startPacket(int mode, PacketKey key, long number, byte[] header)
+        throws GeneralSecurityException {
       engineInit(mode, key.key, key.createNonce(number), null);
       engineUpdateAAD(header, 0, DataPacket.HEADER_BYTES);
     }
 
-    int transformBody(byte[] source, int sourceIndex, int length, byte[] target, int targetIndex) throws GeneralSecurityException {
+    int transformBody(byte[] source, int sourceIndex, int length, byte[] target, int targetIndex)
+        throws GeneralSecurityException {
       return engineDoFinal(source, sourceIndex, length, target, targetIndex);
     }
   }

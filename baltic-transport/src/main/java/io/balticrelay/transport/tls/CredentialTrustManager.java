@@ -1,18 +1,15 @@
 package io.balticrelay.transport.tls;
 
-import java.security.cert.Certificate;
-import java.security.Provider;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import java.net.Socket;
+import java.security.Provider;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
-import org.jspecify.annotations.Nullable;
 
 /** Accepts a TLS peer whose certificate is a trusted credential. */
 final class CredentialTrustManager extends X509ExtendedTrustManager {
@@ -20,13 +17,15 @@ final class CredentialTrustManager extends X509ExtendedTrustManager {
   private final Provider provider;
 
   CredentialTrustManager(Predicate<Credential> isTrusted, Provider provider) {
- this.provider = provider;
+    this.provider = provider;
     this.isTrusted = isTrusted;
   }
 
   MemberId verifyChain(Certificate[] chain) throws CertificateException {
     Credential credential =
-        chain.length == 1 ? CredentialCertificate.verifyCertificate(chain[0].getEncoded(), provider) : null;
+        chain.length == 1
+            ? CredentialCertificate.verifyCertificate(chain[0].getEncoded(), provider)
+            : null;
     if (credential == null || !isTrusted.test(credential)) {
       throw new CertificateException("the peer has no valid credential of this deployment");
     }

@@ -1,7 +1,6 @@
 package io.balticrelay.transport.tls;
 
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
@@ -16,9 +15,9 @@ final class DeviceKeyManager extends X509ExtendedKeyManager {
   private final PrivateKey privateKey;
 
   DeviceKeyManager(X509Certificate certificate, PrivateKey privateKey) {
- this.certificate = certificate;
- this.privateKey = privateKey;
-}
+    this.certificate = certificate;
+    this.privateKey = privateKey;
+  }
 
   @Override
   public String chooseEngineClientAlias(String[] keyTypes, Principal[] issuers, SSLEngine engine) {

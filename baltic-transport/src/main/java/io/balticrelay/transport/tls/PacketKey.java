@@ -1,21 +1,23 @@
 package io.balticrelay.transport.tls;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.balticrelay.transport.packet.DataPacket;
-import javax.crypto.spec.GCMParameterSpec;
-import java.security.GeneralSecurityException;
-import javax.crypto.Mac;
-import org.jspecify.annotations.Nullable;
-import javax.crypto.spec.SecretKeySpec;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
 /** The AES-128-GCM key of one direction and epoch, and the secret that yields the next one. */
 final class PacketKey {
   private static final int KEY_BYTES = 16;
   private static final int IV_BYTES = 12;
   private static final int SECRET_BYTES = 32;
   static final int MATERIAL_BYTES = KEY_BYTES + IV_BYTES + SECRET_BYTES;
-  private static final byte[] UPDATE_LABEL = "baltic-relay key update".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] UPDATE_LABEL =
+      "baltic-relay key update".getBytes(StandardCharsets.US_ASCII);
 
   final SecretKeySpec key;
   private final byte[] iv;
@@ -43,7 +45,14 @@ final class PacketKey {
       ByteBuffer material = ByteBuffer.allocate(2 * SECRET_BYTES);
       byte[] block = new byte[0];
       for (byte counter = 1; material.hasRemaining(); counter++) {
-        block = computeHmac(secret, ByteBuffer.allocate(block.length + UPDATE_LABEL.length + 1).put(block).put(UPDATE_LABEL).put(counter).array());
+        block =
+            computeHmac(
+                secret,
+                ByteBuffer.allocate(block.length + UPDATE_LABEL.length + 1)
+                    .put(block)
+                    .put(UPDATE_LABEL)
+                    .put(counter)
+                    .array());
         material.put(block);
       }
       nextKey = new PacketKey(material.array());

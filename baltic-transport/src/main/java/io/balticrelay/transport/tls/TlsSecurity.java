@@ -1,28 +1,29 @@
 package io.balticrelay.transport.tls;
 
-import java.security.cert.CertificateException;
-import java.nio.ByteBuffer;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.transport.ConnectionIds;
-import org.conscrypt.Conscrypt;
 import io.balticrelay.transport.DeviceKeys;
-import java.security.GeneralSecurityException;
+import io.balticrelay.transport.Security;
 import io.balticrelay.transport.packet.HandshakePacket;
 import java.net.InetSocketAddress;
-import javax.net.ssl.KeyManager;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import io.balticrelay.protocol.identity.MemberId;
-import org.jspecify.annotations.Nullable;
-import org.conscrypt.OpenSSLX509Certificate;
 import java.security.Provider;
+import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
-import java.security.SecureRandom;
-import io.balticrelay.transport.Security;
 import javax.net.ssl.TrustManager;
+import org.conscrypt.Conscrypt;
+import org.conscrypt.OpenSSLX509Certificate;
+import org.jspecify.annotations.Nullable;
+
 /** Conscrypt's TLS 1.3 with mutual authentication. One instance serves one thread at a time. */
 public final class TlsSecurity implements Security {
   private static final Provider PROVIDER = Conscrypt.newProvider();
@@ -38,8 +39,11 @@ public final class TlsSecurity implements Security {
   private final AeadSession.Buffers buffers = new AeadSession.Buffers();
 
   // Direct, because for heap buffers each engine would allocate a direct one of its own.
-  private final ByteBuffer input = ByteBuffer.allocateDirect(HandshakePacket.MAX_FRAGMENT_COUNT * HandshakePacket.MAX_FRAGMENT_BYTES);
-  private final ByteBuffer output = ByteBuffer.allocateDirect(2 * Conscrypt.maxEncryptedPacketLength());
+  private final ByteBuffer input =
+      ByteBuffer.allocateDirect(
+          HandshakePacket.MAX_FRAGMENT_COUNT * HandshakePacket.MAX_FRAGMENT_BYTES);
+  private final ByteBuffer output =
+      ByteBuffer.allocateDirect(2 * Conscrypt.maxEncryptedPacketLength());
 
   /** Creates a TLS key, and certifies it with the device's key. */
   public TlsSecurity(DeviceKeys keys) {
@@ -51,9 +55,15 @@ public final class TlsSecurity implements Security {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", PROVIDER);
       generator.initialize(256, random);
       KeyPair pair = generator.generateKeyPair();
-      byte[] certificate = CredentialCertificate.createCertificate(keys, pair.getPublic().getEncoded(), PROVIDER);
+      byte[] certificate =
+          CredentialCertificate.createCertificate(keys, pair.getPublic().getEncoded(), PROVIDER);
       context = SSLContext.getInstance("TLSv1.3", PROVIDER);
-      context.init(new KeyManager[] {new DeviceKeyManager(OpenSSLX509Certificate.fromX509Der(certificate), pair.getPrivate())}, new TrustManager[] {trustManager}, random);
+      context.init(
+          new KeyManager[] {
+            new DeviceKeyManager(OpenSSLX509Certificate.fromX509Der(certificate), pair.getPrivate())
+          },
+          new TrustManager[] {trustManager},
+          random);
       context.getServerSessionContext().setSessionCacheSize(1);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Conscrypt cannot create a TLS 1.3 context", e);
@@ -93,7 +103,11 @@ public final class TlsSecurity implements Security {
   @Override
   public long computeCookie(InetSocketAddress address, long value) {
     byte[] host = address.getAddress().getAddress();
-    ByteBuffer message = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + host.length).putLong(value).putInt(address.getPort()).put(host);
+    ByteBuffer message =
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES + host.length)
+            .putLong(value)
+            .putInt(address.getPort())
+            .put(host);
     return ByteBuffer.wrap(PacketKey.computeHmac(cookieKey, message.array())).getLong();
   }
 
@@ -152,16 +166,29 @@ public final class TlsSecurity implements Security {
     @Override
     public Session createSession() throws GeneralSecurityException {
       MemberId peer = verifyPeer(engine);
-      if (peer == null || engine.getHandshakeStatus() != SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING || engine.isInboundDone() || engine.isOutboundDone()) {
+      if (peer == null
+          || engine.getHandshakeStatus() != SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING
+          || engine.isInboundDone()
+          || engine.isOutboundDone()) {
         throw new GeneralSecurityException("the peer has not completed a full TLS handshake");
       }
-      return new AeadSession(peer, exportKey(ConnectionIds.toPeerId(localId)), exportKey(localId), KEY_EPOCH_BITS, buffers);
+      return new AeadSession(
+          peer,
+          exportKey(ConnectionIds.toPeerId(localId)),
+          exportKey(localId),
+          KEY_EPOCH_BITS,
+          buffers);
     }
 
     /** The id binds the key to one direction and, for a link, to the ticket's nonce. */
     private PacketKey exportKey(long receiverId) throws GeneralSecurityException {
       try {
-        byte[] material = Conscrypt.exportKeyingMaterial(engine, EXPORTER_LABEL, ByteBuffer.allocate(Long.BYTES).putLong(receiverId).array(), PacketKey.MATERIAL_BYTES);
+        byte[] material =
+            Conscrypt.exportKeyingMaterial(
+                engine,
+                EXPORTER_LABEL,
+                ByteBuffer.allocate(Long.BYTES).putLong(receiverId).array(),
+                PacketKey.MATERIAL_BYTES);
         if (material == null) {
           throw new GeneralSecurityException("the TLS handshake is incomplete");
         }

@@ -1,11 +1,13 @@
 package io.balticrelay.transport.recovery;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.FrameChunk;
-import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.transport.packet.QueuedFrame;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ReliableReceiverTest {
   private final ReliableReceiver.Budget budget = new ReliableReceiver.Budget();
 
@@ -13,7 +15,8 @@ class ReliableReceiverTest {
   private static long fillReceiver(ReliableReceiver receiver) {
     for (long number = 1; ; number++) {
       DataPacket packet = new DataPacket(1, number);
-      packet.chunks.add(new FrameChunk(0, 1000 * number, 1000, new QueuedFrame(null, 1000, 1000 * number)));
+      packet.chunks.add(
+          new FrameChunk(0, 1000 * number, 1000, new QueuedFrame(null, 1000, 1000 * number)));
       if (!receiver.acceptPacket(packet, 0)) {
         return 1000 * number;
       }

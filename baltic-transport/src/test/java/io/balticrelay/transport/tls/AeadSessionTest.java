@@ -1,17 +1,24 @@
 package io.balticrelay.transport.tls;
 
-import java.util.ArrayList;
-import io.balticrelay.transport.packet.DataPacket;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.SealedPacket;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class AeadSessionTest {
   private static AeadSession createSession(int epochBits) {
     byte[] material = new byte[PacketKey.MATERIAL_BYTES];
-    return new AeadSession(new MemberId(1), new PacketKey(material), new PacketKey(material), epochBits, new AeadSession.Buffers());
+    return new AeadSession(
+        new MemberId(1),
+        new PacketKey(material),
+        new PacketKey(material),
+        epochBits,
+        new AeadSession.Buffers());
   }
 
   @Test
@@ -35,7 +42,10 @@ class AeadSessionTest {
     AeadSession sender = createSession(23);
     AeadSession receiver = createSession(23);
     for (long number = 0; number < 1L << 27; number += 5_000_001) {
-      assertThat(receiver.openPacket(sender.sealPacket(new DataPacket(1, number)), number - 5_000_000).number).isEqualTo(number);
+      assertThat(
+              receiver.openPacket(sender.sealPacket(new DataPacket(1, number)), number - 5_000_000)
+                  .number)
+          .isEqualTo(number);
     }
   }
 

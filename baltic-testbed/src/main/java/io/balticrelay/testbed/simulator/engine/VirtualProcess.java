@@ -94,7 +94,8 @@ public final class VirtualProcess implements Scheduler {
     scheduleDeferredEvents();
   }
 
-  private long getClockMicros() {
+  /** Returns the monotonic clock. */
+  public long getClockMicros() {
     return (isSuspended ? suspensionStartMicros : loop.getTimeMicros()) - clockOriginMicros;
   }
 

@@ -1,10 +1,8 @@
 package io.balticrelay.testbed.simulator.network;
 
-import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.simulator.engine.EventLoop;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import io.balticrelay.testbed.workload.AccessLink;
-import io.balticrelay.testbed.workload.LinkQueue;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -22,11 +20,6 @@ public final class Host {
 
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
   private static final int EPHEMERAL_PORT_COUNT = 28_232;
-  private static final int FIRST_SYMMETRIC_PORT = 20_000;
-  private static final int SYMMETRIC_PORT_COUNT = 40_000;
-
-  /** A shorter transmission on an idle downlink takes no time, which saves an event. */
-  private static final long NEGLIGIBLE_MICROS = 300;
 
   final Network network;
   final int index;
@@ -42,22 +35,18 @@ public final class Host {
   long sentBytes;
   long receivedBytes;
   private final InetAddress interfaceAddress;
-  private final NatType natType;
   private boolean isReachable = true;
-  private @Nullable SimulatedTransport transport;
 
   Host(
       Network network,
       int index,
       EventLoop loop,
-      NatType natType,
       Gateway gateway,
       boolean isUdpBlocked,
       long seed) {
     this.network = network;
     this.index = index;
     this.loop = loop;
-    this.natType = natType;
     this.gateway = gateway;
     this.isUdpBlocked = isUdpBlocked;
     random = new SplittableRandom(seed);
@@ -174,94 +163,11 @@ public final class Host {
     return receivedBytes;
   }
 
-  /** Binds the socket of a new process, or with null closes the socket. */
-  public void bindTransport(@Nullable SimulatedTransport transport) {
-    this.transport = transport;
-  }
-
   InetSocketAddress getLocalAddress() {
     return new InetSocketAddress(interfaceAddress, LISTEN_PORT);
   }
 
-  boolean isPublic() {
-    return natType == NatType.PUBLIC;
-  }
-
   long getPathDelayMicros(Host other) {
     return gateway.delayMicros + other.gateway.delayMicros;
-  }
-
-  void sendPacket(Packet packet, Endpoint target) {
-    packet.source = this;
-    packet.sourcePort = getExternalPort(target.host(), target.port());
-    packet.destination = target.host();
-    packet.destinationPort = target.port();
-    packet.hasCrossedDownlink = false;
-    long departureMicros =
-        isReachable
-            ? gateway.uplink.enqueuePacket(loop.getTimeMicros(), packet.ipBytes)
-            : LinkQueue.DROPPED;
-    if (departureMicros == LinkQueue.DROPPED) {
-      packet.onLost(this, packet.ipBytes);
-    } else {
-      sentBytes += packet.ipBytes;
-      loop.sendEvent(
-          target.host().loop, departureMicros + getPathDelayMicros(target.host()), packet);
-    }
-  }
-
-  void receivePacket(Packet packet) {
-    if (!packet.hasCrossedDownlink && !crossDownlink(packet)) {
-      return;
-    }
-    if (transport == null) {
-      packet.onLost(this, packet.ipBytes);
-    } else if (transport.process.admitEvent(packet)) {
-      transport.receivePacket(packet);
-    }
-  }
-
-  /** Returns true if the packet is now past the downlink, and false if it is lost or queued. */
-  private boolean crossDownlink(Packet packet) {
-    long nowMicros = loop.getTimeMicros();
-    boolean wasIdle = gateway.downlink.isIdle(nowMicros);
-    boolean isRouted =
-        isReachable
-            && network.isConnected(packet.source, this)
-            && packet.destinationPort == getExternalPort(packet.source, packet.sourcePort);
-    long arrivalMicros =
-        isRouted ? gateway.downlink.enqueuePacket(nowMicros, packet.ipBytes) : LinkQueue.DROPPED;
-    receivedBytes += arrivalMicros == LinkQueue.DROPPED ? 0 : packet.ipBytes;
-    int lostBytes = arrivalMicros == LinkQueue.DROPPED ? packet.ipBytes : drawLostBytes(packet);
-    if (lostBytes > 0) {
-      packet.onLost(this, lostBytes);
-      return false;
-    }
-    packet.hasCrossedDownlink = true;
-    if (wasIdle && arrivalMicros - nowMicros < NEGLIGIBLE_MICROS) {
-      return true;
-    }
-    loop.schedule(arrivalMicros, packet);
-    return false;
-  }
-
-  private int drawLostBytes(Packet packet) {
-    double probability =
-        1 - (1 - gateway.lossProbability) * (1 - packet.source.gateway.lossProbability);
-    int lostCount = 0;
-    for (int count = packet.getLossyDatagramCount(); probability > 0 && count > 0; count--) {
-      lostCount += random.nextDouble() < probability ? 1 : 0;
-    }
-    return Math.min(packet.ipBytes, lostCount * Packet.MAX_IP_BYTES);
-  }
-
-  private int getExternalPort(Host remoteHost, int remotePort) {
-    if (natType != NatType.SYMMETRIC) {
-      return LISTEN_PORT + gateway.rebindCount % (FIRST_SYMMETRIC_PORT - LISTEN_PORT);
-    }
-    long mapping =
-        ((remoteHost.index * 65_537L + remotePort) * 1021 + gateway.rebindCount) * 31 + index;
-    return FIRST_SYMMETRIC_PORT
-        + (int) (((mapping * 0x9E3779B97F4A7C15L) >>> 33) % SYMMETRIC_PORT_COUNT);
   }
 }

@@ -61,8 +61,7 @@ public final class Network {
         site == null
             ? createGateway.get()
             : gatewaysBySite.computeIfAbsent(site, unused -> createGateway.get());
-    Host host =
-        new Host(this, hosts.size(), loop, natType, gateway, localNetwork.isUdpBlocked(), seed);
+    Host host = new Host(this, hosts.size(), loop, gateway, localNetwork.isUdpBlocked(), seed);
     hosts.add(host);
     gateway.hosts.add(host);
     host.setLink(link);
@@ -86,20 +85,8 @@ public final class Network {
     engine.setLookaheadMicros(2 * minDelayMicros);
   }
 
-  /** Returns the endpoint with {@code address}, or null if no host has that external address. */
-  @Nullable Endpoint resolveAddress(InetSocketAddress address) {
-    int index = ByteBuffer.wrap(address.getAddress().getAddress()).getInt() - FIRST_HOST_ADDRESS;
-    return index >= 0 && index < hosts.size()
-        ? new Endpoint(hosts.get(index), address.getPort())
-        : null;
-  }
-
   static InetSocketAddress createExternalAddress(int hostIndex, int port) {
     return new InetSocketAddress(createPublicAddress(hostIndex), port);
-  }
-
-  static InetSocketAddress createPrivateAddress(int port) {
-    return new InetSocketAddress(createLanAddress(0), port);
   }
 
   /** Returns the host whose own or whose gateway's public address is {@code address}, or null. */

@@ -12,6 +12,7 @@ import io.balticrelay.testbed.simulator.engine.Engine;
 import io.balticrelay.testbed.simulator.network.TestPeer.TestFrame;
 import io.balticrelay.testbed.workload.AccessLink;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -74,6 +75,36 @@ class SimulatedTransportTest {
   }
 
   @Test
+  void birthdayPunchMovesFourRelayedLinksWithinMappingLimit() {
+    TestPeer phone = addPeer(NatType.SYMMETRIC, LAPTOP);
+    InetSocketAddress phoneAddress = observeAddress(phone);
+    List<Connection> links = new ArrayList<>();
+    List<Runnable> punches = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      TestPeer laptop = addPeer(NatType.CONE, LAPTOP);
+      Connection link = openLink(phone, laptop, true);
+      InetSocketAddress laptopAddress =
+          contact.connections.get(contact.connections.size() - 1).getRemoteAddress();
+      links.add(link);
+      links.forEach(open -> open.sendFrame(new TestFrame(Lane.LIVE, 0, 10)));
+      punches.add(
+          () -> {
+            link.openPunchSockets(laptopAddress);
+            laptop.connections.get(1).probePorts(phoneAddress.getAddress());
+          });
+    }
+
+    punches.forEach(Runnable::run);
+    runFor(2500);
+
+    assertThat(links).filteredOn(link -> !link.getPath().isRelayed()).hasSize(4);
+    assertThat(phone.host.sockets).hasSizeBetween(5, 8);
+    links.forEach(Connection::close);
+    runFor(100);
+    assertThat(phone.host.sockets).hasSize(1);
+  }
+
+  @Test
   void refusesSignalingConnectionsBehindNat() {
     TestPeer firewalled = addPeer(NatType.CONE, LAPTOP);
 
@@ -85,14 +116,14 @@ class SimulatedTransportTest {
   }
 
   @Test
-  void fillsTheSlowerAccessLinkAndShowsItsQueueInTheRoundTrip() {
+  void fillsTheSlowerAccessLinkAndKeepsItsQueueShort() {
     TestPeer receiver = addPeer(NatType.CONE, new AccessLink(10, 10, 25, 0));
     Connection link = openLink(addPeer(NatType.CONE, LAPTOP), receiver, false);
     long startMillis = receiver.process.getTimeMillis();
 
     sendBulk(link, 200);
     runFor(5000);
-    assertThat(link.getRoundTripMillis()).isBetween(100, 170);
+    assertThat(link.getRoundTripMillis()).isBetween(75, 100);
     assertThat(link.getQueuedBytes(Lane.BULK)).isPositive();
     runFor(5000);
 

@@ -43,7 +43,6 @@ final class TestPeer implements Transport.Listener, TrafficTap {
     process = new VirtualProcess(host.loop, 0);
     transport = new SimulatedTransport(host, process, new MemberId(host.index), this);
     transport.setListener(this);
-    host.bindTransport(transport);
   }
 
   @Override
