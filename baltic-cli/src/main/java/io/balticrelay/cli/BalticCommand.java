@@ -1,5 +1,6 @@
 package io.balticrelay.cli;
 
+import io.balticrelay.cli.device.ChannelCommand;
 import io.balticrelay.cli.device.ControlCommands;
 import io.balticrelay.cli.device.DeploymentCommand;
 import io.balticrelay.cli.device.DeviceCommand;
@@ -37,6 +38,7 @@ final class BalticCommand {
     return List.of(
         new DeploymentCommand(),
         new DeviceCommand(),
+        new ChannelCommand(),
         new NodeCommand(),
         new PostCommand(),
         new PostsCommand(),

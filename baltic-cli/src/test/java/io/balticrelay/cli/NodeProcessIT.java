@@ -140,4 +140,45 @@ class NodeProcessIT {
         .isEqualTo(messageId);
     assertThat(revoked.getPeers()).isEmpty();
   }
+
+  @Test
+  void retentionPolicySpreadsAndStreamsStateTheirFloor() throws Exception {
+    TestClient phone = fleet.startFollower("phone1", fleet.startCrew()).client();
+    String path = "/v1/channels/" + CHANNEL;
+
+    fleet.runSuccessfully(
+        "channel",
+        "set-retention",
+        "--deployment",
+        "authority",
+        "--data",
+        "laptop1",
+        CHANNEL,
+        "--days",
+        "30");
+    fleet.runSuccessfully("follow", "--data", "phone1", CHANNEL, "--since", "1000");
+
+    waitUntil(
+        "the policy",
+        () ->
+            TestClient.parseJson(phone.sendRequest("GET", path + "/floor").body())
+                    .path("retentionDays")
+                    .asInt()
+                == 30);
+    assertThat(phone.sendRequest("GET", path + "/messages").headers().firstValue("Baltic-Since"))
+        .hasValue("1000");
+    assertThat(phone.sendRequest("PUT", path + "?since=-1").statusCode()).isEqualTo(400);
+    assertThat(
+            fleet
+                .runCommand(
+                    "channel",
+                    "set-retention",
+                    "--deployment",
+                    "authority",
+                    CHANNEL,
+                    "--days",
+                    "-1")
+                .exitCode())
+        .isEqualTo(2);
+  }
 }

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -381,6 +382,33 @@ public final class BalticNode implements AutoCloseable {
           }
           call.accept(promise);
         });
+  }
+
+  /**
+   * Stores and spreads a followed channel's policy from {@link RetentionPolicies#signPolicy}. Fails
+   * unless the deployment's authority signed it and it is the latest.
+   */
+  public CompletableFuture<Void> applyRetention(String channel, String policy) {
+    ChannelId id = resolveId(channel);
+    Statement statement = RetentionPolicies.parsePolicy(policy);
+    return runIfFollowed(channel, () -> messaging.applyRetention(id, statement))
+        .thenCompose(
+            applied ->
+                engine.calls.submitCall(
+                    promise ->
+                        engine.store.syncWrites(
+                            failure -> {
+                              if (failure == null) {
+                                promise.setResult(null);
+                              } else {
+                                promise.setFailure(failure);
+                              }
+                            })));
+  }
+
+  /** Returns where the history of a followed channel starts on this device. */
+  public CompletableFuture<HistoryFloor> getHistoryFloor(String channel) {
+    return engine.calls.supplyResult(() -> RetentionPolicies.readFloor(engine, messaging, channel));
   }
 
   /** Applies and spreads a revocation. Fails unless the deployment's authority signed it. */

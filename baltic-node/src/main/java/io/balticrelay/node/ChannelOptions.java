@@ -7,12 +7,15 @@ import org.jspecify.annotations.Nullable;
 /** How a device follows a channel. Immutable. An option that is not set keeps its earlier value. */
 public final class ChannelOptions {
   /** Sets no option. */
-  public static final ChannelOptions DEFAULT = new ChannelOptions(false, null);
+  public static final ChannelOptions DEFAULT = new ChannelOptions(false, null, null);
 
   final boolean isExactName;
   final @Nullable FetchPriority priority;
+  final @Nullable Long sinceMillis;
 
-  private ChannelOptions(boolean isExactName, @Nullable FetchPriority priority) {
+  private ChannelOptions(
+      boolean isExactName, @Nullable FetchPriority priority, @Nullable Long sinceMillis) {
+    this.sinceMillis = sinceMillis;
     this.isExactName = isExactName;
     this.priority = priority;
   }
@@ -22,13 +25,25 @@ public final class ChannelOptions {
    * now normalized or refused. While it is followed, every call accepts that name.
    */
   public ChannelOptions withExactName() {
-    return new ChannelOptions(true, priority);
+    return new ChannelOptions(true, priority, sinceMillis);
   }
 
   /**
    * Sets the order in which backlogs are fetched, persistently. A paused channel stays readable.
    */
   public ChannelOptions withPriority(FetchPriority priority) {
-    return new ChannelOptions(isExactName, Objects.requireNonNull(priority, "priority"));
+    return new ChannelOptions(
+        isExactName, Objects.requireNonNull(priority, "priority"), sinceMillis);
+  }
+
+  /**
+   * Sets, persistently, the timestamp in epoch milliseconds of the oldest history to fetch, or 0
+   * for all. A lower value extends the history, and a higher one deletes nothing.
+   */
+  public ChannelOptions withSince(long sinceMillis) {
+    if (sinceMillis < 0) {
+      throw new IllegalArgumentException("since must not be negative, got " + sinceMillis);
+    }
+    return new ChannelOptions(isExactName, priority, sinceMillis);
   }
 }

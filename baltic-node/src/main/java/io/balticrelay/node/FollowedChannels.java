@@ -24,12 +24,16 @@ final class FollowedChannels {
   /** The priorities other than NORMAL, by name. Replaced on each change. */
   private volatile Map<String, FetchPriority> priorities;
 
+  /** The positive values of the option {@code since}, by name. Replaced on each change. */
+  private volatile Map<String, Long> sinceMillisByName;
+
   FollowedChannels(NodeConfiguration configuration) throws IOException {
     this.configuration = configuration;
     List<String> names = configuration.readChannels();
     checkCount(new HashSet<>(names).size());
     names.forEach(this::indexName);
     priorities = configuration.readPriorities();
+    sinceMillisByName = configuration.readSinceMillis();
   }
 
   /** Returns a snapshot, ordered by name. */
@@ -66,6 +70,9 @@ final class FollowedChannels {
   }
 
   synchronized void addChannel(String name, ChannelOptions options) {
+    if (options.sinceMillis != null) {
+      setSinceMillis(name, options.sinceMillis);
+    }
     addAll(List.of(name));
     if (options.priority != null) {
       setPriority(name, options.priority);
@@ -79,6 +86,20 @@ final class FollowedChannels {
       newPriorities.remove(name, FetchPriority.NORMAL);
       configuration.writePriorities(newPriorities);
       priorities = newPriorities;
+    }
+  }
+
+  long getSinceMillis(String name) {
+    return sinceMillisByName.getOrDefault(name, 0L);
+  }
+
+  private void setSinceMillis(String name, long sinceMillis) {
+    if (sinceMillis != getSinceMillis(name)) {
+      Map<String, Long> values = new TreeMap<>(sinceMillisByName);
+      values.put(name, sinceMillis);
+      values.remove(name, 0L);
+      configuration.writeSinceMillis(values);
+      sinceMillisByName = values;
     }
   }
 
@@ -98,6 +119,7 @@ final class FollowedChannels {
   void applyChannel(String name, Messaging messaging) {
     ChannelId id = ChannelId.fromName(name);
     messaging.followChannel(id);
+    messaging.setSince(id, getSinceMillis(name));
     messaging.setPriority(id, getPriority(name));
   }
 
@@ -117,6 +139,7 @@ final class FollowedChannels {
       configuration.writeChannels(allNames);
       idsByName.remove(name);
       namesById.remove(ChannelId.fromName(name));
+      setSinceMillis(name, 0);
     }
   }
 

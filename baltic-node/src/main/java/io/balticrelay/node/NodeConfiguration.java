@@ -17,18 +17,20 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * The files {@code channels}, {@code priorities} and {@code contacts} in {@code identity/}, which
- * survive the loss of the store. Each is UTF-8 text with one entry per line.
+ * The files {@code channels}, {@code priorities}, {@code since} and {@code contacts} in {@code
+ * identity/}, which survive the loss of the store. Each is UTF-8 text with one entry per line.
  */
 public final class NodeConfiguration {
   private final Path channelsFile;
   private final Path prioritiesFile;
+  private final Path sinceFile;
   private final Path contactsFile;
 
   public NodeConfiguration(Path dataDirectory) {
     Path identityDirectory = DeviceIdentity.getDirectory(dataDirectory);
     channelsFile = identityDirectory.resolve("channels");
     prioritiesFile = identityDirectory.resolve("priorities");
+    sinceFile = identityDirectory.resolve("since");
     contactsFile = identityDirectory.resolve("contacts");
   }
 
@@ -44,19 +46,32 @@ public final class NodeConfiguration {
 
   /** Returns the priorities by channel name. Each line is a priority, white space and a name. */
   public Map<String, FetchPriority> readPriorities() throws IOException {
-    Map<String, FetchPriority> priorities = new TreeMap<>();
-    List<String> channels = readChannels();
-    readEntries(prioritiesFile, line -> parsePriorityLine(line, channels))
-        .forEach(entry -> priorities.put(entry.getKey(), entry.getValue()));
-    return priorities;
+    return readOptions(prioritiesFile, NodeConfiguration::parsePriority);
   }
 
-  private static Map.Entry<String, FetchPriority> parsePriorityLine(
-      String line, List<String> channels) {
+  /** Returns the timestamps of the oldest history to fetch, by channel name. */
+  Map<String, Long> readSinceMillis() throws IOException {
+    return readOptions(sinceFile, Long::parseUnsignedLong);
+  }
+
+  void writeSinceMillis(Map<String, Long> sinceMillis) {
+    writeOptions(sinceFile, sinceMillis);
+  }
+
+  private <T> Map<String, T> readOptions(Path file, Function<String, T> parser) throws IOException {
+    Map<String, T> options = new TreeMap<>();
+    List<String> channels = readChannels();
+    readEntries(file, line -> parseOptionLine(line, parser, channels))
+        .forEach(entry -> options.put(entry.getKey(), entry.getValue()));
+    return options;
+  }
+
+  private static <T> Map.Entry<String, T> parseOptionLine(
+      String line, Function<String, T> parser, List<String> channels) {
     String[] fields = line.split("\\h+", 2);
-    FetchPriority priority = parsePriority(fields[0]);
+    T value = parser.apply(fields[0]);
     String name = fields.length == 2 ? fields[1] : "";
-    return Map.entry(channels.contains(name) ? name : ChannelNames.normalizeName(name), priority);
+    return Map.entry(channels.contains(name) ? name : ChannelNames.normalizeName(name), value);
   }
 
   /**
@@ -74,10 +89,14 @@ public final class NodeConfiguration {
   }
 
   void writePriorities(Map<String, FetchPriority> priorities) {
+    writeOptions(prioritiesFile, priorities);
+  }
+
+  private static void writeOptions(Path file, Map<String, ?> options) {
     List<String> lines = new ArrayList<>();
-    priorities.forEach(
-        (name, priority) -> lines.add(priority.name().toLowerCase(Locale.ROOT) + " " + name));
-    writeEntries(prioritiesFile, lines);
+    options.forEach(
+        (name, value) -> lines.add(String.valueOf(value).toLowerCase(Locale.ROOT) + " " + name));
+    writeEntries(file, lines);
   }
 
   /** Returns the configured contacts. Their hosts are not resolved. */

@@ -55,6 +55,12 @@ public final class ControlCommands {
         description = "The order in which backlogs are fetched. A paused channel stays readable.")
     @Nullable String priority;
 
+    @Option(
+        names = "--since",
+        paramLabel = "EPOCH_MS",
+        description = "The oldest history to fetch; 0 for all. A lower value extends the history.")
+    @Nullable String since;
+
     @Override
     String callNode(ApiClient client) throws IOException {
       client.sendRequest(
@@ -62,7 +68,8 @@ public final class ControlCommands {
           ApiClient.getChannelPath(channel)
               + "?exact="
               + isExactName
-              + ApiClient.formatParameter("priority", priority));
+              + ApiClient.formatParameter("priority", priority)
+              + ApiClient.formatParameter("since", since));
       return "following " + channel;
     }
   }

@@ -163,8 +163,9 @@ final class Exchange {
 
   /** Sends the head of a 200 response of unknown length. */
   @SuppressWarnings("FutureReturnValueIgnored") // The write of the body reports a failure.
-  void sendStreamHead(String contentType) {
+  void sendStreamHead(String contentType, Map<String, Long> headers) {
     HttpResponse head = Responses.createHead(contentType);
+    headers.forEach(head.headers()::set);
     HttpUtil.setTransferEncodingChunked(head, supportsChunks());
     HttpUtil.setKeepAlive(head, isKeepAlive);
     connection.write(head);

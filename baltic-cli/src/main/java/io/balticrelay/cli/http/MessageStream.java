@@ -10,7 +10,9 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class MessageStream {
   private final ReadBudget budget;
   private final ChannelFutureListener closeListener = closed -> releaseResources();
   private @Nullable Future<?> keepAliveTimer;
+  private Map<String, Long> headers = Map.of();
   private boolean hasSentHead;
   private boolean isReleased;
 
@@ -50,12 +53,20 @@ final class MessageStream {
   }
 
   /** The first read never waits: it decides the status, which is sent at once. */
-  void startResponse() {
+  void startResponse(CompletableFuture<Map<String, Long>> extraHeaders) {
     connection.closeFuture().addListener(closeListener);
     exchange.setInputShutdownListener(this::probeClient);
     budget.addStream();
     subscription.setMaxBatchBytes(budget.getBatchBytes());
-    awaitBatch(subscription.readAvailable());
+    awaitBatch(
+        subscription
+            .readAvailable()
+            .thenCombine(
+                extraHeaders,
+                (messages, values) -> {
+                  headers = values;
+                  return messages;
+                }));
   }
 
   private void awaitBatch(CompletableFuture<List<Message>> batch) {
@@ -64,7 +75,8 @@ final class MessageStream {
           if (failure == null) {
             sendBatch(messages);
           } else if (follows
-              && failure instanceof BalticException e
+              && (failure instanceof CompletionException ? failure.getCause() : failure)
+                  instanceof BalticException e
               && e.getReason() == BalticException.Reason.DAMAGED) {
             sendBatch(List.of()); // The next read waits for the repair.
           } else {
@@ -106,7 +118,7 @@ final class MessageStream {
 
   private void sendHead() {
     hasSentHead = true;
-    exchange.sendStreamHead(format.getContentType());
+    exchange.sendStreamHead(format.getContentType(), headers);
     if (follows) {
       keepAliveTimer =
           connection

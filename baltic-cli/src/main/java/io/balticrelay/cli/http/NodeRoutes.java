@@ -11,6 +11,7 @@ import io.balticrelay.node.StorageStatus;
 import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,8 +37,9 @@ final class NodeRoutes {
         "/v1/status",
         (exchange, path) ->
             exchange.sendJsonWhenComplete(node.getStatus().thenApply(NodeRoutes::describeStatus)));
+    RetentionRoutes.addRoutes(node, router);
     String channelPath = "/v1/channels/{channel}";
-    router.addRoute("PUT", channelPath + "?exact&priority", this::followChannel);
+    router.addRoute("PUT", channelPath + "?exact&priority&since", this::followChannel);
     router.addRoute(
         "DELETE",
         channelPath,
@@ -83,6 +85,10 @@ final class NodeRoutes {
     ChannelOptions options = ChannelOptions.DEFAULT;
     if (exchange.getBooleanParameter("exact", false)) {
       options = options.withExactName();
+    }
+    long sinceMillis = exchange.getLongParameter("since", -1, MessageHeader.MAX_CLOCK);
+    if (sinceMillis >= 0) {
+      options = options.withSince(sinceMillis);
     }
     String priority = exchange.getParameter("priority");
     if (priority != null) {

@@ -14,7 +14,9 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,10 @@ final class ReadRoutes {
         "GET",
         "/v1/channels/{channel}/messages?cursor&after&after_id&follow",
         (exchange, path) ->
-            streamMessages(exchange, () -> subscribeChannel(exchange, path.get(0))));
+            streamMessages(
+                exchange,
+                () -> subscribeChannel(exchange, path.get(0)),
+                getFloorHeaders(path.get(0))));
     router.addRoute(
         "GET",
         "/v1/messages?cursor&follow",
@@ -42,7 +47,8 @@ final class ReadRoutes {
                 exchange,
                 () ->
                     node.subscribeAll(
-                        Objects.requireNonNullElse(getCursor(exchange), Cursor.START))));
+                        Objects.requireNonNullElse(getCursor(exchange), Cursor.START)),
+                CompletableFuture.completedFuture(Map.of())));
     router.addRoute(
         "POST", "/v1/messages/release?author", (exchange, path) -> releaseMessages(exchange));
     router.addRoute(
@@ -51,10 +57,25 @@ final class ReadRoutes {
         (exchange, path) -> sendHistory(exchange, path.get(0)));
   }
 
-  private void streamMessages(Exchange exchange, Supplier<Subscription> subscriptionFactory) {
+  private CompletableFuture<Map<String, Long>> getFloorHeaders(String channel) {
+    return node.getHistoryFloor(channel)
+        .thenApply(
+            floor ->
+                Map.of(
+                    "Baltic-Floor-Offset",
+                    floor.floorOffset(),
+                    "Baltic-Since",
+                    floor.sinceMillis()));
+  }
+
+  private void streamMessages(
+      Exchange exchange,
+      Supplier<Subscription> subscriptionFactory,
+      CompletableFuture<Map<String, Long>> headers) {
     StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getAcceptedTypes());
     boolean follows = exchange.getBooleanParameter("follow", format == StreamFormat.EVENTS);
-    new MessageStream(exchange, subscriptionFactory.get(), format, follows, budget).startResponse();
+    new MessageStream(exchange, subscriptionFactory.get(), format, follows, budget)
+        .startResponse(headers);
   }
 
   /**

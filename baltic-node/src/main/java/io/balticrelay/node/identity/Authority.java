@@ -80,6 +80,11 @@ public final class Authority {
     return new Revocation(member, signer.signMessage(Statements.encodeRevocation(member)));
   }
 
+  /** Returns the signature of {@code subject}, which is valid only for this {@code kind}. */
+  public byte[] signStatement(String kind, byte[] subject) {
+    return signer.signMessage(Statements.encodeStatement(kind, subject));
+  }
+
   static byte[] generateSecret() {
     byte[] secret = new byte[CryptoProvider.KEY_BYTES];
     new SecureRandom().nextBytes(secret);

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.retention;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.wire.schema.RetentionSchema;
@@ -21,6 +22,10 @@ public record RetentionPolicy(long version, int dayCount) {
   private static final long DAY_MILLIS = 86_400_000;
 
   public RetentionPolicy {
+    if (version < 1 || version > MessageHeader.MAX_CLOCK) {
+      throw new IllegalArgumentException(
+          "version must be from 1 to " + MessageHeader.MAX_CLOCK + ", got " + version);
+    }
     if (dayCount < 0 || dayCount > MAX_DAY_COUNT) {
       throw new IllegalArgumentException(
           "days must be from 0 to " + MAX_DAY_COUNT + ", got " + dayCount);
@@ -63,7 +68,11 @@ public record RetentionPolicy(long version, int dayCount) {
 
   /** Returns null unless {@code statement} is a policy of the authority. Checks no signature. */
   public static @Nullable RetentionPolicy fromStatement(Statement statement) {
-    if (!statement.kind().equals(KIND) || statement.signer() != null || statement.key() != 0) {
+    if (!statement.kind().equals(KIND)
+        || statement.signer() != null
+        || statement.key() != 0
+        || statement.version() < 1
+        || statement.version() > MessageHeader.MAX_CLOCK) {
       return null;
     }
     RetentionSchema.Policy body = statement.parseBody(RetentionSchema.Policy.parser());

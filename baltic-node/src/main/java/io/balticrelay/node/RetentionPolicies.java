@@ -1,0 +1,54 @@
+package io.balticrelay.node;
+
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.retention.RetentionPolicy;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+
+/** The text form of a retention policy, in which an operator passes it to any follower. */
+public final class RetentionPolicies {
+  private RetentionPolicies() {}
+
+  /**
+   * Returns a signed policy for {@link BalticNode#applyRetention}, in URL-safe base64.
+   *
+   * @param channel the exact name; see {@link ChannelNames#normalizeName}
+   * @param dayCount how long each member holds a message, or 0 to turn retention off
+   * @param version must exceed {@link HistoryFloor#retentionVersion}
+   */
+  public static String signPolicy(Authority authority, String channel, int dayCount, long version) {
+    Statement policy =
+        new RetentionPolicy(version, dayCount)
+            .signStatement(
+                ChannelId.fromName(channel),
+                subject -> authority.signStatement(Statement.SIGNATURE_KIND, subject));
+    return Base64.getUrlEncoder().encodeToString(WireWriter.encodeValue(policy::writeTo));
+  }
+
+  static Statement parsePolicy(String text) {
+    try {
+      return WireReader.decodeValue(
+          ByteBuffer.wrap(Base64.getUrlDecoder().decode(text)), Statement::readFrom);
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      throw new IllegalArgumentException("malformed retention policy: " + e.getMessage(), e);
+    }
+  }
+
+  /** Runs on the protocol thread. */
+  static HistoryFloor readFloor(NodeEngine engine, Messaging messaging, String channelName) {
+    String name = engine.followedChannels.resolveFollowedName(channelName);
+    ChannelId channel = ChannelId.fromName(name);
+    RetentionPolicy policy = RetentionPolicy.findPolicy(messaging.getStatements(channel));
+    return new HistoryFloor(
+        engine.store.getReader(channel).getFloorOffset(),
+        engine.followedChannels.getSinceMillis(name),
+        policy == null ? 0 : policy.dayCount(),
+        policy == null ? 0 : policy.version());
+  }
+}
