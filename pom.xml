@@ -79,6 +79,11 @@
         <version>${protobuf.version}</version>
       </dependency>
       <dependency>
+        <groupId>org.jmdns</groupId>
+        <artifactId>jmdns</artifactId>
+        <version>3.6.5</version>
+      </dependency>
+      <dependency>
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-api</artifactId>
         <version>2.0.20</version>
@@ -181,10 +186,22 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <!-- No test, and no process that it starts, sends multicast. -->
+            <environmentVariables>
+              <BALTIC_LAN_DISCOVERY>off</BALTIC_LAN_DISCOVERY>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <!-- No test, and no process that it starts, sends multicast. -->
+            <environmentVariables>
+              <BALTIC_LAN_DISCOVERY>off</BALTIC_LAN_DISCOVERY>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
