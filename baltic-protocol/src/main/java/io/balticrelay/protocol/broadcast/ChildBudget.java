@@ -4,10 +4,14 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.port.UplinkStatus;
+import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Keeps the pushes of all channels within the device's uplink.
@@ -24,10 +28,18 @@ public final class ChildBudget {
   private static final double ADMISSION_UPLINK_SHARE = 0.65;
 
   private static final int CHECK_INTERVAL_MILLIS = 100;
+  private static final int RECOVERY_MILLIS = 2_000;
+
+  /** A longer queue is discarded, since its receivers get its messages elsewhere first. */
+  private static final int MAX_QUEUE_MILLIS = 4_000;
+
+  private static final int MIN_DISCARDED_BYTES = 16 * 1024;
 
   private final NodeContext context;
   private final List<Account> accounts = new ArrayList<>();
+  private final Set<Link> shedLinks = new LinkedHashSet<>();
   private long nextCheckMillis;
+  private long recoveryEndMillis;
 
   /** One channel's use of the budget. */
   final class Account {
@@ -46,14 +58,25 @@ public final class ChildBudget {
       if (isOwn) {
         ownRate.addBytes(wireBytes, nowMillis);
       }
-      if (nowMillis >= nextCheckMillis) {
-        nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+      enforceLimit();
+    }
+
+    void enforceLimit() {
+      if (context.getTimeMillis() >= nextCheckMillis) {
+        nextCheckMillis = context.getTimeMillis() + CHECK_INTERVAL_MILLIS;
         shedChildren();
+        discardQueuedPushes();
       }
     }
 
     boolean hasCapacityForChild() {
-      return eagerPeers.getLinkCount() == 0 || getSpareRate(ADMISSION_UPLINK_SHARE) >= getRate();
+      return eagerPeers.getLinkCount() == 0
+          || (!isRecovering() && getSpareRate(ADMISSION_UPLINK_SHARE) >= getRate());
+    }
+
+    /** Returns whether the uplink has lately been over its budget. */
+    boolean isRecovering() {
+      return context.getTimeMillis() < recoveryEndMillis;
     }
 
     /** Returns whether the uplink can carry {@code copyCount} more copies of the own posts. */
@@ -66,7 +89,7 @@ public final class ChildBudget {
       accounts.remove(this);
     }
 
-    private double getRate() {
+    double getRate() {
       return messageRate.getBytesPerSecond(context.getTimeMillis());
     }
 
@@ -91,19 +114,44 @@ public final class ChildBudget {
   }
 
   private double getSpareRate(double uplinkShare) {
-    long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
+    UplinkStatus uplink = context.getOverlay().getUplinkStatus();
+    long capacity = uplink.capacityBytesPerSecond();
     if (capacity == 0) {
       return Double.MAX_VALUE;
     }
-    double spareRate = capacity * uplinkShare;
+    // A queue of live frames is to drain within a second.
+    double spareRate = capacity * (uplinkShare - uplink.queueMillis() / 1_000.0);
     for (Account account : accounts) {
       spareRate -= account.getLoad();
     }
     return spareRate;
   }
 
+  /** Only closing a link discards what is queued on it. */
+  private void discardQueuedPushes() {
+    shedLinks.removeIf(
+        link ->
+            !context.getLinks().contains(link)
+                || link.getNeighbor().getQueuedBytes(Lane.LIVE) < MIN_DISCARDED_BYTES);
+    if (context.getOverlay().getUplinkStatus().queueMillis() > MAX_QUEUE_MILLIS) {
+      shedLinks.forEach(link -> context.getOverlay().closeLink(link.getNeighbor()));
+      shedLinks.clear();
+    }
+  }
+
+  /** Returns whether requests fill an uplink of which the trees need a large part. */
+  private boolean isContended() {
+    UplinkStatus uplink = context.getOverlay().getUplinkStatus();
+    return uplink.sendBytesPerSecond() > MAX_UPLINK_SHARE * (double) uplink.capacityBytesPerSecond()
+        && getSpareRate(1 - MAX_UPLINK_SHARE) < 0;
+  }
+
   private void shedChildren() {
+    if (isContended()) {
+      recoveryEndMillis = context.getTimeMillis() + RECOVERY_MILLIS;
+    }
     while (getSpareRate(MAX_UPLINK_SHARE) < 0) {
+      recoveryEndMillis = context.getTimeMillis() + RECOVERY_MILLIS;
       Account busiest =
           accounts.stream()
               .filter(Account::canShedChild)
@@ -113,10 +161,12 @@ public final class ChildBudget {
         return;
       }
       context.incrementCounter(Counter.CHILDREN_SHED);
-      busiest.eagerPeers.refuseChild(
+      ChannelPeer child =
           Collections.min(
               busiest.eagerPeers.getChildren(),
-              Comparator.comparingInt(ChildBudget::getRetentionPriority)));
+              Comparator.comparingInt(ChildBudget::getRetentionPriority));
+      busiest.eagerPeers.refuseChild(child);
+      shedLinks.add(child.getLink());
     }
   }
 

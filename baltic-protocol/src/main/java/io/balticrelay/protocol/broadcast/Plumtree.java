@@ -39,6 +39,8 @@ public final class Plumtree {
   /** How long the announcements of messages that no push will bring are batched. */
   private static final int ANNOUNCEMENT_DELAY_MILLIS = 100;
 
+  private static final int DEFERRAL_MILLIS = 5_000;
+
   private final Channel channel;
   private final NodeContext context;
   private final Receiver receiver;
@@ -49,6 +51,9 @@ public final class Plumtree {
 
   /** For each peer, the authors whose feeds have advanced without its knowledge. */
   private final Map<ChannelPeer, Set<MemberId>> lazyQueue = new HashMap<>();
+
+  /** When the announcements that are deferred for lack of uplink capacity are due. */
+  private final Map<ChannelPeer, Long> deferralEnds = new HashMap<>();
 
   private int undispatchedCount;
 
@@ -100,11 +105,17 @@ public final class Plumtree {
    * @param hasRange selects the peers that are known to have it
    */
   public void broadcastRange(VerifiedRange range, int hopCount, Predicate<ChannelPeer> hasRange) {
-    pushRange(range, hopCount, hasRange, ChannelPeer::isEager);
+    // A leaf has a second eager link only for a repair, and need not pass that on.
+    boolean isForwarding = !eagerPeers.getChildren().isEmpty() || budget.hasCapacityForChild();
+    pushRange(range, hopCount, hasRange, peer -> isForwarding && peer.isEager());
   }
 
   /** Announces a range that catch-up has appended. Catch-up is never pushed. */
   public void announceRange(VerifiedRange range, Predicate<ChannelPeer> hasRange) {
+    // Children that lack the range will request it, which loads the uplink as a push would.
+    if (eagerPeers.getChildren().stream().anyMatch(child -> !hasRange.test(child))) {
+      budget.recordMessage(range.range().getPayloadBytes(), false);
+    }
     for (ChannelPeer peer : channel.getPeers()) {
       if (queueAnnouncement(peer, range.range().author(), hasRange.test(peer))) {
         dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
@@ -132,7 +143,7 @@ public final class Plumtree {
       if (queueAnnouncement(peer, author, isInformed)) {
         if (!policy.isBatchingAnnouncements()) {
           sendAnnouncements(peer, gossip.hopCount());
-        } else if (peer.isEager() || eagerPeers.getLinkCount() == 0) {
+        } else if (isTarget.test(peer) || eagerPeers.getLinkCount() == 0) {
           dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
         }
       }
@@ -175,9 +186,24 @@ public final class Plumtree {
     }
   }
 
-  /** Sends the announcements that {@code peer} awaits, or returns false if its link is full. */
+  /** Sends the announcements that {@code peer} awaits, or returns false if they must wait. */
   public boolean flushAnnouncements(ChannelPeer peer) {
+    if (lazyQueue.containsKey(peer) && !peer.isEager() && !budget.hasCapacityForChild()) {
+      // A request costs the uplink as much as a child, so other members should announce first.
+      long nowMillis = context.getTimeMillis();
+      if (nowMillis
+          < deferralEnds.computeIfAbsent(
+              peer, unused -> nowMillis + context.addJitter(DEFERRAL_MILLIS))) {
+        return false;
+      }
+    }
+    deferralEnds.remove(peer);
     return sendAnnouncements(peer, 0);
+  }
+
+  /** Returns whether {@code peer} is lazy, and supplying it would delay the eager peers. */
+  public boolean isUplinkReserved(ChannelPeer peer) {
+    return !peer.isEager() && budget.isRecovering();
   }
 
   private boolean sendAnnouncements(ChannelPeer peer, int hopCount) {
@@ -274,12 +300,14 @@ public final class Plumtree {
 
   public void onNeighborDown(ChannelPeer peer) {
     lazyQueue.remove(peer);
+    deferralEnds.remove(peer);
     eagerPeers.removePeer(peer);
     policy.onNeighborDown(peer);
   }
 
   /** Reconsiders the eager links. Called once a second, and when the root or the state changes. */
   public void updateTree() {
+    budget.enforceLimit();
     policy.updateLinks();
   }
 

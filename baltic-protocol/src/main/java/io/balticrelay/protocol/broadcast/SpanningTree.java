@@ -34,7 +34,8 @@ final class SpanningTree implements EagerPeerPolicy {
   private static final int LAST_RESORT_COST = 1_000;
 
   private static final int SWITCH_MARGIN = 8;
-  private static final int UPDATE_DELAY_MILLIS = 20;
+  private static final int USUAL_BYTES_PER_SECOND = 4_000;
+  private static final int ADVERTISEMENT_INTERVAL_MILLIS = 100;
 
   /** While routes converge, the old parent still carries messages. */
   private static final int GRAFT_DELAY_MILLIS = 300;
@@ -65,6 +66,7 @@ final class SpanningTree implements EagerPeerPolicy {
   private @Nullable Edge parent;
 
   private @Nullable RouteFrame advertisedRoute;
+  private long advertisedMillis;
   private long lastParentPushMillis;
   private int bypassCount;
   private int redundantGraftCount;
@@ -146,7 +148,8 @@ final class SpanningTree implements EagerPeerPolicy {
   @Override
   public void onRoute(ChannelPeer peer, RouteFrame route) {
     getEdge(peer).route = route;
-    updateTimer.scheduleWithin(parent == null ? 0 : UPDATE_DELAY_MILLIS);
+    updateTimer.scheduleWithin(
+        Math.max(0, advertisedMillis + ADVERTISEMENT_INTERVAL_MILLIS - context.getTimeMillis()));
   }
 
   @Override
@@ -232,13 +235,22 @@ final class SpanningTree implements EagerPeerPolicy {
           || !acceptsGraft(edge)) {
         continue;
       }
-      int cost = route.cost() + getLinkCost(edge) - (edge == nextHop ? SWITCH_MARGIN : 0);
+      int cost = route.cost() + getLinkCost(edge) - (edge == nextHop ? getSwitchMargin(edge) : 0);
       if (cost < bestCost) {
         best = edge;
         bestCost = cost;
       }
     }
     return best;
+  }
+
+  /** A switch loses the messages in flight, so a busy channel keeps any parent that works. */
+  private int getSwitchMargin(Edge edge) {
+    double loadFactor =
+        context.getTimeMillis() < edge.suspectedUntilMillis
+            ? 0
+            : budget.getRate() / USUAL_BYTES_PER_SECOND;
+    return SWITCH_MARGIN + (int) Math.min(RouteFrame.MAX_COST, loadFactor * loadFactor);
   }
 
   private boolean acceptsGraft(Edge edge) {
@@ -288,6 +300,7 @@ final class SpanningTree implements EagerPeerPolicy {
         || previous.isFull() != route.isFull()
         || Math.abs(previous.cost() - cost) > SWITCH_MARGIN + cost / 8) {
       advertisedRoute = route;
+      advertisedMillis = context.getTimeMillis();
       edges.keySet().forEach(peer -> peer.sendFrame(route));
     }
     return isPathChanged;

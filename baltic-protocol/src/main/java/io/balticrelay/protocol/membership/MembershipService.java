@@ -406,6 +406,13 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
+  public void closeLink(Neighbor neighbor) {
+    self.getPorts()
+        .scheduler()
+        .schedule(0, () -> sessions.closeSession(((ActiveLink) neighbor).session));
+  }
+
+  @Override
   public void rejectPeer(Neighbor neighbor, String reason) {
     scheduler.schedule(0, () -> rejectSession(((ActiveLink) neighbor).session, reason));
   }

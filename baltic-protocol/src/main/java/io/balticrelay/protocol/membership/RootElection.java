@@ -42,7 +42,10 @@ final class RootElection {
   /** A joiner listens first, so that it signs nothing where a better root exists. */
   private static final int CANDIDACY_DELAY_MILLIS = 1000;
 
-  /** Each change of a root rebuilds a tree, so an overloaded member returns only much later. */
+  /**
+   * How long an overloaded member is no directory. As a channel's root it keeps one tree link, and
+   * forwards nothing.
+   */
   private static final int DEMOTION_MILLIS = 600_000;
 
   private static final int MAX_EXPIRED_COUNT = 8;
@@ -305,7 +308,7 @@ final class RootElection {
     PeerDescriptor own = self.getDescriptor();
     // A tree's root forwards the most, which a public or relayed uplink should not.
     boolean isUplinkReserved = !Scopes.isDirectory(scope) && own.natType() != NatType.CONE;
-    return (getTimeMillis() < demotedUntilMillis ? 4 : 0)
+    return (Scopes.isDirectory(scope) && getTimeMillis() < demotedUntilMillis ? 4 : 0)
         + (own.isLaptop() ? 0 : 2)
         + (isUplinkReserved ? 1 : 0);
   }

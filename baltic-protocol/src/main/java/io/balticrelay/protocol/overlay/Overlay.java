@@ -38,6 +38,9 @@ public interface Overlay {
   /** Keeps {@code neighbor} from being released as surplus for the next few seconds. */
   void retainLink(Neighbor neighbor);
 
+  /** Closes a link soon, and discards its queued frames. The two members may link again. */
+  void closeLink(Neighbor neighbor);
+
   /** Drops the link to a peer that has violated the protocol, and avoids the peer for a while. */
   void rejectPeer(Neighbor neighbor, String reason);
 

@@ -250,7 +250,7 @@ public final class AntiEntropy {
     /** Whether the own set has had the hash that the peer last reported. */
     boolean isMatched;
 
-    /** The repetitions since the sets last matched. */
+    /** A busy channel's hashes match only by chance, so a match does not reset this. */
     int comparisonCount;
 
     private final ChannelPeer peer;
@@ -300,7 +300,6 @@ public final class AntiEntropy {
 
     void setMatched(boolean isMatchedNow) {
       if (isMatched && !isMatchedNow) {
-        comparisonCount = 0;
         postponeComparison();
       }
       isMatched = isMatchedNow;

@@ -36,6 +36,9 @@ public final class RangeServer {
   /** After this many consecutive refusals one request is served, so that no neighbor starves. */
   private static final int MAX_REFUSAL_COUNT = 3;
 
+  /** The same where the tree supplies the client. It stays within the client's progress timeout. */
+  private static final int MAX_RESERVED_REFUSAL_COUNT = 10;
+
   private static final int MAX_POLL_MILLIS = 20;
 
   private final NodeContext context;
@@ -71,12 +74,18 @@ public final class RangeServer {
     context.setMetered(isMetered);
   }
 
-  public void onRequest(Channel channel, ChannelPeer peer, RequestFrame request) {
-    addJob(new ReadJob(channel, peer, request), request.isLastResort());
+  /**
+   * Serves or refuses {@code request}.
+   *
+   * @param isUplinkReserved whether the channel's eager peers need the uplink, and this is not one
+   */
+  public void onRequest(
+      Channel channel, ChannelPeer peer, RequestFrame request, boolean isUplinkReserved) {
+    addJob(new ReadJob(channel, peer, request), request.isLastResort(), isUplinkReserved);
   }
 
   public void onPreviewRequest(Channel channel, ChannelPeer peer, PreviewRequestFrame request) {
-    addJob(new ReadJob(channel, peer, request), false);
+    addJob(new ReadJob(channel, peer, request), false, false);
   }
 
   public void removeLink(Link link) {
@@ -84,7 +93,7 @@ public final class RangeServer {
     liveClients.remove(link);
   }
 
-  private void addJob(ReadJob job, boolean isLastResort) {
+  private void addJob(ReadJob job, boolean isLastResort, boolean isUplinkReserved) {
     Link link = job.peer.getLink();
     if (context.isMetered() && job.isBulk && !isLastResort && !link.getNeighbor().isOnLan()) {
       link.sendFrame(
@@ -96,7 +105,8 @@ public final class RangeServer {
         (job.isBulk ? bulkClients : liveClients)
             .computeIfAbsent(link, unused -> new Client(link, job.isBulk ? Lane.BULK : Lane.LIVE));
     if (client.jobs.size() <= RequestFrame.MAX_OPEN_COUNT
-        && (job.isBulk ? admitClient(client) : !link.isLiveLaneFull())) {
+        && (job.isBulk || !link.isLiveLaneFull())
+        && admitClient(client, isUplinkReserved)) {
       if (job.isBulk) {
         context.getOverlay().retainLink(link.getNeighbor());
       }
@@ -113,7 +123,18 @@ public final class RangeServer {
     }
   }
 
-  private boolean admitClient(Client client) {
+  private boolean admitClient(Client client, boolean isUplinkReserved) {
+    boolean isAdmitted =
+        (!isUplinkReserved && (client.lane == Lane.LIVE || acquireSlot(client)))
+            || (client.refusalCount
+                    >= (isUplinkReserved ? MAX_RESERVED_REFUSAL_COUNT : MAX_REFUSAL_COUNT)
+                && client.jobs.isEmpty()
+                && client.getQueuedBytes() == 0);
+    client.refusalCount = isAdmitted ? 0 : client.refusalCount + 1;
+    return isAdmitted;
+  }
+
+  private boolean acquireSlot(Client client) {
     // A client that the uplink keeps up with has no queue, and so uses no slot.
     int usedSlotCount = 0;
     boolean isRestricted = context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL;
@@ -125,9 +146,7 @@ public final class RangeServer {
       }
     }
     client.hasSlot |= usedSlotCount < (isRestricted ? RESTRICTED_CLIENT_COUNT : MAX_CLIENT_COUNT);
-    boolean isAdmitted = client.hasSlot || client.refusalCount >= MAX_REFUSAL_COUNT;
-    client.refusalCount = isAdmitted ? 0 : client.refusalCount + 1;
-    return isAdmitted;
+    return client.hasSlot;
   }
 
   private void serveClients() {

@@ -164,7 +164,7 @@ class BroadcastTest {
           .hasSize(isAccepted ? 0 : 1)
           .allMatch(prune -> prune.retryMillis() > 0);
     }
-    fleet.advanceTime(2_500);
+    fleet.advanceTime(10_000);
     assertDeliveredEverywhere(postIds);
   }
 

@@ -208,6 +208,11 @@ final class FakeDevice implements Overlay {
   @Override
   public void rejectPeer(Neighbor neighbor, String reason) {
     rejections.add(reason);
+    closeLink(neighbor);
+  }
+
+  @Override
+  public void closeLink(Neighbor neighbor) {
     fleet.scheduler.schedule(0, ((FakeLink) neighbor)::close);
   }
 }

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 /** The three failures that HyParView and Plumtree are expected to have in a fleet of phones. */
 class ScaleFailureTest {
   private static final int OVERNIGHT_MESSAGE_COUNT = 115_200;
-  private static final int MAX_LAPTOP_CHILD_COUNT = 240;
 
   /** The shortened workload replaces 30% of the online devices within 8 s. */
   @Test
@@ -107,11 +106,11 @@ class ScaleFailureTest {
       int eagerCount = countEagerLinks(simulation, hub, channels);
       runUntil(simulation, 30);
 
-      // Each channel may have a parent beside the children.
-      assertThat(eagerCount).isBetween(channels.length, MAX_LAPTOP_CHILD_COUNT + channels.length);
-      assertThat(sumCounter(simulation, "grafts_refused")).isPositive();
-      assertThat(sumCounter(simulation, "max_children_over_budget")).isZero();
-      assertThat(countEagerLinks(simulation, hub, channels)).isLessThan(2 * channels.length);
+      // Each link beyond a channel's first takes 0.5 messages of 1 KiB a second, of 62,500 bytes.
+      int maxEagerCount = channels.length + 62_500 / 512;
+      assertThat(eagerCount).isGreaterThan(maxEagerCount);
+      assertThat(sumCounter(simulation, "children_shed")).isPositive();
+      assertThat(countEagerLinks(simulation, hub, channels)).isLessThan(maxEagerCount);
       RunResult result = simulation.finishRun();
       assertThat(Problems.describeViolations(result)).isEmpty();
       assertThat(getLiveMillis(result, 99)).isLessThan(1500);
