@@ -365,13 +365,22 @@ public final class BalticNode implements AutoCloseable {
     return callIfOnline(promise -> promise.setResult(membership.acceptInvite(offer)));
   }
 
-  /** Takes the answer to this node's offer, and starts to open the link. */
+  /**
+   * Takes the answer to this node's offer, and opens the link. The future completes when the link
+   * is up, or fails within 12 s with {@link Reason#UNREACHABLE} and the cause.
+   */
   public CompletableFuture<Void> completeInvite(String answer) {
     return callIfOnline(
-        promise -> {
-          membership.completeInvite(answer);
-          promise.setResult(null);
-        });
+        promise ->
+            membership.completeInvite(
+                answer,
+                failure -> {
+                  if (failure == null) {
+                    promise.setResult(null);
+                  } else {
+                    promise.setFailure(new BalticException(Reason.UNREACHABLE, failure));
+                  }
+                }));
   }
 
   private <T> CompletableFuture<T> callIfOnline(Consumer<ProtocolCalls.Promise<T>> call) {
