@@ -102,7 +102,7 @@ public final class FailureDetector {
   }
 
   /** Returns whether a frame is overdue, without allowing for the measured delay. */
-  boolean isOverdue() {
+  public boolean isOverdue() {
     return clock.getRunningMillis() > dueMillis + SUSPICION_MARGIN_MILLIS;
   }
 

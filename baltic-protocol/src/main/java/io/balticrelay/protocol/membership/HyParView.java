@@ -54,6 +54,14 @@ final class HyParView {
   /** A congested member with this many links takes no optional one. */
   private static final int CONGESTED_CAPACITY = 24;
 
+  /**
+   * When this many links fall silent at once, the cause may be this member's own access link, so it
+   * makes only {@link #THROTTLED_ATTEMPT_COUNT} attempts at a time.
+   */
+  private static final int CORRELATED_FAILURE_COUNT = 8;
+
+  private static final int THROTTLED_ATTEMPT_COUNT = 6;
+
   private static final int MAX_INCREMENTED_TARGET = 10;
   private static final int REQUEST_LIFETIME_MILLIS = 3000;
 
@@ -109,6 +117,7 @@ final class HyParView {
   private final Map<ChannelId, Request> requests = new HashMap<>();
   private long nextWalkMillis;
   private long nextShuffleMillis;
+  private int attemptCount;
   private int unsuccessfulWalkCount;
   private int expectedWalkReplyCount;
 
@@ -396,7 +405,14 @@ final class HyParView {
     List<PeerDescriptor> peers = listCountedPeers();
     peers.addAll(dialer.getExpectedPeers());
     boolean isWaiting = false;
-    for (ChannelId scope : Scopes.listScopes(self.getDescriptor())) {
+    List<ChannelId> scopes = Scopes.listScopes(self.getDescriptor());
+    if (!deficits.isEmpty()) {
+      // Attempts may be limited, so the channels without a link come first.
+      scopes.sort(
+          Comparator.comparing(
+              scope -> scope.equals(Scopes.MEMBERSHIP) || activeView.hasAliveLink(scope)));
+    }
+    for (ChannelId scope : scopes) {
       isWaiting |= repairScope(scope, peers);
     }
     return isWaiting || dialer.hasAttempts();
@@ -414,6 +430,9 @@ final class HyParView {
     }
     long nowMillis = self.getTimeMillis();
     Deficit deficit = deficits.computeIfAbsent(scope, unused -> new Deficit(nowMillis));
+    if (isThrottled()) {
+      return false;
+    }
     boolean isWaiting = nowMillis - deficit.startMillis < PREFERENCE_MILLIS;
     if (isWaiting || degree.totalCount() < deficit.scannedLinkCount) {
       deficit.scanCount = 0;
@@ -489,18 +508,20 @@ final class HyParView {
 
   /** Sends NEIGHBOR along the route of {@code entry}. Returns false if no attempt has started. */
   private boolean sendNeighborRequest(PassiveView.Entry entry, Offer.Purpose priority) {
-    if (priority == Offer.Purpose.LOW_PRIORITY && !hasFreeSlot(0)) {
+    if ((priority == Offer.Purpose.LOW_PRIORITY && !hasFreeSlot(0)) || isThrottled()) {
       return false;
     }
     RouteDialer.Callback callback =
         new RouteDialer.Callback() {
           @Override
           public void onLinked(Session session) {
+            attemptCount--;
             activeView.recordOrigin(session, entry.origin());
           }
 
           @Override
           public void onFailed(@Nullable Refusal refusal) {
+            attemptCount--;
             if (refusal != null) {
               onNeighborRefusal(entry.route(), refusal);
             }
@@ -509,9 +530,16 @@ final class HyParView {
         };
     boolean hasStarted = dialer.startLink(entry.route(), priority, callback);
     if (hasStarted) {
+      attemptCount++;
       passiveView.removeDistantEntry(entry.getMember().id());
     }
     return hasStarted;
+  }
+
+  private boolean isThrottled() {
+    return attemptCount >= THROTTLED_ATTEMPT_COUNT
+        && activeView.selectLinks(link -> link.session.getFailureDetector().isOverdue()).size()
+            >= CORRELATED_FAILURE_COUNT;
   }
 
   private void onNeighborRefusal(Route route, Refusal refusal) {

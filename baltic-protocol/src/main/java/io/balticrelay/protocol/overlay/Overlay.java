@@ -29,12 +29,6 @@ public interface Overlay {
    */
   void requestLink(ChannelId channel);
 
-  /**
-   * Reports that the access link is too slow for the carried channels. For the next minute the
-   * membership keeps few links, and tolerates long silences on them.
-   */
-  default void reportCongestion() {}
-
   /** Keeps {@code neighbor} from being released as surplus for the next few seconds. */
   void retainLink(Neighbor neighbor);
 

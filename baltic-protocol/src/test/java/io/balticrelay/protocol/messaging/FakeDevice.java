@@ -200,9 +200,6 @@ final class FakeDevice implements Overlay {
   public void requestLink(ChannelId channel) {}
 
   @Override
-  public void reportCongestion() {}
-
-  @Override
   public void retainLink(Neighbor neighbor) {}
 
   @Override

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,7 +78,10 @@ class MembershipFieldFailureTest {
     Scenario scenario = new Scenario("offline-relay", 1, 30);
     int contact = scenario.addLaptop(NatType.PUBLIC);
     int phone = scenario.addPhone(NatType.SYMMETRIC, CREW);
-    List<Integer> laptops = addLaptops(scenario, 3, CREW);
+    List<Integer> laptops =
+        IntStream.range(0, 3)
+            .mapToObj(index -> scenario.addLaptop(NatType.SYMMETRIC, CREW))
+            .toList();
     scenario.addOffline(10, contact, Event.OfflineMode.GRACEFUL);
 
     try (Simulation simulation = createSimulation(scenario)) {
