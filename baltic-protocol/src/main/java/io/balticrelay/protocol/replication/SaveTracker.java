@@ -185,7 +185,8 @@ final class SaveTracker {
       retryAlarm.scheduleWithin(batch.retryMillis - nowMillis);
     }
     if (!lateEnds.isEmpty() && !channel.getPeers().isEmpty()) {
-      boolean isStalled = getStallMillis() >= RETRY_MILLIS;
+      // Peers that fetch from a saturated uplink would only delay the tree's copy.
+boolean isStalled = getStallMillis() >= RETRY_MILLIS + context.getOverlay().getUplinkStatus().queueMillis();
       requestAcknowledgements(
           lateEnds, channel.getPeers(), isStalled || batches.size() == 1, isStalled);
     }
