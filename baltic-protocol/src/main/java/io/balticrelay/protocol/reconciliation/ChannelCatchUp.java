@@ -64,7 +64,7 @@ public final class ChannelCatchUp {
     missingFeeds =
         new MissingFeeds(
             channel, filter, scheduler.getMemory(), pushTimeout, scheduler::scheduleRequests);
-    verifier = new RangeVerifier(channel, missingFeeds, this::onAppended, this::onDetached);
+    verifier = new RangeVerifier(channel, filter, missingFeeds, this::onAppended, this::onDetached);
     download =
         new Download(
             channel, missingFeeds, verifier, pushTimeout, this::updateState, filter::onPruned);

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 
 /** Withholds offers from the catch-up until it is decided where their feeds start. */
@@ -16,4 +17,7 @@ public interface OfferFilter {
 
   /** Reports that {@code peer} has pruned the messages that lead to {@code head}. */
   void onPruned(ChannelPeer peer, FeedPosition head);
+
+  /** Looks for a floor above an awaited message. No peer offers a branch that is wholly pruned. */
+  void requestFloor(MemberId author, long sequence);
 }

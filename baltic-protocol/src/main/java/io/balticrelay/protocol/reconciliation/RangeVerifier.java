@@ -7,7 +7,9 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.ChannelLog;
@@ -32,6 +34,7 @@ final class RangeVerifier {
 
   private final Channel channel;
   private final NodeContext context;
+  private final OfferFilter filter;
   private final MissingFeeds missingFeeds;
   private final Consumer<IncomingRange> onAppended;
   private final Consumer<IncomingRange> onDetached;
@@ -47,10 +50,12 @@ final class RangeVerifier {
    */
   RangeVerifier(
       Channel channel,
+      OfferFilter filter,
       MissingFeeds missingFeeds,
       Consumer<IncomingRange> onAppended,
       Consumer<IncomingRange> onDetached) {
     this.channel = channel;
+    this.filter = filter;
     this.context = channel.getContext();
     this.missingFeeds = missingFeeds;
     this.onAppended = onAppended;
@@ -193,6 +198,14 @@ final class RangeVerifier {
   /** Takes a range that is blocked, by a dependency or a failed write, or else is detached. */
   private void onAppendFailed(
       IncomingRange incoming, MissingFeed.@Nullable Claim claim, boolean isBlocked) {
+    MessageHeader header = incoming.getRange().posts().get(0).header();
+    if (isBlocked && header != null) {
+      for (Dependency dependency : header.dependencies()) {
+        if (dependency.channel().equals(channel.getId())) {
+          filter.requestFloor(incoming.getRange().author(), dependency.sequence());
+        }
+      }
+    }
     long firstSequence = incoming.getRange().firstSequence();
     MissingFeed feed =
         claim == null

@@ -3,9 +3,13 @@ package io.balticrelay.protocol.replication;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.link.Backoff;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -13,6 +17,9 @@ import java.util.Set;
  * a peer until this log has everything that it has, and again after damage.
  */
 final class ArchiveClient {
+  /** A holder ignores a request if it cannot open the log, or has pruned all of it. */
+  private static final Backoff REQUEST_BACKOFF = new Backoff(1_000, 20_000);
+
   private final Channel channel;
   private final ChannelReplication.Host host;
   private final Set<Link> archives = new LinkedHashSet<>();
@@ -21,6 +28,10 @@ final class ArchiveClient {
   private final Set<Link> openArchives = new LinkedHashSet<>();
 
   private final Set<ChannelPeer> recomparedPeers = new HashSet<>();
+
+  private final Map<Link, Attempt> attempts = new HashMap<>();
+
+  private record Attempt(int count, long retryMillis) {}
 
   ArchiveClient(Channel channel, ChannelReplication.Host host) {
     this.channel = channel;
@@ -55,6 +66,7 @@ final class ArchiveClient {
   }
 
   void removeLink(Link link) {
+    attempts.remove(link);
     archives.remove(link);
     openArchives.remove(link);
   }
@@ -66,7 +78,10 @@ final class ArchiveClient {
       ChannelPeer peer = channel.findPeer(link);
       if (peer == null) {
         requestArchive(link);
-      } else if (!channel.isCaughtUp() || !peer.isCompared() || host.hasOffers(peer)) {
+        continue;
+      }
+      attempts.remove(link);
+      if (!channel.isCaughtUp() || !peer.isCompared() || host.hasOffers(peer)) {
         channel.getContext().getOverlay().retainLink(link.getNeighbor());
       } else if (recomparedPeers.add(peer)) {
         // Only a comparison that this end starts alone reveals a shorter branch of a forked feed.
@@ -82,7 +97,11 @@ final class ArchiveClient {
   }
 
   private void requestArchive(Link link) {
-    if (!link.isLiveLaneFull()) {
+    NodeContext context = channel.getContext();
+    Attempt last = attempts.getOrDefault(link, new Attempt(0, 0));
+    if (context.getTimeMillis() >= last.retryMillis() && !link.isLiveLaneFull()) {
+      int delayMillis = REQUEST_BACKOFF.getDelayMillis(last.count() + 1, context.getRandom());
+      attempts.put(link, new Attempt(last.count() + 1, context.getTimeMillis() + delayMillis));
       link.sendFrame(new ArchiveFrame(channel.getId(), true));
     }
   }

@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.replication;
 
-import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
@@ -13,6 +12,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,11 +31,14 @@ final class FeedWriter {
   /** Leaves space in a range for one large header, and for dependencies on other branches. */
   private static final int MAX_BATCH_HEADER_BYTES = MessageRange.MAX_HEADER_BYTES / 2;
 
-  /** How long posts coalesce while the window is full. Each hop stores a whole batch before it forwards any of it, so a batch must stay small. */
-private static final int COALESCING_MILLIS = 25;
+  /**
+   * How long posts coalesce while the window is full. Each hop stores a whole batch before it
+   * forwards any of it, so a batch must stay small.
+   */
+  private static final int COALESCING_MILLIS = 25;
 
-/** The longest wait for a tree link's queue, after which that peer fetches what it lacks. */
-private static final int MAX_PACING_MILLIS = 250;
+  /** The longest wait for a tree link's queue, after which that peer fetches what it lacks. */
+  private static final int MAX_PACING_MILLIS = 250;
 
   private final Channel channel;
   private final NodeContext context;
@@ -149,7 +152,11 @@ private static final int MAX_PACING_MILLIS = 250;
       return;
     }
     long waitedMillis = context.getTimeMillis() - lastSequencedMillis;
-if (saves.isWindowFull() && waitedMillis < (hasQueuedBatch() ? MAX_PACING_MILLIS : COALESCING_MILLIS)) { sequenceAlarm.scheduleWithin(COALESCING_MILLIS - waitedMillis % COALESCING_MILLIS); return; }
+    if (saves.isWindowFull()
+        && waitedMillis < (hasQueuedBatch() ? MAX_PACING_MILLIS : COALESCING_MILLIS)) {
+      sequenceAlarm.scheduleWithin(COALESCING_MILLIS - waitedMillis % COALESCING_MILLIS);
+      return;
+    }
     Map<FeedPosition, List<Post>> batches = new LinkedHashMap<>();
     List<Post> newPosts = new ArrayList<>();
     context.tryStoreOperation(() -> selectDrafts(batches, newPosts));
@@ -175,9 +182,16 @@ if (saves.isWindowFull() && waitedMillis < (hasQueuedBatch() ? MAX_PACING_MILLIS
     }
   }
 
-  private boolean hasQueuedBatch() { return channel.countPeers(peer -> peer.isEager() && peer.getLink().getNeighbor().getQueuedBytes(Lane.LIVE) > Post.MAX_PAYLOAD_BYTES) > 0; }
+  private boolean hasQueuedBatch() {
+    return channel.countPeers(
+            peer ->
+                peer.isEager()
+                    && peer.getLink().getNeighbor().getQueuedBytes(Lane.LIVE)
+                        > Post.MAX_PAYLOAD_BYTES)
+        > 0;
+  }
 
-/** Takes a prefix of the synced drafts: either posts that the log has, or new ones. */
+  /** Takes a prefix of the synced drafts: either posts that the log has, or new ones. */
   private void selectDrafts(Map<FeedPosition, List<Post>> knownPosts, List<Post> newPosts) {
     int maxCount = Math.min(MAX_BATCH_COUNT, drafts.size() - unsyncedCount);
     int payloadBytes = 0;

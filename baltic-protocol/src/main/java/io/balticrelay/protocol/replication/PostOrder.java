@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The order in which this device has posted in its channels, from which each post gets its
@@ -87,6 +88,14 @@ final class PostOrder {
       entries.put(channel, new Entry(frontier, advanceIndex, previous.postIndex()));
     }
     storedValue.markDirty();
+  }
+
+  boolean hasChannel(ChannelId channel) {
+    return entries.containsKey(channel);
+  }
+
+  void removeChannels(Predicate<ChannelId> condition) {
+    entries.keySet().removeIf(condition);
   }
 
   void flush() {

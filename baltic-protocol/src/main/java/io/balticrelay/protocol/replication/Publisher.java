@@ -70,6 +70,11 @@ public final class Publisher {
     FeedWriter writer = Objects.requireNonNull(writers.get(channel));
     staleWriters.forEach(this::updateFrontier);
     staleWriters.clear();
+    if (!order.hasChannel(channel)) {
+      // A channel's first post names all others, so omit those that retention has emptied.
+      order.removeChannels(
+          id -> !writers.containsKey(id) && context.getStore().getLogBytes(id) == 0);
+    }
     long timestampMillis = MessageHeader.clampTimestamp(context.getWallTimeMillis());
     List<Dependency> dependencies = order.getDependencies(channel);
     Post draft =

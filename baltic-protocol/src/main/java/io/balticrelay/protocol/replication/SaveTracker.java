@@ -128,7 +128,10 @@ final class SaveTracker {
   /** Prefers caught-up laptops, and among them tree neighbors, which get the push anyway. */
   List<ChannelPeer> selectHolders() {
     List<ChannelPeer> peers = new ArrayList<>(channel.getPeers());
-    peers.removeIf(peer -> peer.getLink().getNeighbor().isSuspected());
+    peers.removeIf(
+        peer ->
+            peer.getLink().getNeighbor().isSuspected()
+                || !peer.getLink().getNeighbor().getDescriptor().carriesChannel(channel.getId()));
     peers.sort(HOLDER_ORDER);
     return peers.subList(0, Math.min(Publisher.HOLDER_COUNT, peers.size()));
   }
@@ -186,7 +189,8 @@ final class SaveTracker {
     }
     if (!lateEnds.isEmpty() && !channel.getPeers().isEmpty()) {
       // Peers that fetch from a saturated uplink would only delay the tree's copy.
-boolean isStalled = getStallMillis() >= RETRY_MILLIS + context.getOverlay().getUplinkStatus().queueMillis();
+      boolean isStalled =
+          getStallMillis() >= RETRY_MILLIS + context.getOverlay().getUplinkStatus().queueMillis();
       requestAcknowledgements(
           lateEnds, channel.getPeers(), isStalled || batches.size() == 1, isStalled);
     }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,10 +63,14 @@ public final class FloorNegotiator implements OfferFilter {
   /** The peers that have been asked about the provisional floors. */
   private final Set<ChannelPeer> consultedPeers = new HashSet<>();
 
-  private final Set<ChannelPeer> overflowedPeers = new LinkedHashSet<>();
+  /** The peers whose comparisons are repeated after the last query. */
+  private final Set<ChannelPeer> stalePeers = new LinkedHashSet<>();
 
   /** For each author, a message that the device stream waits for, and the peer last asked. */
   private final Map<MemberId, AwaitedMessage> awaitedMessages = new LinkedHashMap<>();
+
+  /** The peers that have announced a head and then not answered that they hold it. */
+  private final Set<ChannelPeer> unreliablePeers = new HashSet<>();
 
   private long sinceMillis;
 
@@ -107,6 +112,8 @@ public final class FloorNegotiator implements OfferFilter {
 
     /** Whether only a dependency names the position, whose hash is then unknown. */
     boolean isDependency;
+
+    long startMillis;
   }
 
   public FloorNegotiator(Channel channel, StatementSet statements, Host host) {
@@ -179,13 +186,31 @@ public final class FloorNegotiator implements OfferFilter {
     addQuery(peer, head).refusers.add(peer);
   }
 
+  /**
+   * Returns whether withheld offers keep the channel from being current. Those of an unreliable
+   * peer do not if another peer is current, nor do recent ones once the channel is.
+   */
   public boolean hasWithheldOffers() {
+    if (queries.isEmpty() && stalePeers.isEmpty()) {
+      return false;
+    }
+    boolean hasWitness =
+        channel.countPeers(peer -> peer.isCaughtUp() && peer.isCompared() && isReliable(peer)) > 0;
+    Predicate<ChannelPeer> isAwaited = peer -> !hasWitness || isReliable(peer);
+    long startLimitMillis =
+        context.getTimeMillis() - (channel.isCaughtUp() ? ANSWER_TIMEOUT_MILLIS : 0);
     for (Query query : queries.values()) {
-      if (!query.isDependency) {
+      if (!query.isDependency
+          && query.startMillis <= startLimitMillis
+          && query.announcers.stream().anyMatch(isAwaited)) {
         return true;
       }
     }
-    return !overflowedPeers.isEmpty();
+    return stalePeers.stream().anyMatch(isAwaited);
+  }
+
+  private boolean isReliable(ChannelPeer peer) {
+    return !unreliablePeers.contains(peer) && !host.isPenalized(peer);
   }
 
   /** Returns the highest own sequence number in a withheld offer, or 0. */
@@ -198,8 +223,11 @@ public final class FloorNegotiator implements OfferFilter {
     return sequence;
   }
 
-  /** Looks for a floor above an awaited message. No peer offers a feed that is wholly pruned. */
+  @Override
   public void requestFloor(MemberId author, long sequence) {
+    if (sequence <= channel.getFeedEnd(author)) {
+      return;
+    }
     AwaitedMessage previous = awaitedMessages.get(author);
     if (previous == null
         ? awaitedMessages.size() < MAX_QUERY_COUNT
@@ -235,10 +263,11 @@ public final class FloorNegotiator implements OfferFilter {
     awaitedMessages
         .entrySet()
         .removeIf(entry -> entry.getValue().sequence() <= channel.getFeedEnd(entry.getKey()));
-    if (hasRetentionPolicy && channel.isCaughtUp() && !channel.getPeers().isEmpty()) {
+    if (hasRetentionPolicy && !channel.getPeers().isEmpty()) {
       awaitedMessages.replaceAll(this::askNewestPeer);
     }
     consultedPeers.removeIf(peer -> !peer.isOpen());
+    unreliablePeers.removeIf(peer -> !peer.isOpen());
     for (ChannelPeer peer : channel.getPeers()) {
       if (channel.isWritable() && consultedPeers.add(peer)) {
         provisionalFloors.getEntries().forEach(entry -> consultPeer(peer, entry));
@@ -270,11 +299,14 @@ public final class FloorNegotiator implements OfferFilter {
 
   private Query addQuery(ChannelPeer peer, FeedPosition position) {
     Query query = queries.getOrDefault(position, new Query());
+    if (query.announcers.isEmpty()) {
+      query.startMillis = context.getTimeMillis();
+    }
     if (!query.announcers.contains(peer)) {
       query.announcers.add(peer);
     }
     if (queries.size() >= MAX_QUERY_COUNT) {
-      overflowedPeers.add(peer);
+      stalePeers.add(peer);
     } else if (channel.getRole() != Channel.Role.ARCHIVE) {
       queries.put(position, query);
       alarm.scheduleWithin(0);
@@ -301,12 +333,12 @@ public final class FloorNegotiator implements OfferFilter {
     long waitMillis = firstPeerMillis + PEER_TIMEOUT_MILLIS - context.getTimeMillis();
     if (queries.isEmpty()) {
       for (ChannelPeer peer : channel.getPeers()) {
-        if (overflowedPeers.contains(peer)) {
+        if (stalePeers.contains(peer)) {
           peer.setCompared(false);
           host.startComparison(peer);
         }
       }
-      overflowedPeers.clear();
+      stalePeers.clear();
     } else if (!channel.isWritable()) {
       alarm.scheduleWithin(PEER_TIMEOUT_MILLIS);
     } else if (channel.countPeers() < MAX_POLLED_PEER_COUNT - 1 && waitMillis > 0) {
@@ -324,12 +356,18 @@ public final class FloorNegotiator implements OfferFilter {
     if (queries.isEmpty()) {
       return;
     }
-    Map.Entry<FeedPosition, Query> oldest = queries.entrySet().iterator().next();
-    Set<ChannelPeer> peers = new LinkedHashSet<>(oldest.getValue().announcers.subList(0, 1));
+    Map.Entry<FeedPosition, Query> oldest =
+        Collections.min(
+            queries.entrySet(),
+            Comparator.comparing(
+                entry -> entry.getValue().announcers.stream().noneMatch(this::isReliable)));
+    Set<ChannelPeer> peers = new LinkedHashSet<>();
+    peers.add(
+        Collections.min(
+            oldest.getValue().announcers, Comparator.comparing(peer -> !isReliable(peer))));
     List<ChannelPeer> others = new ArrayList<>(channel.getPeers());
-    others.sort(
-        Comparator.comparing(
-            peer -> !peer.isCaughtUp() || peer.getLink().getNeighbor().isSuspected()));
+    others.removeIf(peer -> !isReliable(peer) || peer.getLink().getNeighbor().isSuspected());
+    others.sort(Comparator.comparing(peer -> !peer.isCaughtUp()));
     for (int index = 0; index < others.size() && peers.size() < MAX_POLLED_PEER_COUNT; index++) {
       peers.add(others.get(index));
     }
@@ -347,13 +385,30 @@ public final class FloorNegotiator implements OfferFilter {
         new FloorPoll(
             new FloorRequest(channel.getId(), ++pollCount, pollSinceMillis, positions),
             new ArrayList<>(peers));
-    pollDeadlineMillis = context.getTimeMillis() + ANSWER_TIMEOUT_MILLIS;
+    pollDeadlineMillis =
+        context.getTimeMillis()
+            + ANSWER_TIMEOUT_MILLIS
+            + 2L * peers.iterator().next().getLink().getNeighbor().getRoundTripMillis();
     alarm.scheduleWithin(ANSWER_TIMEOUT_MILLIS);
   }
 
   private void finishQuery(FloorPoll finished, int index) {
     FeedPosition position = finished.getRequest().positions().get(index);
     Query query = Objects.requireNonNull(queries.remove(position));
+    for (ChannelPeer peer : query.announcers) {
+      boolean isRetracted =
+          finished.hasAnswered(peer)
+              && !finished.isHeldBy(peer, index)
+              && query.entry == null
+              && !query.isDependency;
+      if (isRetracted || finished.isAwaited(peer)) {
+        unreliablePeers.add(peer);
+      }
+    }
+    if (query.announcers.stream().noneMatch(finished::hasAnswered)) {
+      queries.put(position, query);
+      return;
+    }
     FeedFloor ownFloor = channel.findHighestFloor(position.author());
     if (ownFloor != null
         && position.sequence() <= ownFloor.sequence()
@@ -401,7 +456,7 @@ public final class FloorNegotiator implements OfferFilter {
       if (!context.getAuthenticator().isTrusted(floor.credential())) {
         context.rejectPeer(
             chosen.peer().getLink(), "forged credential of author " + position.author());
-        overflowedPeers.addAll(query.announcers);
+        stalePeers.addAll(query.announcers);
         return;
       }
       provisionalFloors.putEntry(
@@ -409,6 +464,10 @@ public final class FloorNegotiator implements OfferFilter {
               floor.getPosition(), getSinceMillis(position), isConfirmed ? null : witness));
       log.addFloor(floor);
       host.onFloorAdded(position.author());
+      if (query.isDependency) {
+        // The floor has voided any offers of a shorter branch.
+        stalePeers.addAll(query.announcers);
+      }
     }
     if (chosen.getSequence() >= position.sequence()) {
       return;

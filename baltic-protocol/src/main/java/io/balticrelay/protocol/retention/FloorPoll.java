@@ -54,6 +54,15 @@ final class FloorPoll {
     return awaitedPeers.isEmpty();
   }
 
+  boolean isAwaited(ChannelPeer peer) {
+    return awaitedPeers.contains(peer);
+  }
+
+  boolean isHeldBy(ChannelPeer peer, int index) {
+    List<FloorResponse.Answer> peerAnswers = answers.get(peer);
+    return peerAnswers != null && peerAnswers.get(index).isHeld();
+  }
+
   boolean hasAnswered(ChannelPeer peer) {
     return answers.containsKey(peer);
   }

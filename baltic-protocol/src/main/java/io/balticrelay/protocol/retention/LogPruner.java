@@ -7,6 +7,8 @@ import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Deletes the messages that a device has held for their channel's retention period, from carried
@@ -22,12 +24,19 @@ public final class LogPruner {
   /** The wait for the neighbors' clocks. */
   private static final int ANSWER_TICK_COUNT = 2;
 
+  /** The time that the store gets to prune an archive in the background. */
+  private static final int CLOSE_DELAY_MILLIS = 5_000;
+
   private final NodeContext context;
   private final MessageStore store;
   private final Host host;
   private final HoldingClock clock;
   private int remainingTickCount = START_DELAY_TICK_COUNT;
   private long lastRunMillis;
+
+  /** The archives that the last run has opened. Closing one would cancel its pruning. */
+  private final List<ChannelId> openArchives = new ArrayList<>();
+
   private long lastRunWallTimeMillis;
 
   /** What the pruner needs from the table of channels. */
@@ -65,6 +74,11 @@ public final class LogPruner {
 
   /** Called once a second while online. The wall clock makes a run due after a suspension. */
   public void runMaintenance() {
+    if (context.getTimeMillis() - lastRunMillis >= CLOSE_DELAY_MILLIS) {
+      openArchives.removeIf(host::isOpen);
+      openArchives.forEach(channel -> context.tryStoreOperation(() -> host.closeArchive(channel)));
+      openArchives.clear();
+    }
     if (context.getTimeMillis() - lastRunMillis >= INTERVAL_MILLIS
         || context.getWallTimeMillis() - lastRunWallTimeMillis >= INTERVAL_MILLIS) {
       requestRun();
@@ -84,6 +98,9 @@ public final class LogPruner {
   }
 
   private void pruneLog(ChannelId channel, HoldingClock.Reading now) {
+    if (!host.isOpen(channel) && store.getLogBytes(channel) == 0) {
+      return;
+    }
     RetentionPolicy policy =
         RetentionPolicy.findPolicy(new StatementSet(channel, store, context.getAuthenticator()));
     long periodMillis = policy == null ? 0 : policy.getPeriodMillis();
@@ -91,6 +108,9 @@ public final class LogPruner {
       return;
     }
     ChannelLog log = store.openLog(channel);
+    if (!host.isOpen(channel)) {
+      openArchives.add(channel);
+    }
     HoldingTimes times = new HoldingTimes(store.getChannelState(channel));
     times.addCheckpoint(log.getAppendPosition(), now);
     long expiredPosition = periodMillis == 0 ? 0 : times.findExpiredPosition(now, periodMillis);
@@ -102,9 +122,6 @@ public final class LogPruner {
           if (failure == null) {
             context.tryStoreOperation(times::flush);
             context.requestSync();
-          }
-          if (!host.isOpen(channel)) {
-            context.tryStoreOperation(() -> host.closeArchive(channel));
           }
         });
   }

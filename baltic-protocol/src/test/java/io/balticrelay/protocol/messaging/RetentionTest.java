@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.FakeSignatures;
+import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.retention.FloorResponse;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.util.ArrayList;
 import java.util.List;
@@ -309,6 +313,69 @@ class RetentionTest {
       assertThat(samples.subList(40, 52).stream().mapToLong(sample -> sample[measureIndex]).sum())
           .isLessThanOrEqualTo(earlySum * 5 / 4);
     }
+  }
+
+  @Test
+  void becomesCurrentAlthoughPeerKeepsAnnouncingUnknownFeeds() {
+    setRetention(1, 7);
+    postMessages(3);
+    FakeDevice phone = addLinkedPhone();
+    FakeLink faultyLink = laptops.get(1).findLink(phone);
+    faultyLink.filter = frame -> frame instanceof FloorResponse ? null : frame;
+
+    for (int second = 0; second < 40; second++) {
+      faultyLink.sendFrame(
+          new IHaveFrame(CHANNEL, List.of(new FeedPosition(new MemberId(second), 9, 1, 1)), 0));
+      fleet.advanceTime(1_000);
+      assertThat(second < 20 || phone.getStatus().isCaughtUp()).isTrue();
+    }
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(3);
+  }
+
+  @Test
+  void staysUnknownUntilOnlyPeerAnswersItsPoll() {
+    setRetention(1, 7);
+    postMessages(3);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(phone, author);
+    author.findLink(phone).filter = frame -> frame instanceof FloorResponse ? null : frame;
+    for (int second = 0; second < 30; second++) {
+      fleet.advanceTime(1_000);
+      assertThat(phone.getStatus().isCaughtUp()).isFalse();
+    }
+
+    author.findLink(phone).filter = frame -> frame;
+    fleet.advanceTime(7_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(3);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void fetchesMessageThatDependsOnPrunedBranch() {
+    setRetention(1, 7);
+    postMessages(5);
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHANNEL);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    skipDays(5);
+    List<Long> recentIds = postMessages(1);
+    author.disconnect();
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(20_000);
+    recentIds.addAll(postMessages(1));
+    assertThat(author.getLog().getHeads()).hasSize(2);
+    skipDays(3);
+
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(phone, laptops.subList(1, 4));
+    fleet.advanceTime(10_000);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+    recentIds.addAll(postMessages(1));
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 
   private List<Long> createPrunedHistory() {
