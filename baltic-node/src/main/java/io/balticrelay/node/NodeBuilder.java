@@ -5,6 +5,7 @@ import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.transport.socket.SocketSettings;
 import io.netty.channel.ChannelHandler;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -34,6 +35,8 @@ public final class NodeBuilder {
   boolean isMetered;
   LongSupplier monotonicClock = System::nanoTime;
   @Nullable NodeRuntime runtime;
+  @Nullable LanDiscovery lanDiscovery;
+  SocketSettings.@Nullable EmulatedInterface emulatedInterface;
   @Nullable InetSocketAddress extraTcpAddress;
   Supplier<? extends @Nullable ChannelHandler> udpHandlers = () -> null;
   Supplier<? extends @Nullable ChannelHandler> tcpHandlers = () -> null;
@@ -128,6 +131,23 @@ public final class NodeBuilder {
   public NodeBuilder setSocketHandlers(Supplier<ChannelHandler> udp, Supplier<ChannelHandler> tcp) {
     udpHandlers = Objects.requireNonNull(udp, "udp");
     tcpHandlers = Objects.requireNonNull(tcp, "tcp");
+    return this;
+  }
+
+  /**
+   * For testbeds: replaces the machine's interfaces. With {@code prefixBits} 0, the node is on no
+   * LAN.
+   */
+  public NodeBuilder setInterfaceAddress(InetAddress address, int prefixBits) {
+    emulatedInterface =
+        new SocketSettings.EmulatedInterface(
+            Objects.requireNonNull(address, "address"), prefixBits);
+    return this;
+  }
+
+  /** Replaces mDNS as the way to find nodes on the local network. */
+  public NodeBuilder setLanDiscovery(LanDiscovery discovery) {
+    lanDiscovery = Objects.requireNonNull(discovery, "discovery");
     return this;
   }
 

@@ -43,6 +43,7 @@ final class NodeEngine {
   final Transport transport;
   final ProtocolCalls calls;
   final Subscriptions subscriptions;
+  final ContactResolver contactResolver;
   final ProtocolNode protocol;
   final PostTracker posts;
   final StoreMonitor storeMonitor;
@@ -164,9 +165,12 @@ final class NodeEngine {
         new Subscriptions(store, diskReads, followedChannels, deviceStream, messageFactory);
     List<InetSocketAddress> namedContacts =
         configuredContacts.stream().filter(InetSocketAddress::isUnresolved).toList();
-    new ContactResolver(
-            namedContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor())
-        .startLookups();
+    contactResolver =
+        new ContactResolver(
+            namedContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor());
+    contactResolver.startLookups();
+    resources.push(
+        new LanAnnouncer(settings.lanDiscovery, protocol.getMembership(), transport, scheduler));
     runOnEventLoop(() -> startProtocol(settings));
     runtime.getCryptoExecutor().execute(this::checkIdentity);
   }
@@ -212,7 +216,8 @@ final class NodeEngine {
                     settings.listenAddress,
                     settings.extraTcpAddress,
                     settings.udpHandlers,
-                    settings.tcpHandlers),
+                    settings.tcpHandlers,
+                    settings.emulatedInterface),
                 keys)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

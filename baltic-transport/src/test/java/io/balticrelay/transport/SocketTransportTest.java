@@ -33,7 +33,7 @@ class SocketTransportTest {
   private final List<TestEndpoint> endpoints = new ArrayList<>();
   private final TestEndpoint dialer = createEndpoint(new SocketSettings(ANY_PORT));
   private final TestEndpoint acceptor =
-      createEndpoint(new SocketSettings(ANY_PORT, ANY_PORT, () -> null, () -> null));
+      createEndpoint(new SocketSettings(ANY_PORT, ANY_PORT, () -> null, () -> null, null));
 
   private TestEndpoint createEndpoint(SocketSettings settings) {
     endpoints.add(new TestEndpoint(group.next(), TestEndpoint.createKeys(1), settings));
@@ -145,7 +145,7 @@ class SocketTransportTest {
     assertDelivers(dialer, dialer.dialContact(endpoint), endpoint);
 
     assertThatThrownBy(
-            () -> createEndpoint(new SocketSettings(ANY_PORT, taken, () -> null, () -> null)))
+            () -> createEndpoint(new SocketSettings(ANY_PORT, taken, () -> null, () -> null, null)))
         .hasMessageContaining("cannot listen on TCP 127.0.0.1:" + taken.getPort());
     assertThatThrownBy(() -> createEndpoint(new SocketSettings(taken)))
         .hasMessageContaining("cannot listen on UDP 127.0.0.1:" + taken.getPort());

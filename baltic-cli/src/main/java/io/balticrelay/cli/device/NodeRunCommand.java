@@ -9,8 +9,8 @@ import io.balticrelay.node.NodeBuilder;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
-import io.balticrelay.testbed.firewall.Firewall;
 import io.balticrelay.testbed.firewall.NatBehavior;
+import io.balticrelay.testbed.firewall.NatHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -188,9 +188,7 @@ public final class NodeRunCommand implements Callable<Integer> {
     if (firewall == NatBehavior.PUBLIC) {
       builder.setReachability(Reachability.PUBLIC);
     } else if (firewall != null) {
-      builder
-          .setReachability(Reachability.FIREWALLED)
-          .setPacketHandler(new Firewall(firewall).createHandler());
+      builder.setReachability(Reachability.FIREWALLED).setPacketHandler(new NatHandler(firewall));
     }
     return builder.start();
   }

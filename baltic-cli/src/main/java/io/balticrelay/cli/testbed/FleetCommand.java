@@ -37,7 +37,8 @@ public final class FleetCommand {
 
   @Command(
       name = "run",
-      description = "Run a workload with real QUIC and files, behind emulated firewalls and links.",
+      description =
+          "Run a workload with real sockets and files, behind emulated firewalls and links.",
       sortOptions = false,
       footer = {
         "%nExamples:",

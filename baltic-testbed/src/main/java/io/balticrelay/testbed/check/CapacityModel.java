@@ -9,6 +9,7 @@ import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -20,6 +21,9 @@ import java.util.stream.LongStream;
 final class CapacityModel {
   /** Returns that start within this time of each other compete for the same uplinks. */
   private static final long COMPETITION_MICROS = 30 * Micros.SECOND;
+
+  /** A NAT with fewer mappings cannot hold enough sockets or probes to be punched. */
+  private static final int MIN_PUNCHING_MAPPING_COUNT = 128;
 
   private final MergedRecord run;
   private final Backlogs backlogs;
@@ -57,22 +61,26 @@ final class CapacityModel {
     double uplinkLoad =
         Math.max(
             computeFollowerLoad(device, session.channel(), middle, competition, seconds),
-            computePublicLoad(device, middle, competition, seconds));
+            computePublicLoad(device, session.channel(), middle, competition, seconds));
     return backlogs.countMissingBytes(session) > 0 && uplinkLoad > 1
         ? Optional.of(Finding.UPLINK_CAPACITY)
         : Optional.empty();
   }
 
   /**
-   * Returns whether live traffic was queued for the downlink in the session's last 60 s or, behind
-   * a symmetric NAT, whether the session needed more than its share of the public uplinks.
+   * Returns whether live traffic was queued for the downlink in the session's last 60 s or, without
+   * a direct path, whether the session needed more than its share of the public uplinks.
    */
   boolean isSaturated(int device, Session session) {
     Interval interval = session.interval();
     long end = interval.endMicros();
     return findLastQueuedTime(device, interval) >= end - Limits.CATCH_UP_MICROS
         || computePublicLoad(
-                device, end - 1, interval, Micros.toSeconds(interval.getLengthMicros()))
+                device,
+                session.channel(),
+                end - 1,
+                interval,
+                Micros.toSeconds(interval.getLengthMicros()))
             > 1;
   }
 
@@ -92,25 +100,26 @@ final class CapacityModel {
   }
 
   /**
-   * Returns the load on the public uplinks, which carry the live traffic of the symmetric devices
-   * and their returns in {@code competition}. Returns 0 unless {@code device} is symmetric.
+   * Returns the load on the public uplinks, which carry the live traffic and the returns in {@code
+   * competition} of the devices that depend on them. Returns 0 unless {@code device} does so for
+   * {@code channel}.
    */
   private double computePublicLoad(
-      int device, long timeMicros, Interval competition, double seconds) {
-    if (!isSymmetric(device)) {
+      int device, int channel, long timeMicros, Interval competition, double seconds) {
+    if (!dependsOnPublicUplinks(device, channel, timeMicros)) {
       return 0;
     }
     IntToDoubleFunction getDemand =
         member ->
             getLiveBytesPerSecond(run.getTimeline(member).getState(timeMicros))
-                + computeBacklogDemand(member, competition, channel -> true, seconds);
+                + computeBacklogDemand(member, competition, each -> true, seconds);
     SharedUplinks uplinks = new SharedUplinks(getDemand.applyAsDouble(device));
     for (Device other : run.workload.getDevices()) {
-      if (other.natType() != NatType.CONE
-          && availability.canReach(device, other.index(), timeMicros)) {
+      if (availability.canReach(device, other.index(), timeMicros)) {
         if (other.isPublic()) {
           uplinks.addSupply(getLink(other.index(), timeMicros));
-        } else {
+        } else if (run.getTimeline(other.index()).getState(timeMicros).channels().stream()
+            .anyMatch(each -> dependsOnPublicUplinks(other.index(), each, timeMicros))) {
           uplinks.addDemand(getDemand.applyAsDouble(other.index()));
         }
       }
@@ -193,8 +202,32 @@ final class CapacityModel {
         });
   }
 
-  private boolean isSymmetric(int device) {
-    return run.workload.getDevices().get(device).natType() == NatType.SYMMETRIC;
+  /**
+   * Returns whether a device without UDP or behind a symmetric NAT can punch a path to no follower
+   * that is not public.
+   */
+  private boolean dependsOnPublicUplinks(int index, int channel, long timeMicros) {
+    List<Device> devices = run.workload.getDevices();
+    Device device = devices.get(index);
+    return (device.natType() == NatType.SYMMETRIC || device.network().isUdpBlocked())
+        && run.getFollowers(channel).stream()
+            .map(devices::get)
+            .noneMatch(
+                other ->
+                    canPunch(device, other)
+                        && run.getTimeline(other.index())
+                            .getState(timeMicros)
+                            .channels()
+                            .contains(channel)
+                        && availability.canReach(index, other.index(), timeMicros));
+  }
+
+  private static boolean canPunch(Device symmetric, Device other) {
+    return other.natType() == NatType.CONE
+        && !other.network().isUdpBlocked()
+        && !symmetric.network().isUdpBlocked()
+        && Math.min(symmetric.network().natMappingLimit(), other.network().natMappingLimit())
+            >= MIN_PUNCHING_MAPPING_COUNT;
   }
 
   private AccessLink getLink(int device, long timeMicros) {

@@ -76,6 +76,11 @@ public interface DeviceObserver {
       long sentBytes,
       long livePayloadCount);
 
+  /**
+   * With each sample: the transport has delivered a frame of {@code peer} since the previous one.
+   */
+  void onFramesReceived(long nowMicros, int peer);
+
   /** The firewall has seen a link, or an attempt at one, that no brokered ticket allows. */
   void onUnticketedLink(long nowMicros, int peer);
 

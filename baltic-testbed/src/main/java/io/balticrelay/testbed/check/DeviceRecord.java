@@ -51,8 +51,12 @@ record DeviceRecord(
   /** A time in which the node reported {@code caughtUp}. */
   record Claim(int channel, Interval interval) {}
 
-  /** A link as one end reported it, with unchanged channels in ascending order. */
-  record Link(int peer, long upMicros, long downMicros, List<Integer> channels) {}
+  /**
+   * A link as one end reported it, with unchanged channels in ascending order, and the last sample
+   * at which it had received a frame.
+   */
+  record Link(
+      int peer, long upMicros, long downMicros, long lastFrameMicros, List<Integer> channels) {}
 
   /**
    * Undelivered messages. The history, which is all saved, needs no detail.

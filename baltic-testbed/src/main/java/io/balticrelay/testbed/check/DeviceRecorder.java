@@ -155,7 +155,7 @@ final class DeviceRecorder implements DeviceObserver {
     Link open = openLinks.get(peer);
     if (open == null || !open.channels().equals(sorted)) {
       onLinkDown(nowMicros, peer);
-      openLinks.put(peer, new Link(peer, nowMicros, Micros.NEVER, sorted));
+      openLinks.put(peer, new Link(peer, nowMicros, Micros.NEVER, nowMicros, sorted));
     }
   }
 
@@ -164,7 +164,8 @@ final class DeviceRecorder implements DeviceObserver {
     pendingSinceMicros = Micros.NEVER;
     Link link = openLinks.remove(peer);
     if (link != null && nowMicros > Math.max(0, link.upMicros()) && link.upMicros() <= endMicros) {
-      links.add(new Link(peer, link.upMicros(), nowMicros, link.channels()));
+      links.add(
+          new Link(peer, link.upMicros(), nowMicros, link.lastFrameMicros(), link.channels()));
     }
   }
 
@@ -190,6 +191,14 @@ final class DeviceRecorder implements DeviceObserver {
       sampledPayloadBytes = traffic.deliveredPayloadBytes;
     }
     lastSampleMicros = nowMicros;
+  }
+
+  @Override
+  public void onFramesReceived(long nowMicros, int peer) {
+    openLinks.computeIfPresent(
+        peer,
+        (unused, link) ->
+            new Link(peer, link.upMicros(), link.downMicros(), nowMicros, link.channels()));
   }
 
   @Override

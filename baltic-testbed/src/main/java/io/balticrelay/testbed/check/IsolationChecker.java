@@ -48,7 +48,7 @@ final class IsolationChecker {
   private final Map<Integer, BitSet> unroutedTicksByDevice = new HashMap<>();
   private final Map<Integer, List<Interval>> disconnectionsByDevice = new HashMap<>();
 
-  /** The member count of the largest region, at each tick. */
+  /** The number of correct members in the largest region, at each tick. */
   private final Map<Long, Integer> largestRegionSizes = new TreeMap<>();
 
   private final Map<Integer, List<Interval>> intervalsByMemberLimit = new HashMap<>();
@@ -98,7 +98,10 @@ final class IsolationChecker {
     return disconnectionsByDevice.getOrDefault(device, List.of());
   }
 
-  /** Returns the ticks in which the largest region had fewer than {@code memberCount} members. */
+  /**
+   * Returns the ticks in which the largest region had fewer than {@code memberCount} correct
+   * members.
+   */
   List<Interval> findIntervalsWithFewerMembers(int memberCount) {
     return intervalsByMemberLimit.computeIfAbsent(
         memberCount,
@@ -118,7 +121,14 @@ final class IsolationChecker {
         IntStream.range(0, states.length).filter(device -> states[device].isActive()).toArray();
     components.updateComponents(time);
     routes.updateRegions(time, activeDevices, states, groups);
-    largestRegionSizes.put(time, routes.getLargestRegionSize());
+    largestRegionSizes.put(
+        time,
+        (int)
+            IntStream.of(activeDevices)
+                .filter(
+                    device ->
+                        routes.isInLargestRegion(device) && !run.faultyDevices.contains(device))
+                .count());
     findMainComponents(activeDevices);
     for (int device = 0; device < states.length; device++) {
       updatePeriods(device, time);

@@ -27,6 +27,12 @@ final class LinkGraph {
   /** The same for a link that ends with its process, which is no sign of an expired lease. */
   private static final long REBIND_BEFORE_KILL_MICROS = 10 * Micros.SECOND;
 
+  /**
+   * A frame that is sampled later than this after a fault was not already on its way, so the link
+   * survived.
+   */
+  private static final long IN_FLIGHT_MICROS = 4 * Micros.SECOND;
+
   /** A link during an interval in which it worked, with the channels that both ends report. */
   record Edge(int first, int second, Interval interval, List<Integer> channels) {}
 
@@ -63,7 +69,12 @@ final class LinkGraph {
           new Interval(
               Math.max(link.upMicros(), other.upMicros()),
               Math.min(link.downMicros(), other.downMicros()));
-      for (Interval working : findWorkingIntervals(device, link.peer(), overlap)) {
+      for (Interval working :
+          findWorkingIntervals(
+              device,
+              link.peer(),
+              overlap,
+              Math.max(link.lastFrameMicros(), other.lastFrameMicros()))) {
         checkOneSided(device, link, lastWorkingMicros, working.startMicros());
         lastWorkingMicros = working.endMicros();
         if (device < link.peer()) {
@@ -79,7 +90,8 @@ final class LinkGraph {
     checkOneSided(device, link, lastWorkingMicros, link.downMicros());
   }
 
-  private List<Interval> findWorkingIntervals(int first, int second, Interval reported) {
+  private List<Interval> findWorkingIntervals(
+      int first, int second, Interval reported, long lastFrameMicros) {
     DeviceTimeline firstTimeline = run.getTimeline(first);
     DeviceTimeline secondTimeline = run.getTimeline(second);
     PartitionTimeline partitions = run.workload.getPartitions();
@@ -92,7 +104,8 @@ final class LinkGraph {
               Math.min(firstTimeline.findNextChange(time), secondTimeline.findNextChange(time)));
       if (firstTimeline.getState(time).isActive()
           && secondTimeline.getState(time).isActive()
-          && (!partitions.areSeparated(first, second, time, time) || isRelayed(reported, time))) {
+          && (!partitions.areSeparated(first, second, time, time)
+              || isRelayed(reported, lastFrameMicros, time))) {
         intervals.add(new Interval(time, next));
       }
       time = next;
@@ -100,15 +113,13 @@ final class LinkGraph {
     return intervals;
   }
 
-  /**
-   * A link across a partial partition is relayed if it began in it or outlasts the longest lease.
-   */
-  private boolean isRelayed(Interval reported, long timeMicros) {
+  /** A link across a partial partition is relayed if it began in it or carries a later frame. */
+  private boolean isRelayed(Interval reported, long lastFrameMicros, long timeMicros) {
     PartitionTimeline partitions = run.workload.getPartitions();
     long startMicros = partitions.findLastChange(timeMicros);
     return partitions.isPartial(timeMicros)
         && (reported.startMicros() > startMicros
-            || reported.endMicros() > startMicros + REBIND_MICROS);
+            || lastFrameMicros > startMicros + IN_FLIGHT_MICROS);
   }
 
   /** A frozen process cannot drop a link, so its time starts again when it resumes. */
@@ -158,6 +169,7 @@ final class LinkGraph {
               for (long rebind : rebindTimes) {
                 if (link.upMicros() < rebind
                     && rebind < down
+                    && link.lastFrameMicros() <= rebind + IN_FLIGHT_MICROS
                     && link.downMicros() <= rebind + limitMicros) {
                   down = rebind;
                 }
@@ -166,6 +178,7 @@ final class LinkGraph {
                   link.peer(),
                   Math.max(0, link.upMicros()),
                   Math.min(down, run.workload.getDurationMicros()),
+                  link.lastFrameMicros(),
                   link.channels());
             });
   }

@@ -30,7 +30,7 @@ final class Routes {
 
   private final Map<Integer, Integer> largestRegionByGroup = new HashMap<>();
   private int largestRegion;
-  private int largestRegionSize;
+
   private boolean isPartial;
 
   Routes(MergedRecord run, Components components) {
@@ -125,7 +125,7 @@ final class Routes {
   private void findLargestRegions(int[] activeDevices, int[] groups) {
     Map<Integer, int[]> sizes = new HashMap<>();
     largestRegionByGroup.clear();
-    largestRegionSize = 0;
+    int largestSize = 0;
     for (int device : activeDevices) {
       int region = regionByDevice[device];
       int size = ++sizes.computeIfAbsent(region, unused -> new int[1])[0];
@@ -133,15 +133,11 @@ final class Routes {
       if (leading != region && size > Objects.requireNonNull(sizes.get(leading))[0]) {
         largestRegionByGroup.put(groups[device], region);
       }
-      if (size > largestRegionSize) {
-        largestRegionSize = size;
+      if (size > largestSize) {
+        largestSize = size;
         largestRegion = region;
       }
     }
-  }
-
-  int getLargestRegionSize() {
-    return largestRegionSize;
   }
 
   int getRegion(int device) {

@@ -60,7 +60,8 @@ final class SummaryDecoder {
         readList(() -> new DeviceRecord.Claim(readInt(), readInterval())),
         readList(
             () ->
-                new DeviceRecord.Link(readInt(), readTime(), readTime(), readList(this::readInt))),
+                new DeviceRecord.Link(
+                    readInt(), readTime(), readTime(), readTime(), readList(this::readInt))),
         Traffic.readFrom(reader),
         readCounters());
   }

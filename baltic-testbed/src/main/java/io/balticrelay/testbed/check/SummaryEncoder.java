@@ -77,6 +77,7 @@ final class SummaryEncoder {
           writeNumber(link.peer());
           writeTime(link.upMicros());
           writeTime(link.downMicros());
+          writeTime(link.lastFrameMicros());
           writeList(link.channels(), channel -> writeNumber(channel));
         });
     device.traffic().writeTo(writer);

@@ -29,7 +29,7 @@ final class Downlink {
 
   private final PriorityQueue<TimedPacket> packetsInTransit = new PriorityQueue<>();
   private final Map<InetSocketAddress, TimedPacket> lastPacketInTransitBySender = new HashMap<>();
-  private final LinkQueue queue = new LinkQueue();
+  private final LinkQueue queue;
   private final ArrayDeque<TimedPacket> queuedPackets = new ArrayDeque<>();
   private final EventExecutor executor;
   private final ObjIntConsumer<DatagramPacket> receiver;
@@ -40,8 +40,13 @@ final class Downlink {
   private long timerMicros;
 
   /** {@code receiver} takes each packet with its IP bytes. */
-  Downlink(EventExecutor executor, ObjIntConsumer<DatagramPacket> receiver, Runnable afterBatch) {
+  Downlink(
+      EventExecutor executor,
+      LinkQueue queue,
+      ObjIntConsumer<DatagramPacket> receiver,
+      Runnable afterBatch) {
     this.executor = executor;
+    this.queue = queue;
     this.receiver = receiver;
     this.afterBatch = afterBatch;
   }
@@ -63,10 +68,6 @@ final class Downlink {
     packetsInTransit.add(timed);
     lastPacketInTransitBySender.put(packet.sender(), timed);
     updateTimer();
-  }
-
-  void setQueueMillis(double queueMillis) {
-    queue.setQueueMillis(queueMillis);
   }
 
   void clear() {

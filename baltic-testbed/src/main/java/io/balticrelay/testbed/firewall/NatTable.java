@@ -15,20 +15,12 @@ final class NatTable {
   private final int portCount;
   private final Map<InetSocketAddress, Mapping> mappings = new HashMap<>();
   private int currentIndex;
-  private int rebindCount;
+
   private int sweepThreshold = 64;
 
   NatTable(NatBehavior behavior, int portCount) {
     this.behavior = behavior;
     this.portCount = portCount;
-  }
-
-  /** Applies the rebinds that this table has not seen yet. */
-  void setRebindCount(int expectedCount) {
-    for (; rebindCount < expectedCount; rebindCount++) {
-      mappings.clear();
-      advanceIndex();
-    }
   }
 
   /** Returns the index of the port from which a packet to {@code remote} leaves. */

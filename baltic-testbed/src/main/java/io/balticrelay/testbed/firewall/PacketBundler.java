@@ -8,15 +8,16 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The format between two firewalls: a marker, then packets, each after its delay and its length.
- * The delay is the packet's time on the sender's access link, which the receiver waits for. A burst
- * to one recipient shares datagrams as far as the real network's MTU allows. The format counts as
- * no bytes (journal/link-emulation.md).
+ * The format between two firewalls: a marker, a {@link Route}, then packets, each after its delay
+ * and its length. The delay is the packet's time on the sender's access link, which the receiver
+ * waits for. A burst to one recipient shares datagrams as far as the real network's MTU allows. The
+ * format counts as no bytes (journal/link-emulation.md).
  */
 final class PacketBundler {
   /** No packet of the transport starts with this byte. */
   private static final byte MARKER = 0x3F;
 
+  private static final int BUNDLE_HEADER_BYTES = 1 + Integer.BYTES + 2 * Short.BYTES;
   private static final int PACKET_HEADER_BYTES = Integer.BYTES + Short.BYTES;
   private static final int MAX_DELAY_MICROS = 60_000_000;
 
@@ -25,13 +26,31 @@ final class PacketBundler {
     void acceptPacket(DatagramPacket packet, int delayMicros);
   }
 
+  /**
+   * The addresses that the two nodes see.
+   *
+   * @param sourceAddress an IPv4 address, or 0 for the real sender's address and port
+   * @param destinationPort 0 for the real recipient's port
+   */
+  record Route(int sourceAddress, int sourcePort, int destinationPort) {
+    static final Route REAL = new Route(0, 0, 0);
+
+    /** The record's own {@code equals} would cost start-up time. */
+    boolean isSameAs(Route other) {
+      return sourceAddress == other.sourceAddress
+          && sourcePort == other.sourcePort
+          && destinationPort == other.destinationPort;
+    }
+  }
+
   private record DelayedPacket(DatagramPacket packet, int delayMicros) {}
 
   private final List<DelayedPacket> pendingPackets = new ArrayList<>();
   private final ByteBufAllocator allocator;
   private final int maxBundleBytes;
   private final Consumer<DatagramPacket> sender;
-  private int bundleBytes = 1;
+  private Route route = Route.REAL;
+  private int bundleBytes = BUNDLE_HEADER_BYTES;
 
   PacketBundler(ByteBufAllocator allocator, int maxBundleBytes, Consumer<DatagramPacket> sender) {
     this.allocator = allocator;
@@ -40,15 +59,17 @@ final class PacketBundler {
   }
 
   /** Takes ownership of {@code packet}. */
-  void addPacket(DatagramPacket packet, int delayMicros) {
+  void addPacket(DatagramPacket packet, Route packetRoute, int delayMicros) {
     int packetBytes = PACKET_HEADER_BYTES + packet.content().readableBytes();
     if (!pendingPackets.isEmpty()
         && (bundleBytes + packetBytes > maxBundleBytes
+            || !packetRoute.isSameAs(route)
             || !packet.recipient().equals(pendingPackets.get(0).packet().recipient()))) {
       sendBundle();
     }
     pendingPackets.add(new DelayedPacket(packet, delayMicros));
     bundleBytes += packetBytes;
+    route = packetRoute;
   }
 
   /** Sends the pending packets, if there are any. */
@@ -57,6 +78,10 @@ final class PacketBundler {
       return;
     }
     ByteBuf content = allocator.directBuffer(bundleBytes).writeByte(MARKER);
+    content
+        .writeInt(route.sourceAddress())
+        .writeShort(route.sourcePort())
+        .writeShort(route.destinationPort());
     DatagramPacket bundle = pendingPackets.get(0).packet().replace(content);
     for (DelayedPacket pending : pendingPackets) {
       ByteBuf bytes = pending.packet().content();
@@ -64,17 +89,23 @@ final class PacketBundler {
       bytes.release();
     }
     pendingPackets.clear();
-    bundleBytes = 1;
+    bundleBytes = BUNDLE_HEADER_BYTES;
     sender.accept(bundle);
   }
 
   static boolean isBundle(ByteBuf content) {
-    return content.isReadable() && content.getByte(content.readerIndex()) == MARKER;
+    return content.isReadable(BUNDLE_HEADER_BYTES)
+        && content.getByte(content.readerIndex()) == MARKER;
+  }
+
+  static Route readRoute(ByteBuf bundle) {
+    ByteBuf header = bundle.slice().skipBytes(1);
+    return new Route(header.readInt(), header.readUnsignedShort(), header.readUnsignedShort());
   }
 
   /** Takes ownership of {@code bundle}, and drops a malformed remainder. */
   static void splitBundle(DatagramPacket bundle, PacketConsumer consumer) {
-    ByteBuf content = bundle.content().skipBytes(1);
+    ByteBuf content = bundle.content().skipBytes(BUNDLE_HEADER_BYTES);
     while (content.readableBytes() > PACKET_HEADER_BYTES) {
       int delayMicros = content.readInt();
       int length = content.readUnsignedShort();

@@ -20,6 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ public final class TicketAuditor implements Transport {
   private final LongConsumer onNonceAllowed;
   private final Map<Connection, AuditedConnection> connections = new HashMap<>();
   private final long[] payloadCounts = new long[Lane.values().length];
+  private final Set<MemberId> senders = ConcurrentHashMap.newKeySet();
   private long connectionCount;
 
   /** Creates an auditor that calls {@code onUnticketedLink} once for each violating connection. */
@@ -66,6 +69,14 @@ public final class TicketAuditor implements Transport {
   /** Returns the number of message payloads received on {@code lane}, duplicates included. */
   public long getReceivedPayloadCount(Lane lane) {
     return payloadCounts[lane.ordinal()];
+  }
+
+  /** Reports each peer that has sent a frame since the previous call. Any thread may call this. */
+  public void drainSenders(Consumer<MemberId> consumer) {
+    for (MemberId sender : List.copyOf(senders)) {
+      senders.remove(sender);
+      consumer.accept(sender);
+    }
   }
 
   @Override
@@ -269,6 +280,7 @@ public final class TicketAuditor implements Transport {
     public void onFrame(Connection inner, Frame frame) {
       AuditedConnection connection = getRegistered(inner);
       payloadCounts[frame.getLane().ordinal()] += frame.getPayloadCount();
+      senders.add(inner.getPeer());
       connection.auditFrame(frame, false);
       listener.onFrame(connection, frame);
     }

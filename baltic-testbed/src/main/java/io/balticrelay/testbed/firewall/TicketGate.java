@@ -19,12 +19,12 @@ final class TicketGate {
     }
   }
 
-  boolean allowsOutbound(ByteBuf packet, NatBehavior behavior) {
+  boolean allowsOutbound(ByteBuf packet, boolean mayAnswerSignaling) {
     long receiverId = ConnectionIds.readReceiverId(packet);
     if (ConnectionIds.isLink(receiverId)) {
       return allowedIds.get(ConnectionIds.toDialerId(receiverId)) != null;
     }
-    // Any device may dial a contact, but only a contact may answer.
-    return ConnectionIds.isAcceptor(receiverId) || behavior == NatBehavior.PUBLIC;
+    // Any device may dial a contact, but only a public device or one on the same LAN may answer.
+    return ConnectionIds.isAcceptor(receiverId) || mayAnswerSignaling;
   }
 }

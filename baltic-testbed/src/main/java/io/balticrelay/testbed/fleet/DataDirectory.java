@@ -37,6 +37,9 @@ final class DataDirectory implements Closeable {
       lockChannel.close();
       throw new IOException("data directory " + root + " is in use by another shard");
     }
+    // Its times are of the monotonic clock, which a reboot resets.
+    FileTrees.deleteTree(getSiteDirectory());
+    Files.createDirectory(getSiteDirectory());
   }
 
   /**
@@ -105,6 +108,10 @@ final class DataDirectory implements Closeable {
   private void writeMarker(String name, String content) throws IOException {
     FileTrees.syncPath(Files.writeString(root.resolve(name), content));
     FileTrees.syncPath(root);
+  }
+
+  Path getSiteDirectory() {
+    return root.resolve("sites");
   }
 
   Path getDeviceDirectory(int device) {

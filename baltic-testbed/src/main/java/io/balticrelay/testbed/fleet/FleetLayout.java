@@ -1,14 +1,16 @@
 package io.balticrelay.testbed.fleet;
 
-import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.firewall.Placement;
+import io.balticrelay.testbed.firewall.VirtualAddresses;
 import io.balticrelay.testbed.fleet.child.AddressSet;
-import io.balticrelay.testbed.fleet.child.PortBlock;
 import io.balticrelay.testbed.workload.Device;
-import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.DeviceState;
+import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.PartitionTimeline;
 import io.balticrelay.testbed.workload.Workload;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,17 +21,24 @@ import java.util.Objects;
 /** Assigns devices to shards and ports. Every shard computes the same layout. Immutable. */
 final class FleetLayout {
   static final int MAX_PORT = 65_535;
-  private static final int SYMMETRIC_PORT_COUNT = 32;
-  private static final int CONE_PORT_COUNT = 2;
 
+  private final Workload workload;
   private final List<InetAddress> hosts;
   private final List<List<Integer>> devicesByShard;
-  private final Map<Integer, PortBlock> blocksByDevice = new LinkedHashMap<>();
+  private final Map<Integer, InetSocketAddress> addressesByDevice = new LinkedHashMap<>();
 
   /** Shards whose hosts have the same address get disjoint ports. */
   FleetLayout(Workload workload, List<InetAddress> hosts, int firstPort) {
+    if (hosts.size() > VirtualAddresses.MAX_HOST_COUNT) {
+      throw new IllegalArgumentException(
+          "a fleet has at most " + VirtualAddresses.MAX_HOST_COUNT + " hosts, got " + hosts.size());
+    }
+    this.workload = workload;
     this.hosts = hosts;
-    devicesByShard = ShardBalancer.assignDevices(workload, hosts.size());
+    devicesByShard =
+        ShardBalancer.assignDevices(workload, hosts.size()).stream()
+            .map(this::gatherSites)
+            .toList();
     Map<InetAddress, Integer> nextPorts = new HashMap<>();
     for (int shard = 0; shard < hosts.size(); shard++) {
       InetAddress host = hosts.get(shard);
@@ -41,7 +50,12 @@ final class FleetLayout {
               "the devices of " + host + " do not fit from port " + firstPort + " to " + MAX_PORT);
         }
         if (portCount > 0) {
-          blocksByDevice.put(device, new PortBlock(new InetSocketAddress(host, port), portCount));
+          List<Integer> site = workload.getSiteDevices(device);
+          for (int index = 0; index < site.size(); index++) {
+            addressesByDevice.put(
+                site.get(index),
+                new InetSocketAddress(host, port + 1 + VirtualAddresses.PORT_STRIDE * index));
+          }
           nextPorts.put(host, port + portCount);
         }
       }
@@ -53,16 +67,36 @@ final class FleetLayout {
     return workload.getDevices().stream().mapToInt(device -> countPorts(workload, device)).sum();
   }
 
-  /** Returns 0 for a device that never runs. */
+  /** Returns 0 for a device that never runs. The first device of a site counts for all of them. */
   private static int countPorts(Workload workload, Device device) {
-    List<Event.DeviceEvent> events = workload.getEvents(device.index());
-    if (!device.isOnline() && events.stream().noneMatch(Event.Online.class::isInstance)) {
-      return 0;
+    List<Integer> site = workload.getSiteDevices(device.index());
+    if (site.size() > VirtualAddresses.MAX_SITE_DEVICE_COUNT) {
+      throw new IllegalArgumentException(
+          "site "
+              + device.network().site()
+              + " must have at most "
+              + VirtualAddresses.MAX_SITE_DEVICE_COUNT
+              + " devices in a fleet, got "
+              + site.size());
     }
-    long rebindCount = events.stream().filter(Event.Rebind.class::isInstance).count();
-    return device.natType() == NatType.SYMMETRIC
-        ? SYMMETRIC_PORT_COUNT
-        : (int) Math.min(SYMMETRIC_PORT_COUNT, CONE_PORT_COUNT + rebindCount);
+    boolean isUsed =
+        site.stream()
+            .anyMatch(
+                member ->
+                    workload.getTimeline(member).findTime(-1, DeviceState::isRunning)
+                        != Micros.NEVER);
+    return isUsed && site.get(0) == device.index()
+        ? VirtualAddresses.PORT_STRIDE * VirtualAddresses.countSlots(site.size())
+        : 0;
+  }
+
+  /** Moves the devices of each site to the shard of the first of them. */
+  private List<Integer> gatherSites(List<Integer> devices) {
+    return devices.stream()
+        .filter(device -> workload.getSiteDevices(device).get(0).equals(device))
+        .flatMap(device -> workload.getSiteDevices(device).stream())
+        .sorted()
+        .toList();
   }
 
   List<Integer> getDevices(int shard) {
@@ -71,27 +105,37 @@ final class FleetLayout {
 
   /** Returns the shard's devices that have a process at some time. */
   List<Integer> getRunningDevices(int shard) {
-    return getDevices(shard).stream().filter(blocksByDevice::containsKey).toList();
+    return getDevices(shard).stream().filter(addressesByDevice::containsKey).toList();
   }
 
-  /** Returns the addresses under which others reach those of {@code devices} that ever run. */
-  List<PortBlock> getBlocks(Collection<Integer> devices) {
-    return devices.stream().map(blocksByDevice::get).filter(Objects::nonNull).toList();
+  /** Returns the real addresses of those of {@code devices} that ever run. */
+  List<InetSocketAddress> getAddresses(Collection<Integer> devices) {
+    return devices.stream().map(addressesByDevice::get).filter(Objects::nonNull).toList();
   }
 
-  /** Returns the ports that a device binds: on loopback for a loopback host, else on all. */
-  PortBlock getListenBlock(int device) {
-    PortBlock block = Objects.requireNonNull(blocksByDevice.get(device));
-    return block.firstAddress().getAddress().isLoopbackAddress()
-        ? block
-        : new PortBlock(new InetSocketAddress(block.firstAddress().getPort()), block.portCount());
+  /** Returns the address that a device binds: loopback for a loopback host, else the wildcard. */
+  InetSocketAddress getListenAddress(int device) {
+    InetSocketAddress address = Objects.requireNonNull(addressesByDevice.get(device));
+    return address.getAddress().isLoopbackAddress()
+        ? address
+        : new InetSocketAddress(address.getPort());
+  }
+
+  Placement getPlacement(int device, Path siteDirectory) {
+    List<Integer> site = workload.getSiteDevices(device);
+    return new Placement(
+        hosts,
+        hosts.indexOf(Objects.requireNonNull(addressesByDevice.get(device)).getAddress()),
+        site.indexOf(device),
+        site.size(),
+        site.size() == 1 ? null : siteDirectory.resolve(site.get(0).toString()));
   }
 
   /** Returns the addresses of the devices that a partition separates from {@code group}. */
   AddressSet computeBlockedAddresses(int[] groupByDevice, int group, boolean isPartial) {
-    return AddressSet.fromBlocks(
-        getBlocks(
-            blocksByDevice.keySet().stream()
+    return AddressSet.copyOf(
+        getAddresses(
+            addressesByDevice.keySet().stream()
                 .filter(
                     device ->
                         PartitionTimeline.areGroupsSeparated(

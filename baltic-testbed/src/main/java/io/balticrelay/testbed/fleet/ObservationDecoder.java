@@ -76,6 +76,7 @@ final class ObservationDecoder {
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readVarint());
+        case FRAMES_RECEIVED -> observer.onFramesReceived(time, readDevice(reader));
         case UNTICKETED_LINK -> observer.onUnticketedLink(time, readDevice(reader));
         case COUNTER ->
             observer.onCounter(

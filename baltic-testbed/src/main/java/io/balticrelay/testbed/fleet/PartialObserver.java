@@ -51,6 +51,9 @@ public class PartialObserver implements DeviceObserver {
       long livePayloadCount) {}
 
   @Override
+  public void onFramesReceived(long nowMicros, int peer) {}
+
+  @Override
   public void onUnticketedLink(long nowMicros, int peer) {}
 
   @Override

@@ -111,6 +111,11 @@ final class TraceWriter implements DeviceObserver {
   }
 
   @Override
+  public void onFramesReceived(long nowMicros, int peer) {
+    writeLine(nowMicros, "frames_received", peer);
+  }
+
+  @Override
   public void onUnticketedLink(long nowMicros, int peer) {
     writeLine(nowMicros, "unticketed_link", peer);
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 
 /**
  * The table of a cone or symmetric NAT, for both runners. A mapping is a pair of a socket and a
@@ -48,7 +49,7 @@ public final class AddressTranslator {
 
   private final boolean isSymmetric;
   private final int mappingLimit;
-  private final SplittableRandom random;
+  private final IntSupplier ports;
   private final Map<Flow, Mapping> outboundMappings = new HashMap<>();
   private final Map<Flow, Mapping> inboundMappings = new HashMap<>();
 
@@ -57,10 +58,15 @@ public final class AddressTranslator {
 
   private long nextSweepMicros = Long.MIN_VALUE;
 
-  public AddressTranslator(boolean isSymmetric, int mappingLimit, long seed) {
+  /** {@code ports} draws the external port of each new mapping, usually with {@link #drawPort}. */
+  public AddressTranslator(boolean isSymmetric, int mappingLimit, IntSupplier ports) {
     this.isSymmetric = isSymmetric;
-    this.mappingLimit = Math.min(mappingLimit, PORT_COUNT);
-    random = new SplittableRandom(seed);
+    this.mappingLimit = mappingLimit;
+    this.ports = ports;
+  }
+
+  public static int drawPort(SplittableRandom random) {
+    return FIRST_PORT + random.nextInt(PORT_COUNT);
   }
 
   /**
@@ -74,10 +80,14 @@ public final class AddressTranslator {
         removeMappingsBefore(nowMicros);
         nextSweepMicros = nowMicros + SWEEP_INTERVAL_MICROS;
       }
-      if (outboundMappings.size() >= mappingLimit) {
+      Mapping last = lastMappingsBySocket.get(socketId);
+      int port = last == null ? ports.getAsInt() : last.externalPort;
+      // A port collision costs one packet, and the next one draws again.
+      if (outboundMappings.size() >= mappingLimit
+          || inboundMappings.containsKey(new Flow(port, remote))) {
         return DROPPED;
       }
-      mapping = new Mapping(socketId, selectPort(socketId, remote));
+      mapping = new Mapping(socketId, port);
       outboundMappings.put(new Flow(socketId, remote), mapping);
       inboundMappings.put(new Flow(mapping.externalPort, remote), mapping);
     }
@@ -99,15 +109,6 @@ public final class AddressTranslator {
   /** Forgets all mappings, so that each socket gets another external port. */
   public void clear() {
     removeMappingsBefore(Micros.NEVER);
-  }
-
-  private int selectPort(int socketId, InetSocketAddress remote) {
-    Mapping last = lastMappingsBySocket.get(socketId);
-    int port = last == null ? FIRST_PORT + random.nextInt(PORT_COUNT) : last.externalPort;
-    while (inboundMappings.containsKey(new Flow(port, remote))) {
-      port = FIRST_PORT + random.nextInt(PORT_COUNT);
-    }
-    return port;
   }
 
   private void removeMappingsBefore(long timeMicros) {

@@ -19,6 +19,7 @@ import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Event;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -46,6 +47,11 @@ public final class SimulatedDevice {
   private final Random random;
   private final List<InetSocketAddress> contacts = new ArrayList<>();
   private final Set<Integer> followedChannels;
+  private List<SimulatedDevice> neighbors = List.of();
+
+  /** The neighbors that the current process has found, and that have stayed visible since. */
+  private final Set<SimulatedDevice> foundNeighbors = new HashSet<>();
+
   private @Nullable VirtualProcess process;
   private @Nullable Instance instance;
 
@@ -60,7 +66,11 @@ public final class SimulatedDevice {
   private long sampledSentBytes;
 
   /** The objects of a process that has finished starting. */
-  private record Instance(ProtocolNode node, SimulatedStore store, SimulatedTransport transport) {}
+  private record Instance(
+      ProtocolNode node,
+      SimulatedStore store,
+      SimulatedTransport transport,
+      TicketAuditor auditor) {}
 
   SimulatedDevice(DeviceContext context, FrameStatistics statistics, long seed) {
     this.context = context;
@@ -124,6 +134,11 @@ public final class SimulatedDevice {
     Map<String, Long> counters = new LinkedHashMap<>(getMembership().getCounters());
     counters.putAll(getMessaging().getCounters());
     return counters;
+  }
+
+  /** Sets the other devices of the site. */
+  void setNeighbors(List<SimulatedDevice> devices) {
+    neighbors = devices;
   }
 
   /** Schedules the first process, if the device starts online, and the workload's events. */
@@ -262,22 +277,20 @@ public final class SimulatedDevice {
         new SimulatedTransport(context.host(), getProcess(), context.getMemberId(), tap);
     MembershipConfig config =
         new MembershipConfig(
-            device.deviceClass(),
-            device.isPublic()
-                ? MembershipConfig.Reachability.PUBLIC
-                : MembershipConfig.Reachability.FIREWALLED,
-            List.copyOf(contacts));
+            device.deviceClass(), MembershipConfig.Reachability.UNKNOWN, List.copyOf(contacts));
+    TicketAuditor auditor =
+        new TicketAuditor(transport, context.getMemberId(), adapter::onUnticketedLink);
     Ports ports =
         new Ports(
             getProcess(),
-            new TicketAuditor(transport, context.getMemberId(), adapter::onUnticketedLink),
+            auditor,
             store,
             new SimulatedAuthenticator(
                 context.directory().getCredential(device.index()), getProcess()),
             new Random(random.nextLong()));
     ProtocolNode node =
         new ProtocolNode(config, ports, adapter, adapter, context.options().treeMode());
-    instance = new Instance(node, store, transport);
+    instance = new Instance(node, store, transport, auditor);
     earlyCalls.forEach(call -> call.accept(node));
     earlyCalls.clear();
     reportFirstStatus();
@@ -293,6 +306,7 @@ public final class SimulatedDevice {
     earlyCalls.clear();
     process = null;
     instance = null;
+    foundNeighbors.clear();
   }
 
   /** Makes a call of the application, once its process has started and is not paused. */
@@ -346,8 +360,30 @@ public final class SimulatedDevice {
             SAMPLE_INTERVAL_MILLIS,
             () -> {
               reportSample();
+              discoverNeighbors();
               scheduleSample();
             });
+  }
+
+  /** Stands in for mDNS, which reports each node of the LAN as it appears. */
+  private void discoverNeighbors() {
+    for (SimulatedDevice neighbor : neighbors) {
+      if (!isAnnouncing()
+          || !neighbor.isAnnouncing()
+          || !getHost().canReachNeighbor(neighbor.getHost())) {
+        foundNeighbors.remove(neighbor);
+      } else if (foundNeighbors.add(neighbor)) {
+        getMembership()
+            .addLanContact(
+                new InetSocketAddress(neighbor.getHost().getInterfaceAddress(), Host.LISTEN_PORT));
+      }
+    }
+  }
+
+  private boolean isAnnouncing() {
+    return isRunning()
+        && !getProcess().isFrozen()
+        && getMembership().getState() != Membership.State.OFFLINE;
   }
 
   private void reportSample() {
@@ -361,6 +397,14 @@ public final class SimulatedDevice {
             receivedBytes - sampledReceivedBytes,
             sentBytes - sampledSentBytes,
             tap.takeLivePayloadCount());
+    getInstance()
+        .auditor()
+        .drainSenders(
+            peer ->
+                context
+                    .observer()
+                    .onFramesReceived(
+                        context.getTimeMicros(), context.directory().findDevice(peer)));
     sampledReceivedBytes = receivedBytes;
     sampledSentBytes = sentBytes;
   }

@@ -70,6 +70,11 @@ public final class Simulation implements AutoCloseable {
           workload.getContacts(device.index()).stream()
               .map(contact -> getDevice(contact.index()))
               .toList());
+      simulated.setNeighbors(
+          workload.getSiteDevices(device.index()).stream()
+              .filter(other -> other != device.index())
+              .map(this::getDevice)
+              .toList());
       // Contacts start first, so that the others find them.
       double startFraction =
           0.05 * random.nextDouble() + (device.isPublic() ? 0 : 0.05 + 0.4 * random.nextDouble());

@@ -1,5 +1,7 @@
 package io.balticrelay.testbed.workload;
 
+import java.nio.ByteBuffer;
+
 /**
  * One direction of an access link: a first-in, first-out queue with tail drop, or a policer, which
  * delays nothing and drops what exceeds its rate and burst.
@@ -12,9 +14,23 @@ public final class LinkQueue {
 
   private static final int POLICER_BURST_BYTES = 32_000;
 
+  /** One double: the time until which the link is busy. */
+  private final ByteBuffer state;
+
   private double microsPerByte;
   private double maxDelayMicros = AccessLink.DEFAULT_QUEUE_MILLIS * 1_000;
-  private double busyUntilMicros = Double.NEGATIVE_INFINITY;
+
+  public LinkQueue() {
+    this(ByteBuffer.allocate(Double.BYTES).putDouble(0, Double.NEGATIVE_INFINITY));
+  }
+
+  /**
+   * Creates a queue whose state other processes may share. A race between them leaves one packet
+   * uncounted.
+   */
+  public LinkQueue(ByteBuffer state) {
+    this.state = state;
+  }
 
   public void setBytesPerSecond(double bytesPerSecond) {
     microsPerByte = 1e6 / bytesPerSecond;
@@ -32,7 +48,7 @@ public final class LinkQueue {
 
   /** Returns the time at which {@code ipBytes} will have left the queue, or {@link #DROPPED}. */
   public long enqueuePacket(long nowMicros, int ipBytes) {
-    double startMicros = Math.max((double) nowMicros, busyUntilMicros);
+    double startMicros = Math.max((double) nowMicros, state.getDouble(0));
     double limitMicros =
         isPolicer()
             ? (POLICER_BURST_BYTES - ipBytes) * microsPerByte
@@ -41,12 +57,13 @@ public final class LinkQueue {
       return DROPPED;
     }
 
-    busyUntilMicros = startMicros + ipBytes * microsPerByte;
+    double busyUntilMicros = startMicros + ipBytes * microsPerByte;
+    state.putDouble(0, busyUntilMicros);
     return isPolicer() ? nowMicros : (long) Math.ceil(busyUntilMicros);
   }
 
   public boolean isIdle(long nowMicros) {
-    return busyUntilMicros + 1 < nowMicros;
+    return state.getDouble(0) + 1 < nowMicros;
   }
 
   private boolean isPolicer() {

@@ -96,16 +96,23 @@ class CompletenessCheckTest {
     assertFindings(createRunWithPhoneDeliveriesAt(builder, 90).createReport(), "uplink_capacity");
   }
 
-  @Test
-  void exemptsOnlyASymmetricDeviceForTheContactsUplink() {
-    for (NatType natType : List.of(NatType.CONE, NatType.SYMMETRIC)) {
-      WorkloadBuilder builder =
-          ScriptedRun.createBuilder(AccessLink.IDEAL, AccessLink.IDEAL, natType);
-      builder.addEvent(new Event.LinkChange(0, 0, SLOW_LINK));
-      assertFindings(
-          createRunWithPhoneDeliveriesAt(builder, 90).createReport(),
-          natType == NatType.CONE ? "incomplete_after_60_s" : "uplink_capacity");
-    }
+  @ParameterizedTest
+  @CsvSource({
+    "CONE, true, incomplete_after_60_s",
+    "SYMMETRIC, true, incomplete_after_60_s",
+    "CONE, false, incomplete_after_60_s",
+    "SYMMETRIC, false, uplink_capacity"
+  })
+  void exemptsForTheContactsUplinkOnlyWherePunchingIsImpossible(
+      NatType phoneNatType, boolean hasConeHolders, String expected) {
+    WorkloadBuilder builder =
+        ScriptedRun.createBuilder(
+            AccessLink.IDEAL,
+            AccessLink.IDEAL,
+            hasConeHolders ? NatType.CONE : NatType.SYMMETRIC,
+            phoneNatType);
+    builder.addEvent(new Event.LinkChange(0, 0, SLOW_LINK));
+    assertFindings(createRunWithPhoneDeliveriesAt(builder, 90).createReport(), expected);
   }
 
   @Test

@@ -68,11 +68,11 @@ public final class ScriptedRun {
 
   /** Starts a 200 s workload of five laptops, d0 public, and the offline phone d5, with history. */
   public static WorkloadBuilder createBuilder(AccessLink laptopLink, AccessLink phoneLink) {
-    return createBuilder(laptopLink, phoneLink, NatType.CONE);
+    return createBuilder(laptopLink, phoneLink, NatType.CONE, NatType.CONE);
   }
 
   public static WorkloadBuilder createBuilder(
-      AccessLink laptopLink, AccessLink phoneLink, NatType phoneNatType) {
+      AccessLink laptopLink, AccessLink phoneLink, NatType laptopNatType, NatType phoneNatType) {
     WorkloadBuilder builder = new WorkloadBuilder("test", 1, toMicros(200));
     builder.resolveChannel("crew");
     for (int index = 0; index < 5; index++) {
@@ -81,7 +81,7 @@ public final class ScriptedRun {
               index,
               "d" + index,
               DeviceClass.LAPTOP,
-              index == 0 ? NatType.PUBLIC : NatType.CONE,
+              index == 0 ? NatType.PUBLIC : laptopNatType,
               List.of(CHANNEL),
               laptopLink,
               true,

@@ -3,6 +3,7 @@ package io.balticrelay.testbed.firewall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.LinkQueue;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.DatagramPacket;
@@ -27,7 +28,12 @@ class DownlinkTest {
     // Releases are rounded to ticks of the absolute time, so every run starts at a whole second.
     clock.advanceTimeBy(
         Math.floorMod(-clock.eventLoop().ticker().nanoTime(), 1_000_000_000), TimeUnit.NANOSECONDS);
-    downlink = new Downlink(clock.eventLoop(), (packet, ipBytes) -> released.add(packet), () -> {});
+    downlink =
+        new Downlink(
+            clock.eventLoop(),
+            new LinkQueue(),
+            (packet, ipBytes) -> released.add(packet),
+            () -> {});
   }
 
   private DatagramPacket offerPacket(int senderPort, double bytesPerSecond, int transitMillis) {

@@ -2,10 +2,12 @@ package io.balticrelay.testbed.firewall;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testbed.firewall.FirewalledEndpoint.OpaqueFrame;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.LocalNetwork;
 import io.balticrelay.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
@@ -145,7 +147,7 @@ class FirewallTest {
         phone.callOnEventLoop(() -> phone.transport.dialContact(contact.address));
     assertNoConnection(phone);
 
-    contact.firewall.setPartition(phone.address::equals);
+    contact.firewall.setPartition(address -> address.getPort() == phone.firewall.getRealPort());
     phone.firewall.setSilent(false);
     assertNoConnection(phone);
 
@@ -165,5 +167,27 @@ class FirewallTest {
     dialer.runOnEventLoop(() -> gate.accept(NONCE));
 
     assertThat(dialer.connected.take()).isSameAs(connection);
+  }
+
+  @Test
+  void carriesTcpOverTheAccessLinkWhereUdpIsBlocked() throws InterruptedException {
+    FirewalledEndpoint contact = createEndpoint(NatBehavior.PUBLIC);
+    FirewalledEndpoint phone =
+        new FirewalledEndpoint(
+            group.next(),
+            1,
+            new Firewall(NatBehavior.CONE, new LocalNetwork(10, true, null), Placement.LOOPBACK));
+    endpoints.add(phone);
+    phone.firewall.setLink(new AccessLink(50, 10, 25, 1));
+    Connection connection =
+        phone.callOnEventLoop(
+            () ->
+                phone.transport.dialContact(
+                    List.of(new Candidate(Candidate.Kind.TCP, contact.address))));
+
+    transferFrame(phone, connection, contact);
+
+    assertThat(phone.callOnEventLoop(connection::getRoundTripMillis)).isGreaterThanOrEqualTo(53);
+    assertThat(contact.firewall.getReceivedBytes()).isGreaterThan(52_000);
   }
 }

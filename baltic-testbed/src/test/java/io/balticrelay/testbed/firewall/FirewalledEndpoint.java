@@ -61,8 +61,12 @@ final class FirewalledEndpoint implements Transport.Listener {
   volatile BiConsumer<Connection, OpaqueFrame> frameListener = (connection, frame) -> {};
 
   FirewalledEndpoint(EventLoop eventLoop, int deviceIndex, NatBehavior behavior) {
+    this(eventLoop, deviceIndex, new Firewall(behavior));
+  }
+
+  FirewalledEndpoint(EventLoop eventLoop, int deviceIndex, Firewall firewall) {
     this.eventLoop = eventLoop;
-    firewall = new Firewall(behavior);
+    this.firewall = firewall;
     DeviceIdentity identity = AUTHORITY.deriveDevice(deviceIndex, DeviceClass.LAPTOP);
     id = identity.getMemberId();
     transport =
@@ -71,15 +75,16 @@ final class FirewalledEndpoint implements Transport.Listener {
                 new SocketSettings(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     null,
-                    firewall::createHandler,
-                    () -> null),
+                    firewall::createUdpHandler,
+                    firewall::createTcpHandler,
+                    null),
                 new DeviceKeys(
                     identity.getPrivateKey(), identity.getCredential(), identity::isTrusted),
                 OpaqueFrame::readFrom)
             .syncUninterruptibly()
             .getNow();
     runOnEventLoop(() -> transport.setListener(this));
-    address = callOnEventLoop(transport::getLocalAddresses).get(0);
+    address = firewall.getInitialAddress();
   }
 
   <T> T callOnEventLoop(Callable<T> task) {

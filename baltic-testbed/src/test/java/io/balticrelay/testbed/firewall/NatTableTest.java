@@ -34,15 +34,4 @@ class NatTableTest {
         .containsExactly(1, 2, 1, 1);
     assertThat(nat.acceptsInbound(SECOND, 1, 0)).isFalse();
   }
-
-  @Test
-  void rebindClosesOldPort() {
-    NatTable nat = new NatTable(NatBehavior.CONE, 2);
-    nat.mapOutbound(FIRST, 0);
-
-    nat.setRebindCount(1);
-
-    assertThat(nat.mapOutbound(FIRST, 0)).isEqualTo(1);
-    assertThat(nat.acceptsInbound(FIRST, 0, 0)).isFalse();
-  }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class PacketBundlerTest {
   /** The marker and two packets of 4 bytes. */
-  private static final int MAX_BUNDLE_BYTES = 21;
+  private static final int MAX_BUNDLE_BYTES = 8 + 21;
 
   private final List<DatagramPacket> bundles = new ArrayList<>();
   private final PacketBundler bundler =
@@ -23,6 +23,7 @@ class PacketBundlerTest {
     bundler.addPacket(
         new DatagramPacket(
             Unpooled.copiedBuffer(text, StandardCharsets.UTF_8), new InetSocketAddress(port)),
+        PacketBundler.Route.REAL,
         delayMicros);
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.balticrelay.testbed.fleet.child.AddressSet;
-import io.balticrelay.testbed.fleet.child.PortBlock;
 import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.generator.GeneratorOptions;
 import io.balticrelay.testbed.workload.generator.WorkloadGenerator;
@@ -32,17 +31,6 @@ class FleetLayoutTest {
     return new FleetLayout(workload, hosts, firstPort);
   }
 
-  private static List<InetSocketAddress> listAddresses(List<PortBlock> blocks) {
-    List<InetSocketAddress> addresses = new ArrayList<>();
-    for (PortBlock block : blocks) {
-      InetSocketAddress first = block.firstAddress();
-      for (int index = 0; index < block.portCount(); index++) {
-        addresses.add(new InetSocketAddress(first.getAddress(), first.getPort() + index));
-      }
-    }
-    return addresses;
-  }
-
   @Test
   void givesEachDeviceToOneShardAndEachShardAContact() throws IOException {
     FleetLayout layout = createLayout(10_000);
@@ -58,9 +46,7 @@ class FleetLayoutTest {
 
   @Test
   void givesShardsOfOneHostDisjointPorts() throws IOException {
-    assertThat(listAddresses(createLayout(10_000).getBlocks(ALL_DEVICES)))
-        .isNotEmpty()
-        .doesNotHaveDuplicates();
+    assertThat(createLayout(10_000).getAddresses(ALL_DEVICES)).isNotEmpty().doesNotHaveDuplicates();
   }
 
   @Test
@@ -69,7 +55,7 @@ class FleetLayoutTest {
     int[] groupByDevice = ALL_DEVICES.stream().mapToInt(device -> device % 2).toArray();
     AddressSet group = layout.computeBlockedAddresses(groupByDevice, 0, false);
     for (int device : ALL_DEVICES) {
-      for (InetSocketAddress address : listAddresses(layout.getBlocks(List.of(device)))) {
+      for (InetSocketAddress address : layout.getAddresses(List.of(device))) {
         assertThat(group.contains(address)).isEqualTo(device % 2 == 1);
       }
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The device's interfaces as a socket sees them, read again when the last reading is old. */
@@ -21,19 +22,27 @@ final class LocalAddresses {
   };
 
   private final InetSocketAddress bound;
+  private final SocketSettings.@Nullable EmulatedInterface emulatedInterface;
   private final Consumer<List<InetSocketAddress>> changeListener;
   private final List<InterfaceAddress> prefixes = new ArrayList<>();
   private List<InetSocketAddress> addresses = List.of();
-  private int lowestMtuBytes;
+  private int lowestMtuBytes = Integer.MAX_VALUE;
   private long readNanos;
 
-  LocalAddresses(InetSocketAddress bound, Consumer<List<InetSocketAddress>> changeListener) {
+  LocalAddresses(
+      InetSocketAddress bound,
+      SocketSettings.@Nullable EmulatedInterface emulatedInterface,
+      Consumer<List<InetSocketAddress>> changeListener) {
+    this.emulatedInterface = emulatedInterface;
     this.bound = bound;
     this.changeListener = changeListener;
   }
 
   /** Expands a wildcard to the routable addresses, the likeliest first, or else to loopback. */
   List<InetSocketAddress> getAddresses() {
+    if (emulatedInterface != null) {
+      return List.of(new InetSocketAddress(emulatedInterface.address(), bound.getPort()));
+    }
     if (addresses.isEmpty() || System.nanoTime() - readNanos > CACHE_NANOS) {
       readInterfaces();
       readNanos = System.nanoTime();
@@ -47,6 +56,12 @@ final class LocalAddresses {
   }
 
   boolean isOnLink(InetAddress address) {
+    if (emulatedInterface != null) {
+      return sharesPrefix(
+          emulatedInterface.address().getAddress(),
+          address.getAddress(),
+          emulatedInterface.prefixBits());
+    }
     getAddresses();
     for (InterfaceAddress prefix : prefixes) {
       if (sharesPrefix(

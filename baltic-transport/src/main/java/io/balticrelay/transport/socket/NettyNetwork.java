@@ -18,6 +18,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -70,7 +71,8 @@ final class NettyNetwork implements Network {
         new InetSocketAddress(
             settings.address().getAddress(),
             ((InetSocketAddress) channel.localAddress()).getPort());
-    localAddresses = new LocalAddresses(bound, router::setLocalAddresses);
+    localAddresses =
+        new LocalAddresses(bound, settings.emulatedInterface(), router::setLocalAddresses);
     localAddresses.getAddresses();
     InetSocketAddress extraAddress = settings.extraTcpAddress();
     try {

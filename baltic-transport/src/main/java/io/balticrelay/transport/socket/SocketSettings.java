@@ -1,6 +1,7 @@
 package io.balticrelay.transport.socket;
 
 import io.netty.channel.ChannelHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +14,18 @@ import org.jspecify.annotations.Nullable;
  * @param udpHandlers called for each UDP socket, the listening one first. Its result, unless null,
  *     sees every {@code DatagramPacket} of that socket, in both directions.
  * @param tcpHandlers called for each TCP connection. Its result, unless null, is placed below TLS.
+ * @param emulatedInterface for testbeds: replaces the machine's interfaces
  */
 public record SocketSettings(
     InetSocketAddress address,
     @Nullable InetSocketAddress extraTcpAddress,
     Supplier<? extends @Nullable ChannelHandler> udpHandlers,
-    Supplier<? extends @Nullable ChannelHandler> tcpHandlers) {
+    Supplier<? extends @Nullable ChannelHandler> tcpHandlers,
+    @Nullable EmulatedInterface emulatedInterface) {
+  /** An address and its prefix length. */
+  public record EmulatedInterface(InetAddress address, int prefixBits) {}
+
   public SocketSettings(InetSocketAddress address) {
-    this(address, null, () -> null, () -> null);
+    this(address, null, () -> null, () -> null, null);
   }
 }

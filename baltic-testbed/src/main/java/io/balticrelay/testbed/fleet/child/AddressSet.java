@@ -7,46 +7,36 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Collection;
 
-/** An immutable set of socket addresses, as disjoint port ranges. */
+/** An immutable set of socket addresses. */
 public final class AddressSet {
-  /** The first and the last key of each range, ascending. */
-  private final long[] bounds;
+  /** In ascending order. */
+  private final long[] keys;
 
-  private AddressSet(long[] bounds) {
-    this.bounds = bounds;
+  private AddressSet(long[] keys) {
+    this.keys = keys;
   }
 
-  /** Returns the union of disjoint {@code blocks}. */
-  public static AddressSet fromBlocks(Collection<PortBlock> blocks) {
-    long[] bounds = new long[2 * blocks.size()];
-    int index = 0;
-    for (PortBlock block : blocks) {
-      long firstKey = computeKey(block.firstAddress());
-      bounds[index++] = firstKey;
-      bounds[index++] = firstKey + block.portCount() - 1;
-    }
-    Arrays.sort(bounds);
-    return new AddressSet(bounds);
+  public static AddressSet copyOf(Collection<InetSocketAddress> addresses) {
+    return new AddressSet(addresses.stream().mapToLong(AddressSet::computeKey).sorted().toArray());
   }
 
   static AddressSet readFrom(DataInput input) throws IOException {
-    long[] bounds = new long[input.readInt()];
-    for (int index = 0; index < bounds.length; index++) {
-      bounds[index] = input.readLong();
+    long[] keys = new long[input.readInt()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = input.readLong();
     }
-    return new AddressSet(bounds);
+    return new AddressSet(keys);
   }
 
   void writeTo(DataOutput output) throws IOException {
-    output.writeInt(bounds.length);
-    for (long bound : bounds) {
+    output.writeInt(keys.length);
+    for (long bound : keys) {
       output.writeLong(bound);
     }
   }
 
   public boolean contains(InetSocketAddress address) {
-    int index = Arrays.binarySearch(bounds, computeKey(address));
-    return index >= 0 || (-index - 1) % 2 == 1;
+    return Arrays.binarySearch(keys, computeKey(address)) >= 0;
   }
 
   /** The hash code of an IPv4 address is the address itself. */

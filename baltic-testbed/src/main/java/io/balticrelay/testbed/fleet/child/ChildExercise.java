@@ -3,7 +3,9 @@ package io.balticrelay.testbed.fleet.child;
 import io.balticrelay.node.Cursor;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.firewall.Firewall;
+import io.balticrelay.testbed.firewall.Placement;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.LocalNetwork;
 import io.balticrelay.testbed.workload.PayloadKind;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,7 +15,6 @@ import java.util.List;
 
 /** Runs a device as a child process does, so that a class archive can include its lambdas. */
 public final class ChildExercise {
-  private static final int PORT_COUNT = 8;
 
   private final DeviceClient client;
 
@@ -23,9 +24,11 @@ public final class ChildExercise {
     Command.Start start =
         new Command.Start(
             dataDirectory,
-            new PortBlock(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), PORT_COUNT),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Placement.LOOPBACK,
             Firewall.DEFAULT_MTU_BYTES,
-            NatType.CONE,
+            NatType.PUBLIC,
+            LocalNetwork.DEFAULT,
             List.of(contact),
             AccessLink.IDEAL,
             PayloadKind.RANDOM,

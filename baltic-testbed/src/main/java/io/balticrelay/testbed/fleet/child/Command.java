@@ -2,7 +2,9 @@ package io.balticrelay.testbed.fleet.child;
 
 import io.balticrelay.node.Cursor;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.firewall.Placement;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.LocalNetwork;
 import io.balticrelay.testbed.workload.PayloadKind;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -14,7 +16,6 @@ public sealed interface Command {
   /**
    * Starts the device's node.
    *
-   * @param ports the address to bind, and the size of the port block that starts there
    * @param isConnected false if the application has disconnected
    * @param isSilent whether the device's network has vanished
    * @param sharesThreads whether the node runs on the process's shared threads
@@ -25,9 +26,11 @@ public sealed interface Command {
    */
   record Start(
       Path dataDirectory,
-      PortBlock ports,
+      InetSocketAddress listenAddress,
+      Placement placement,
       int mtuBytes,
       NatType natType,
+      LocalNetwork network,
       List<InetSocketAddress> contacts,
       AccessLink link,
       PayloadKind payloadKind,

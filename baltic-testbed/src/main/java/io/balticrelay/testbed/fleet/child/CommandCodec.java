@@ -2,7 +2,9 @@ package io.balticrelay.testbed.fleet.child;
 
 import io.balticrelay.node.Cursor;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.firewall.Placement;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.LocalNetwork;
 import io.balticrelay.testbed.workload.PayloadKind;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -12,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The encoding of commands on a child's standard input. Both ends are the same build. */
@@ -75,15 +78,15 @@ public final class CommandCodec {
   }
 
   private static void writeStart(Command.Start start, DataOutput output) throws IOException {
-    output.writeInt(start.contacts().size());
-    for (InetSocketAddress contact : start.contacts()) {
-      writeAddress(contact, output);
-    }
+
     output.writeUTF(start.dataDirectory().toString());
-    writeAddress(start.ports().firstAddress(), output);
-    output.writeInt(start.ports().portCount());
+    writeAddress(start.listenAddress(), output);
+    writePlacement(start.placement(), output);
     output.writeInt(start.mtuBytes());
     output.writeUTF(start.natType().name());
+    output.writeInt(start.network().natMappingLimit());
+    output.writeBoolean(start.network().isUdpBlocked());
+    writeAddresses(start.contacts(), output);
     writeLink(start.link(), output);
     output.writeUTF(start.payloadKind().name());
     output.writeBoolean(start.isConnected());
@@ -102,16 +105,15 @@ public final class CommandCodec {
   }
 
   private static Command.Start readStart(DataInput input) throws IOException {
-    List<InetSocketAddress> contacts = new ArrayList<>();
-    for (int count = input.readInt(); count > 0; count--) {
-      contacts.add(readAddress(input));
-    }
+
     return new Command.Start(
         Path.of(input.readUTF()),
-        new PortBlock(readAddress(input), input.readInt()),
+        readAddress(input),
+        readPlacement(input),
         input.readInt(),
         NatType.valueOf(input.readUTF()),
-        contacts,
+        new LocalNetwork(input.readInt(), input.readBoolean(), null),
+        readAddresses(input),
         readLink(input),
         PayloadKind.valueOf(input.readUTF()),
         input.readBoolean(),
@@ -143,12 +145,53 @@ public final class CommandCodec {
 
   private static void writeAddress(InetSocketAddress address, DataOutput output)
       throws IOException {
-    output.writeUTF(address.getAddress().getHostAddress());
+    byte[] host = address.getAddress().getAddress();
+    output.writeByte(host.length);
+    output.write(host);
     output.writeInt(address.getPort());
   }
 
   private static InetSocketAddress readAddress(DataInput input) throws IOException {
-    return new InetSocketAddress(InetAddress.getByName(input.readUTF()), input.readInt());
+    byte[] host = new byte[input.readByte()];
+    input.readFully(host);
+    return new InetSocketAddress(InetAddress.getByAddress(host), input.readInt());
+  }
+
+  private static void writeAddresses(List<InetSocketAddress> addresses, DataOutput output)
+      throws IOException {
+    output.writeInt(addresses.size());
+    for (InetSocketAddress address : addresses) {
+      writeAddress(address, output);
+    }
+  }
+
+  private static List<InetSocketAddress> readAddresses(DataInput input) throws IOException {
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      addresses.add(readAddress(input));
+    }
+    return addresses;
+  }
+
+  private static void writePlacement(Placement placement, DataOutput output) throws IOException {
+    writeAddresses(
+        placement.hosts().stream().map(host -> new InetSocketAddress(host, 0)).toList(), output);
+    output.writeUTF(Objects.toString(placement.siteFile(), ""));
+    output.writeInt(placement.hostIndex());
+    output.writeInt(placement.lanIndex());
+    output.writeInt(placement.siteDeviceCount());
+  }
+
+  private static Placement readPlacement(DataInput input) throws IOException {
+    List<InetAddress> hosts =
+        readAddresses(input).stream().map(InetSocketAddress::getAddress).toList();
+    String siteFile = input.readUTF();
+    return new Placement(
+        hosts,
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        siteFile.isEmpty() ? null : Path.of(siteFile));
   }
 
   private static void writeLink(AccessLink link, DataOutput output) throws IOException {

@@ -17,14 +17,14 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
-import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.firewall.Firewall;
 import io.balticrelay.testbed.firewall.NatBehavior;
+import io.balticrelay.testbed.firewall.Placement;
 import io.balticrelay.testbed.firewall.TicketAuditor;
+import io.balticrelay.testbed.nat.Ipv4Addresses;
 import io.balticrelay.testbed.workload.PayloadKind;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,12 +66,10 @@ final class DeviceClient {
     this.reporter = reporter;
     payloadKind = start.payloadKind();
     priorityChannel = start.priorityChannel();
-    InetSocketAddress address = start.ports().firstAddress();
+
     firewall =
         new Firewall(
-            NatBehavior.valueOf(start.natType().name()),
-            address.getPort(),
-            start.ports().portCount());
+            NatBehavior.valueOf(start.natType().name()), start.network(), start.placement());
     firewall.setMtuBytes(start.mtuBytes());
     firewall.setLink(start.link());
     firewall.setSilent(start.isSilent());
@@ -80,17 +78,24 @@ final class DeviceClient {
     MemberId self = DeviceIdentity.loadIdentity(start.dataDirectory()).getMemberId();
     LongConsumer ticketGate = firewall.requireTickets();
     builder
-        .setListenAddress(address)
-        .setReachability(
-            start.natType() == NatType.PUBLIC ? Reachability.PUBLIC : Reachability.FIREWALLED)
+        .setListenAddress(start.listenAddress())
         .setOffline(true)
+        .setLanDiscovery(firewall::announceAddresses)
         .setMonotonicClock(clock)
-        .setPacketHandler(firewall.createHandler())
+        .setSocketHandlers(firewall::createUdpHandler, firewall::createTcpHandler)
         .setTransportDecorator(
             transport ->
                 sampler.attachAuditor(
                     new TicketAuditor(transport, self, reporter::reportUnticketedLink, ticketGate)))
         .addListener(new EventReporter());
+
+    Placement placement = start.placement();
+    if (start.natType() == NatType.PUBLIC) {
+      builder.setInterfaceAddress(placement.hosts().get(placement.hostIndex()), 0);
+    } else {
+      builder.setInterfaceAddress(
+          Ipv4Addresses.createLanAddress(placement.lanIndex()), Ipv4Addresses.LAN_PREFIX_BITS);
+    }
     start.contacts().forEach(builder::addContact);
     for (Command.Follow follow : start.channels()) {
       builder.addChannel(follow.name(), createOptions(follow.channel()));

@@ -160,6 +160,10 @@ final class DeviceReporter {
         });
   }
 
+  void reportFramesReceived(MemberId peer) {
+    reportEvent(ObservationType.FRAMES_RECEIVED, peer::writeTo);
+  }
+
   void reportUnticketedLink(MemberId peer) {
     reportEvent(ObservationType.UNTICKETED_LINK, peer::writeTo);
   }

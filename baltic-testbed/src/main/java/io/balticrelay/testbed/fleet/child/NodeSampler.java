@@ -41,6 +41,7 @@ final class NodeSampler {
         receivedBytes - lastReceivedBytes,
         sentBytes - lastSentBytes,
         payloadCount - lastPayloadCount);
+    auditor.drainSenders(reporter::reportFramesReceived);
     lastPayloadCount = payloadCount;
     lastReceivedBytes = receivedBytes;
     lastSentBytes = sentBytes;

@@ -15,6 +15,7 @@ public enum ObservationType {
   LINK_UP,
   LINK_DOWN,
   SAMPLE,
+  FRAMES_RECEIVED,
   UNTICKETED_LINK,
   COUNTER,
   /** A node of a shared process has released its files and ports. */

@@ -6,6 +6,7 @@ import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.LinkQueue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** An access link and its NAT, and the LAN behind them. Its hosts share one event loop. */
@@ -22,10 +23,14 @@ final class Gateway {
   int rebindCount;
 
   Gateway(NatType natType, int mappingLimit, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
     nat =
         natType == NatType.PUBLIC
             ? null
-            : new AddressTranslator(natType == NatType.SYMMETRIC, mappingLimit, seed);
+            : new AddressTranslator(
+                natType == NatType.SYMMETRIC,
+                mappingLimit,
+                () -> AddressTranslator.drawPort(random));
   }
 
   void setLink(AccessLink link) {

@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator.network;
 
+import io.balticrelay.testbed.nat.Ipv4Addresses;
 import io.balticrelay.testbed.simulator.engine.EventLoop;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import io.balticrelay.testbed.workload.AccessLink;
@@ -55,7 +56,8 @@ public final class Host {
         gateway.nat == null || lanIndex == 0
             ? Network.createPublicAddress(index)
             : gateway.hosts.get(0).externalAddress;
-    interfaceAddress = gateway.nat == null ? externalAddress : Network.createLanAddress(lanIndex);
+    interfaceAddress =
+        gateway.nat == null ? externalAddress : Ipv4Addresses.createLanAddress(lanIndex);
   }
 
   /** Binds a UDP socket to {@code port}, or with 0 to an ephemeral port. */
@@ -97,7 +99,7 @@ public final class Host {
   /** Returns whether {@code address} is in the subnet of the interface. */
   public boolean isOnLink(InetAddress address) {
     if (gateway.nat != null) {
-      return Network.findLanIndex(address) >= 0;
+      return Ipv4Addresses.findLanIndex(address) >= 0;
     }
     Host other = network.findPublicHost(address);
     return other != null && other.gateway == gateway;
@@ -115,7 +117,7 @@ public final class Host {
     if (gateway.nat == null || (other != null && other.gateway != gateway)) {
       return other;
     }
-    int otherIndex = Network.findLanIndex(address);
+    int otherIndex = Ipv4Addresses.findLanIndex(address);
     return otherIndex >= 0 && otherIndex < gateway.hosts.size()
         ? gateway.hosts.get(otherIndex)
         : null;
@@ -127,6 +129,11 @@ public final class Host {
         .filter(port -> !sockets.containsKey(port))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns whether a packet to {@code other}, a host of the same LAN, would arrive. */
+  public boolean canReachNeighbor(Host other) {
+    return isReachable && other.isReachable && network.isConnected(this, other);
   }
 
   boolean isReachable() {

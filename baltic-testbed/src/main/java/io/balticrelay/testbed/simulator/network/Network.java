@@ -1,17 +1,15 @@
 package io.balticrelay.testbed.simulator.network;
 
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.nat.Ipv4Addresses;
 import io.balticrelay.testbed.simulator.engine.Engine;
 import io.balticrelay.testbed.simulator.engine.EventLoop;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.LocalNetwork;
 import io.balticrelay.testbed.workload.PartitionTimeline;
-import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,11 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class Network {
   /** External addresses are 198.18.0.0 plus the host's index. */
   private static final int FIRST_HOST_ADDRESS = 0xC6120000;
-
-  /** The addresses of every LAN behind a NAT start at 192.168.0.2. */
-  private static final int FIRST_LAN_ADDRESS = 0xC0A80002;
-
-  private static final int LAN_ADDRESS_COUNT = 65_533;
 
   /** The least one-way delay of an access link, which keeps the lookahead positive. */
   static final long MIN_DELAY_MICROS = 250;
@@ -91,35 +84,11 @@ public final class Network {
 
   /** Returns the host whose own or whose gateway's public address is {@code address}, or null. */
   @Nullable Host findPublicHost(InetAddress address) {
-    int index = toInt(address) - FIRST_HOST_ADDRESS;
+    int index = Ipv4Addresses.toInt(address) - FIRST_HOST_ADDRESS;
     return index >= 0 && index < hosts.size() ? hosts.get(index) : null;
   }
 
-  /** Returns the position of a private {@code address} in a LAN, or -1. */
-  static int findLanIndex(InetAddress address) {
-    int index = toInt(address) - FIRST_LAN_ADDRESS;
-    return index >= 0 && index < LAN_ADDRESS_COUNT ? index : -1;
-  }
-
   static InetAddress createPublicAddress(int hostIndex) {
-    return createAddress(FIRST_HOST_ADDRESS + hostIndex);
-  }
-
-  static InetAddress createLanAddress(int lanIndex) {
-    return createAddress(FIRST_LAN_ADDRESS + lanIndex);
-  }
-
-  /** The hash code of an IPv4 address is the address itself. The network has no IPv6. */
-  private static int toInt(InetAddress address) {
-    return address instanceof Inet4Address ? address.hashCode() : 0;
-  }
-
-  private static InetAddress createAddress(int address) {
-    try {
-      byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(address).array();
-      return InetAddress.getByAddress(bytes);
-    } catch (UnknownHostException e) {
-      throw new IllegalStateException("4 bytes are a valid IPv4 address", e);
-    }
+    return Ipv4Addresses.fromInt(FIRST_HOST_ADDRESS + hostIndex);
   }
 }
