@@ -50,6 +50,20 @@ final class BirthdayPuncher {
     this.transport = transport;
   }
 
+  /**
+   * Returns whether a further punch would start at once, and would probably not run out of
+   * mappings.
+   */
+  boolean hasCapacity(boolean isUrgent) {
+    expireMappings(transport.network.getTimeMicros());
+    int usedCount = mappingExpiryMicros.size();
+    for (Punch punch : punches) {
+      usedCount += punch instanceof PortPunch ? MAX_MAPPING_COUNT / 2 : SOCKETS_PER_STAGE / 2;
+    }
+    return usedCount <= (isUrgent ? 3 : 1) * MAX_MAPPING_COUNT / 4
+        && openSocketCount < MAX_OPEN_SOCKET_COUNT;
+  }
+
   void openSockets(PacedConnection connection, InetSocketAddress conePeer) {
     if (!conePeer.isUnresolved()) {
       startPunch(new SocketPunch(connection, conePeer), conePeer.getAddress());
@@ -78,11 +92,15 @@ final class BirthdayPuncher {
     }
   }
 
-  private void runTick() {
-    long nowMicros = transport.network.getTimeMicros();
+  private void expireMappings(long nowMicros) {
     while (!mappingExpiryMicros.isEmpty() && mappingExpiryMicros.element() <= nowMicros) {
       mappingExpiryMicros.remove();
     }
+  }
+
+  private void runTick() {
+    long nowMicros = transport.network.getTimeMicros();
+    expireMappings(nowMicros);
     for (Punch punch : new ArrayList<>(punches)) {
       boolean isNeeded =
           punch.connection.isEstablished()

@@ -194,6 +194,11 @@ public abstract class PacedTransport implements Transport {
   }
 
   @Override
+  public final boolean canPunch(boolean isUrgent) {
+    return puncher.hasCapacity(isUrgent);
+  }
+
+  @Override
   public final void closeRelays() {
     relays.closeRelays();
   }

@@ -11,6 +11,8 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -177,16 +179,22 @@ public final class PathSelector {
    * Asks the best connected public member outside {@code excluded} to relay {@code nonce}.
    *
    * @param remote the other end of the ticket, if it is known
+   * @param pendingRelays the relays of the pending handshakes, once for each
    * @return null if there is none
    */
-  @Nullable Relay allocateRelay(long nonce, @Nullable Endpoint remote, Set<MemberId> excluded) {
+  @Nullable Relay allocateRelay(
+      long nonce,
+      @Nullable Endpoint remote,
+      Set<MemberId> excluded,
+      Collection<MemberId> pendingRelays) {
     List<Session> best = new ArrayList<>();
     int minCost = Integer.MAX_VALUE;
     for (Session session : sessions.getAll()) {
       if (isPublicSession(session)
           && !excluded.contains(session.getPeer())
           && !fullRelays.contains(session.getPeer())) {
-        int cost = getRelayCost(session, remote);
+        int cost =
+            getRelayCost(session, remote) + Collections.frequency(pendingRelays, session.getPeer());
         if (cost < minCost) {
           minCost = cost;
           best.clear();
@@ -222,8 +230,9 @@ public final class PathSelector {
   }
 
   /**
-   * Ranks a relay. From the worst: it has no address family of the other end; it is slow; its
-   * uplink already serves this member.
+   * Ranks a relay. One without an address family of the other end is the last choice. Otherwise
+   * each link that its uplink already carries for this member counts against it, and so does being
+   * slow.
    */
   private int getRelayCost(Session relay, @Nullable Endpoint remote) {
     boolean sharesFamily = remote == null;
@@ -234,10 +243,20 @@ public final class PathSelector {
         }
       }
     }
-    boolean isSlow = relay.isPeerCongested() || suspectedRelays.contains(relay.getPeer());
-    return (sharesFamily ? 0 : 4)
-        + (isSlow ? 2 : 0)
-        + (relay.getRole() == Session.Role.LINK ? 1 : 0);
+    int linkCount = 0;
+    for (Session session : sessions.getAll()) {
+      boolean sharesUplink =
+          session
+              .getConnection()
+              .getPath()
+              .address()
+              .equals(relay.getConnection().getPath().address());
+      linkCount += sharesUplink && session.getRole() == Session.Role.LINK ? 1 : 0;
+    }
+    return (sharesFamily ? 0 : Short.MAX_VALUE)
+        + (suspectedRelays.contains(relay.getPeer()) ? 2 : 0)
+        + (relay.isPeerCongested() ? 1 : 0)
+        + linkCount;
   }
 
   private List<InetSocketAddress> getRelayAddresses(Session relay) {

@@ -5,17 +5,26 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
 
-/**
- * Asks the other end of a relayed link to punch towards the addresses in the link's ticket.
- *
- * @param needsPortProbes whether the sender is behind a symmetric NAT and has opened many sockets
- */
-public record PunchRequest(boolean needsPortProbes) implements ControlFrame {
+/** One step towards a direct path for the relayed link that carries it. It names no address. */
+public record PunchRequest(Step step) implements ControlFrame {
   public static final int TYPE = 9;
+
+  /** What the sender asks for. */
+  public enum Step {
+    /** Neither end is behind a symmetric NAT, and the sender has started to punch. */
+    ORDINARY,
+    /** The sender is behind a symmetric NAT, and has the mappings for a birthday punch. */
+    PROPOSE,
+    /** The sender has the mappings for the proposed punch. */
+    ACCEPT,
+    /** The sender has opened its sockets, and the receiver is to probe. */
+    PROBE
+  }
 
   static PunchRequest readFrom(WireReader reader) {
     return new PunchRequest(
-        reader.readProto(SignalingSchema.PunchRequest.parser()).getNeedsPortProbes());
+        ProtoFields.decodeEnum(
+            Step.values(), reader.readProto(SignalingSchema.PunchRequest.parser()).getStepValue()));
   }
 
   @Override
@@ -26,6 +35,8 @@ public record PunchRequest(boolean needsPortProbes) implements ControlFrame {
   @Override
   public void writeTo(WireWriter writer) {
     writer.writeProto(
-        SignalingSchema.PunchRequest.newBuilder().setNeedsPortProbes(needsPortProbes).build());
+        SignalingSchema.PunchRequest.newBuilder()
+            .setStepValue(ProtoFields.encodeEnum(step))
+            .build());
   }
 }

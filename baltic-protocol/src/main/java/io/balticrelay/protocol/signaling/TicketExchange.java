@@ -169,7 +169,7 @@ public final class TicketExchange implements SessionTable.Listener {
     boolean reusesConnection =
         existing != null && (existing.equals(brokerSession) || existing.isAlive());
     Relay relay =
-        needsRelay && !reusesConnection ? paths.allocateRelay(nonce, null, Set.of(target)) : null;
+        needsRelay && !reusesConnection ? allocateRelay(nonce, null, Set.of(target)) : null;
     int timeoutMillis =
         self.getCongestion().isCongested()
             ? Offer.MAX_TIMEOUT_MILLIS
@@ -253,7 +253,7 @@ public final class TicketExchange implements SessionTable.Listener {
     Refusal refusal = checkOffer(source, offer, reusesConnection);
     Relay relay = null;
     if (refusal == null && !reusesConnection && lacksRelay(handshake)) {
-      relay = paths.allocateRelay(offer.nonce(), offer.endpoint(), Set.of(peer));
+      relay = allocateRelay(offer.nonce(), offer.endpoint(), Set.of(peer));
       if (relay == null && !paths.requestRelay() && !paths.mayBypassNat(offer.endpoint())) {
         refusal = paths.createRelayRefusal(offer.nonce(), peer);
       }
@@ -352,6 +352,15 @@ public final class TicketExchange implements SessionTable.Listener {
 
   // Relays and refusals, at both ends.
 
+  private @Nullable Relay allocateRelay(
+      long nonce, @Nullable Endpoint remote, Set<MemberId> excluded) {
+    List<MemberId> pendingRelays = new ArrayList<>();
+    handshakesByNonce
+        .values()
+        .forEach(handshake -> pendingRelays.addAll(handshake.relays.keySet()));
+    return paths.allocateRelay(nonce, remote, excluded, pendingRelays);
+  }
+
   /** Returns whether the NAT types call for a relay, and the ticket has none. */
   private boolean lacksRelay(Handshake handshake) {
     return handshake.relays.isEmpty()
@@ -381,7 +390,7 @@ public final class TicketExchange implements SessionTable.Listener {
     long nonce = handshake.offer.nonce();
     Set<MemberId> excluded = new HashSet<>(handshake.relays.keySet());
     excluded.add(handshake.getPeerId());
-    Relay relay = paths.allocateRelay(nonce, remote, excluded);
+    Relay relay = allocateRelay(nonce, remote, excluded);
     if (relay != null) {
       self.incrementCounter(MembershipCounter.RELAY_FALLBACKS);
       addRelay(handshake, relay);

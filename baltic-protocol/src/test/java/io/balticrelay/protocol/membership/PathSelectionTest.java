@@ -145,7 +145,7 @@ class PathSelectionTest {
     assertThat(laptop.transport.probedHosts).containsExactly(phone.address.getAddress());
 
     for (int index = 0; index < 100; index++) {
-      phone.transport.injectFrame(laptop, new PunchRequest(true));
+      phone.transport.injectFrame(laptop, new PunchRequest(PunchRequest.Step.PROBE));
       network.runFor(100);
     }
 

@@ -22,6 +22,10 @@ class SignalingFramesTest {
       assertThat(ProtoFields.encodeEnum(value))
           .isEqualTo(SignalingSchema.Refusal.Reason.valueOf(value.name()).getNumber());
     }
+    for (PunchRequest.Step value : PunchRequest.Step.values()) {
+      assertThat(ProtoFields.encodeEnum(value))
+          .isEqualTo(SignalingSchema.PunchRequest.Step.valueOf(value.name()).getNumber());
+    }
     for (Join.Purpose value : Join.Purpose.values()) {
       assertThat(ProtoFields.encodeEnum(value))
           .isEqualTo(DiscoverySchema.Join.Purpose.valueOf(value.name()).getNumber());
