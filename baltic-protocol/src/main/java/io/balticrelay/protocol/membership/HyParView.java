@@ -484,11 +484,28 @@ final class HyParView {
     List<PassiveView.Entry> entries = passiveView.listEntries(scope);
     Collections.shuffle(entries, self.getRandom());
     entries.sort(
-        Comparator.comparing(
-                (PassiveView.Entry entry) ->
-                    PeerRanking.rankPeer(self.getDescriptor(), entry.getMember()))
+        Comparator.comparing((PassiveView.Entry entry) -> rankCandidate(scope, entry.getMember()))
             .thenComparingInt(entry -> getRouteCost(entry, isUrgent)));
     return entries;
+  }
+
+  /**
+   * The many sources of a large backlog include phones, whose uplinks would otherwise be idle.
+   * Behind a symmetric NAT they precede laptops, whose NAT mappings other members' punches have
+   * used up.
+   */
+  private PeerRanking rankCandidate(ChannelId scope, PeerDescriptor candidate) {
+    PeerRanking rank = PeerRanking.rankPeer(self.getDescriptor(), candidate);
+    int requestedCount = getRequestedCount(scope);
+    if (self.getDescriptor().isSymmetric()
+        && requestedCount > CHANNEL_TARGET
+        && !candidate.isSymmetric()
+        && !candidate.isPublic()) {
+      return candidate.isLaptop() ? PeerRanking.PHONE : PeerRanking.PUBLIC_LAPTOP;
+    }
+    return rank == PeerRanking.PHONE && requestedCount > MAX_INCREMENTED_TARGET
+        ? PeerRanking.LAPTOP
+        : rank;
   }
 
   /**

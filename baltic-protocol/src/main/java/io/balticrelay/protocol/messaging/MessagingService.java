@@ -297,6 +297,22 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
+  public void onSettled(ChannelId channel) {
+    ChannelSession session = sessions.get(channel);
+    if (session != null) {
+      session.getCatchUp().updateState();
+    }
+  }
+
+  @Override
+  public void onWritable(Neighbor neighbor) {
+    Link link = context.findLink(neighbor);
+    if (link != null) {
+      shared.rangeServer().onWritable(link);
+    }
+  }
+
+  @Override
   public void onResumed() {
     sessions.values().forEach(ChannelSession::onResumed);
   }

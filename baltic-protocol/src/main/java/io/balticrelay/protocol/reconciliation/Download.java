@@ -55,6 +55,14 @@ final class Download {
     MissingFeed.Offer offer = claim.offer;
     boolean isExclusive = missingFeeds.releaseClaim(claim);
     long nowMillis = channel.getContext().getTimeMillis();
+    if (claim.attachedSequence > 0) {
+      // A busy peer is not at fault for a head that another peer is delivering.
+      for (MissingFeed.Offer other : offer.getFeed().offers) {
+        if (other.head.sequence() <= claim.span.head().sequence()) {
+          other.refusedSinceMillis = -1;
+        }
+      }
+    }
     // A peer that delivers what it has long failed to is trusted again. A live message does not
     // count.
     if (claim.attachedSequence > 0

@@ -34,6 +34,7 @@ public final class FetchScheduler {
    */
   private static final int LAN_TIMEOUT_MILLIS = 5_000;
 
+  private static final int SUFFICIENT_DIRECT_COUNT = 3;
   private static final int MAX_SOURCE_COUNT = 16;
 
   // A further source costs a handshake and its heads, and may add 1% to the backlog's bytes.
@@ -48,6 +49,10 @@ public final class FetchScheduler {
 
   /** A backlog that has taken this long, and needs as long again, gets one source after another. */
   private static final int SLOW_BACKLOG_MILLIS = 3_000;
+
+  // The direct paths that the transport can open through a symmetric NAT.
+  private static final int PUNCHES_PER_PERIOD = 7;
+  private static final int PUNCH_PERIOD_MILLIS = 31_000;
 
   private static final int SOURCE_CHECK_INTERVAL_MILLIS = 200;
 
@@ -66,6 +71,7 @@ public final class FetchScheduler {
       long dueBytes,
       int messageBytes,
       boolean isBulk,
+      boolean usesRelays,
       ArrayDeque<ChannelPeer> peers) {
     int getRank() {
       if (dueBytes <= Download.SMALL_BACKLOG_BYTES) {
@@ -136,9 +142,7 @@ public final class FetchScheduler {
       return;
     }
     long nowMillis = context.getTimeMillis();
-    int activeCount =
-        download.channel.countPeers(
-            peer -> !peer.isCompared() || download.missingFeeds.getAnnouncer(peer).offerCount > 0);
+    int activeCount = countDirectSources(download);
     long affordableCount =
         dueBytes
             / (BACKLOG_BYTES_PER_SOURCE
@@ -159,11 +163,38 @@ public final class FetchScheduler {
       }
     }
     int addedCount = (int) Math.min(sourceCount, MAX_SOURCE_COUNT) - activeCount;
+    if (context.getOverlay().getDescriptor().isSymmetric()) {
+      addedCount = Math.min(addedCount, countAffordablePunches(download));
+    }
     if (addedCount > 0) {
       context
           .getOverlay()
-          .requestSources(download.channel.getId(), download.channel.countPeers() + addedCount);
+          .requestSources(
+              download.channel.getId(),
+              (int)
+                  Math.min(
+                      download.channel.countPeers() + addedCount,
+                      2 * Math.min(sourceCount, MAX_SOURCE_COUNT)));
     }
+  }
+
+  /** A link beyond the NAT's mapping budget would stay relayed, and waste its peer's probes. */
+  private int countAffordablePunches(Download download) {
+    long startMillis = context.getTimeMillis() - PUNCH_PERIOD_MILLIS;
+    return PUNCHES_PER_PERIOD
+        - download.channel.countPeers(
+            peer ->
+                !peer.getLink().getNeighbor().getDescriptor().isPublic()
+                    && download.missingFeeds.getAnnouncer(peer).openedMillis > startMillis);
+  }
+
+  private int countDirectSources(Download download) {
+    return download.channel.countPeers(
+        peer -> {
+          Announcer announcer = download.missingFeeds.getAnnouncer(peer);
+          return !peer.getLink().getNeighbor().isRelayed()
+              && (!peer.isCompared() || announcer.offerCount > announcer.expiredCount);
+        });
   }
 
   private void sendRequests() {
@@ -231,7 +262,13 @@ public final class FetchScheduler {
     }
     peers.sort((left, right) -> compareSources(left, right, isLarge));
     return new Turn(
-        download, dueBytes, missingFeeds.estimateMessageBytes(), isBulk, new ArrayDeque<>(peers));
+        download,
+        dueBytes,
+        missingFeeds.estimateMessageBytes(),
+        isBulk,
+        dueBytes >= MIN_RELAYED_BACKLOG_BYTES
+            && countDirectSources(download) < SUFFICIENT_DIRECT_COUNT,
+        new ArrayDeque<>(peers));
   }
 
   /**
@@ -246,6 +283,12 @@ public final class FetchScheduler {
             : 0;
     order =
         order != 0 ? order : Boolean.compare(left.getLink().isScarce(), right.getLink().isScarce());
+    if (order == 0 && isLarge) {
+      order =
+          Integer.compare(
+              tracker.getSource(right).getWindowBytes(0),
+              tracker.getSource(left).getWindowBytes(0));
+    }
     return order != 0
         ? order
         : Integer.compare(
@@ -278,9 +321,7 @@ public final class FetchScheduler {
   /** Returns whether {@code peer} is asked only for what no other peer can supply. */
   private boolean isLastResort(Turn turn, ChannelPeer peer) {
     return turn.isBulk()
-        && (isMetered(peer)
-            || (peer.getLink().getNeighbor().isRelayed()
-                && turn.dueBytes() < MIN_RELAYED_BACKLOG_BYTES));
+        && (isMetered(peer) || (peer.getLink().getNeighbor().isRelayed() && !turn.usesRelays()));
   }
 
   private boolean hasRegularSource(Turn turn, MissingFeed feed) {
@@ -303,17 +344,22 @@ public final class FetchScheduler {
     if (requestBytes == 0 || !source.isAvailable(turn.isBulk())) {
       return false;
     }
+    int maxMessageCount =
+        turn.isBulk() ? Math.max(1, requestBytes / turn.messageBytes()) : MAX_REPAIR_MESSAGE_COUNT;
+    // Only a feed that is much of a channel's backlog is worth a span that exceeds the request.
+    long longFeedCount = download.missingFeeds.getDueCount() / 4;
     boolean isLastResort = isLastResort(turn, peer);
     boolean isPaused = download.channel.getPriority() == FetchPriority.PAUSED;
     boolean canSplit = turn.isBulk() && memory.hasReorderCapacity(window.getRequestedBytes());
     List<MissingFeed.Claim> claims =
         download.missingFeeds.claimSpans(
             peer,
-            turn.isBulk()
-                ? Math.max(1, requestBytes / turn.messageBytes())
-                : MAX_REPAIR_MESSAGE_COUNT,
+            maxMessageCount,
             feed ->
-                (canSplit || feed.isNextSpanUnclaimed())
+                (feed.isNextSpanUnclaimed()
+                        || (canSplit
+                            && (feed.getMinSplitCount() <= maxMessageCount
+                                || feed.missingCount > longFeedCount)))
                     && (!isPaused || feed.isUrgent)
                     && !(isLastResort && hasRegularSource(turn, feed)));
     if (claims.isEmpty()) {
@@ -358,7 +404,15 @@ public final class FetchScheduler {
   private int getBulkRequestBytes(Source source) {
     int sourceLimit = source.getWindowBytes(window.getSlackMillis());
     int deviceLimit = window.getLimitBytes(source);
-    return source.requestedBytes < sourceLimit && window.getRequestedBytes() < deviceLimit
+    // Requests that wait at slow sources must not keep a source idle that has been fast.
+    boolean isExempt =
+        source.requests.isEmpty()
+            && source.hasRate()
+            && sourceLimit >= deviceLimit / 8
+            && !window.isDownlinkFull()
+            && window.getRequestedBytes() < 2 * deviceLimit;
+    return source.requestedBytes < sourceLimit
+            && (isExempt || window.getRequestedBytes() < deviceLimit)
         ? source.getRequestBytes(sourceLimit, deviceLimit, window.getDueBytes())
         : 0;
   }

@@ -10,7 +10,7 @@ package io.balticrelay.protocol.reconciliation;
  */
 final class FetchWindow {
   private static final int MIN_BYTES = 32 * 1024;
-  private static final int INITIAL_BYTES = 512 * 1024;
+  private static final int INITIAL_BYTES = 256 * 1024;
   private static final int MAX_BYTES = 8 * 1024 * 1024;
 
   /** The window exceeds the measured rate while the downlink has no queue, so the rate can grow. */
@@ -18,6 +18,7 @@ final class FetchWindow {
 
   private static final int RATE_PERIOD_MILLIS = 2_000;
   private static final int QUEUEING_DELAY_MILLIS = 30;
+  private static final int STEADY_TOLERANCE_MILLIS = 4;
   private static final int INITIAL_SLACK_MILLIS = 150;
   private static final int MAX_SLACK_MILLIS = 2_000;
   private static final int SLACK_HALF_LIFE_MILLIS = 250;
@@ -33,6 +34,9 @@ final class FetchWindow {
   private long lastFullMillis = Long.MIN_VALUE / 2;
   private long busySinceMillis;
   private long lastUpdateMillis;
+  private int steadyDelayMillis;
+  private long steadySinceMillis;
+  private int pathDelayMillis;
   private long lastSampleMillis;
 
   /** The decaying maximum of the delivery rate, or 0 before the first sample. */
@@ -71,7 +75,11 @@ final class FetchWindow {
    */
   void updateSlack(long newDueBytes, int queueingDelayMillis, long nowMillis) {
     long elapsedMillis = nowMillis - lastUpdateMillis;
-    isDownlinkFull = queueingDelayMillis >= QUEUEING_DELAY_MILLIS;
+    // On a slow link, the burst of one small response is no standing queue.
+    isDownlinkFull =
+        requestedBytes > 0
+            && subtractPathDelay(queueingDelayMillis, nowMillis)
+                >= QUEUEING_DELAY_MILLIS + estimateMillis(MIN_BYTES / 2);
     lastFullMillis = isDownlinkFull ? nowMillis : lastFullMillis;
     if (dueBytes == 0) {
       slackMillis = INITIAL_SLACK_MILLIS;
@@ -83,6 +91,20 @@ final class FetchWindow {
     }
     dueBytes = newDueBytes;
     lastUpdateMillis = nowMillis;
+  }
+
+  /**
+   * A queue fluctuates with the requests. A constant delay means that the path has become longer.
+   */
+  private int subtractPathDelay(int delayMillis, long nowMillis) {
+    if (Math.abs(delayMillis - steadyDelayMillis) > STEADY_TOLERANCE_MILLIS) {
+      steadyDelayMillis = delayMillis;
+      steadySinceMillis = nowMillis;
+    } else if (nowMillis - steadySinceMillis > RATE_PERIOD_MILLIS) {
+      pathDelayMillis = steadyDelayMillis;
+    }
+    pathDelayMillis = Math.max(0, Math.min(pathDelayMillis, delayMillis));
+    return delayMillis - pathDelayMillis;
   }
 
   boolean isDownlinkFull() {

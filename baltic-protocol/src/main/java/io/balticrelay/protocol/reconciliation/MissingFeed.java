@@ -151,6 +151,10 @@ final class MissingFeed {
     return false;
   }
 
+  long getMinSplitCount() {
+    return SPLIT_OVERRUN_FACTOR * maxOverrunCount;
+  }
+
   /** Returns the first unclaimed span that {@code offer} covers, or null. */
   @Nullable Claim findClaim(Offer offer, long maxMessageCount) {
     if (isForked || offer.head.sequence() <= storedSequence) {
@@ -164,7 +168,7 @@ final class MissingFeed {
     if (first > 1 && storedSequence == 0) {
       return null; // Only the first range has the credential that verifies the others.
     }
-    long minMessageCount = claims.isEmpty() ? 1 : SPLIT_OVERRUN_FACTOR * maxOverrunCount;
+    long minMessageCount = claims.isEmpty() ? 1 : getMinSplitCount();
     long last =
         Math.min(offer.head.sequence(), first + Math.max(maxMessageCount, minMessageCount) - 1);
     for (Claim claim : claims) {

@@ -24,12 +24,13 @@ public final class RangeServer {
   private static final int MAX_QUEUED_BYTES = 512 * 1024;
   private static final int READ_BYTES = 256 * 1024;
 
-  private static final int MAX_CLIENT_COUNT = 32;
+  private static final int MIN_CLIENT_COUNT = 3;
 
-  /**
-   * The limit while the uplink is needed for live messages, or for members without other sources.
-   */
-  private static final int RESTRICTED_CLIENT_COUNT = 3;
+  /** The limit on clients while the uplink's capacity is unknown. */
+  private static final int DEFAULT_CLIENT_COUNT = 32;
+
+  /** With a smaller share of the uplink, one frame would take seconds. */
+  private static final int MIN_CLIENT_BYTES_PER_SECOND = 100_000;
 
   private static final int RETRY_MILLIS = 400;
 
@@ -60,6 +61,11 @@ public final class RangeServer {
       this.lane = lane;
     }
 
+    /** A member behind a symmetric NAT has few direct paths, so it gets the uplink first. */
+    boolean hasFewSources() {
+      return link.getNeighbor().getDescriptor().isSymmetric() && !link.getNeighbor().isRelayed();
+    }
+
     long getQueuedBytes() {
       return link.getNeighbor().getQueuedBytes(lane);
     }
@@ -88,6 +94,13 @@ public final class RangeServer {
     addJob(new ReadJob(channel, peer, request), false, false);
   }
 
+  public void onWritable(Link link) {
+    Client client = bulkClients.get(link);
+    if (client != null) {
+      serveClient(client);
+    }
+  }
+
   public void removeLink(Link link) {
     bulkClients.remove(link);
     liveClients.remove(link);
@@ -106,7 +119,7 @@ public final class RangeServer {
             .computeIfAbsent(link, unused -> new Client(link, job.isBulk ? Lane.BULK : Lane.LIVE));
     if (client.jobs.size() <= RequestFrame.MAX_OPEN_COUNT
         && (job.isBulk || !link.isLiveLaneFull())
-        && admitClient(client, isUplinkReserved)) {
+        && ((job.isPreview() && !isUplinkReserved) || admitClient(client, isUplinkReserved))) {
       if (job.isBulk) {
         context.getOverlay().retainLink(link.getNeighbor());
       }
@@ -137,16 +150,29 @@ public final class RangeServer {
   private boolean acquireSlot(Client client) {
     // A client that the uplink keeps up with has no queue, and so uses no slot.
     int usedSlotCount = 0;
-    boolean isRestricted = context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL;
+    boolean isReserved = false;
     for (Client other : bulkClients.values()) {
       other.hasSlot = other.hasSlot && (!other.jobs.isEmpty() || other.getQueuedBytes() > 0);
       if (other.hasSlot) {
         usedSlotCount++;
-        isRestricted |= client.link.isOwnUplinkScarce() && !other.link.isOwnUplinkScarce();
+        isReserved |= other.hasFewSources() && !client.hasFewSources();
       }
     }
-    client.hasSlot |= usedSlotCount < (isRestricted ? RESTRICTED_CLIENT_COUNT : MAX_CLIENT_COUNT);
+    client.hasSlot = !isReserved && (client.hasSlot || usedSlotCount < getSlotCount());
     return client.hasSlot;
+  }
+
+  private long getSlotCount() {
+    long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
+    if (context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL
+        && !context.getOverlay().getDescriptor().isPublic()) {
+      return MIN_CLIENT_COUNT;
+    }
+    return capacity == 0
+        ? DEFAULT_CLIENT_COUNT
+        : Math.max(
+            MIN_CLIENT_COUNT,
+            Math.min(2 * DEFAULT_CLIENT_COUNT, capacity / MIN_CLIENT_BYTES_PER_SECOND));
   }
 
   private void serveClients() {

@@ -70,6 +70,10 @@ final class ReadJob {
     }
   }
 
+  boolean isPreview() {
+    return preview != null;
+  }
+
   boolean isFinished() {
     return queries.isEmpty() || remainingBytes <= 0;
   }

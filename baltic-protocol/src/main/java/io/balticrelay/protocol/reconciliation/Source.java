@@ -10,7 +10,7 @@ import java.util.List;
  */
 final class Source {
   private static final int MIN_REQUEST_BYTES = 14 * 1024;
-  private static final int INITIAL_WINDOW_BYTES = 128 * 1024;
+  private static final int INITIAL_WINDOW_BYTES = 64 * 1024;
   private static final int MAX_WINDOW_BYTES = 4 * 1024 * 1024;
   private static final int REQUESTS_PER_WINDOW = 3;
   private static final int MIN_REMAINING_REQUEST_COUNT = 64;
@@ -36,12 +36,16 @@ final class Source {
 
   /** Returns the latency of a request that keeps the path busy with a short queue. */
   int getBaseLatencyMillis() {
-    return 2 * link.getBaseRoundTripMillis() + QUEUE_ALLOWANCE_MILLIS;
+    return 2 * link.getNeighbor().getPathStatistics().minRoundTripMillis() + QUEUE_ALLOWANCE_MILLIS;
   }
 
   long getExpectedLatencyMillis() {
     return Math.max(
         latencyMillis, Math.max(getBaseLatencyMillis(), link.getNeighbor().getRoundTripMillis()));
+  }
+
+  boolean hasRate() {
+    return bytesPerMilli > 0;
   }
 
   int getWindowBytes(int slackMillis) {

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.membership.MembershipConfig;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.firewall.TicketAuditor;
 import io.balticrelay.testbed.simulator.disk.SimulatedAuthenticator;
@@ -17,6 +18,7 @@ import io.balticrelay.testbed.simulator.network.Host;
 import io.balticrelay.testbed.simulator.network.SimulatedTransport;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.PayloadKind;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -287,7 +289,12 @@ public final class SimulatedDevice {
             store,
             new SimulatedAuthenticator(
                 context.directory().getCredential(device.index()), getProcess()),
-            new Random(random.nextLong()));
+            new Random(random.nextLong()),
+            // A modeled block cannot be decoded.
+            context.directory().getWorkload().getPayloadKind() == PayloadKind.TEXT
+                    && !context.options().usesCodec()
+                ? new SimulatedCompressor()
+                : RangeCompressor.NONE);
     ProtocolNode node =
         new ProtocolNode(config, ports, adapter, adapter, context.options().treeMode());
     instance = new Instance(node, store, transport, auditor);
