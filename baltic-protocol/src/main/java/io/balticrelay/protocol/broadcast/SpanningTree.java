@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpanningTree implements EagerPeerPolicy {
   private static final int HOP_COST = 2;
+  private static final int CHILD_COST = 3;
   private static final int RESERVED_UPLINK_COST = 40;
   private static final int PHONE_COST = 150;
   private static final int CATCHING_UP_COST = 300;
@@ -75,6 +76,7 @@ final class SpanningTree implements EagerPeerPolicy {
   private static final class Edge {
     final ChannelPeer peer;
     @Nullable RouteFrame route;
+    @Nullable RouteFrame sentRoute;
     long retryMillis;
     long leaseEndMillis;
     long suspectedUntilMillis;
@@ -122,7 +124,7 @@ final class SpanningTree implements EagerPeerPolicy {
       updateLinks();
     }
     edges.put(peer, new Edge(peer));
-    peer.sendFrame(Objects.requireNonNull(advertisedRoute));
+    sendRoute(getEdge(peer));
   }
 
   @Override
@@ -291,19 +293,32 @@ final class SpanningTree implements EagerPeerPolicy {
     if (isRoot || nextHop != null) {
       path.add(pathId);
     }
-    RouteFrame previous = advertisedRoute;
-    RouteFrame route =
+    boolean isPathChanged = advertisedRoute == null || !advertisedRoute.path().equals(path);
+    advertisedRoute =
         new RouteFrame(channel.getId(), root, cost, path, !budget.hasCapacityForChild());
-    boolean isPathChanged = previous == null || !previous.path().equals(path);
-    if (previous == null
-        || isPathChanged
-        || previous.isFull() != route.isFull()
-        || Math.abs(previous.cost() - cost) > SWITCH_MARGIN + cost / 8) {
-      advertisedRoute = route;
-      advertisedMillis = context.getTimeMillis();
-      edges.keySet().forEach(peer -> peer.sendFrame(route));
-    }
+    edges.values().forEach(this::sendRoute);
     return isPathChanged;
+  }
+
+  /**
+   * Sends the route if it has changed for this peer. Each child pays for the children before it, so
+   * only the last ones leave a parent with many.
+   */
+  private void sendRoute(Edge edge) {
+    RouteFrame route = Objects.requireNonNull(advertisedRoute);
+    int childIndex = eagerPeers.getChildren().indexOf(edge.peer);
+    int earlierCount = childIndex < 0 ? eagerPeers.getChildren().size() : childIndex;
+    int cost = Math.min(RouteFrame.MAX_COST, route.cost() + CHILD_COST * earlierCount);
+    RouteFrame sent = edge.sentRoute;
+    if (sent == null
+        || !sent.path().equals(route.path())
+        || sent.isFull() != route.isFull()
+        || Math.abs(sent.cost() - cost) > SWITCH_MARGIN + cost / 8) {
+      edge.sentRoute =
+          new RouteFrame(channel.getId(), route.root(), cost, route.path(), route.isFull());
+      advertisedMillis = context.getTimeMillis();
+      edge.peer.sendFrame(edge.sentRoute);
+    }
   }
 
   private int getForwardingCost() {

@@ -287,8 +287,11 @@ final class RootElection {
         < 0;
   }
 
+  /** A joiner does not replace a root with the same penalty, since that would rebuild the tree. */
   private boolean outranksCandidate(ChannelId scope, RootCertificate other) {
-    return compareRanks(scope, getOwnPenalty(scope), self.getId(), other) < 0;
+    return Scopes.isDirectory(scope)
+        ? compareRanks(scope, getOwnPenalty(scope), self.getId(), other) < 0
+        : getOwnPenalty(scope) < other.penalty();
   }
 
   private static int compareRanks(

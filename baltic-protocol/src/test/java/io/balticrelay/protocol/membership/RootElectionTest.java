@@ -78,12 +78,12 @@ class RootElectionTest {
   }
 
   @Test
-  void overloadedRootStepsDown() {
+  void overloadedRootOfAChannelStays() {
     root.queueMillis = 500;
 
     network.runFor(25_000);
 
-    assertThat(findCommonRoot()).isNotEqualTo(root);
+    assertThat(findCommonRoot()).isEqualTo(root);
   }
 
   @Test

@@ -8,7 +8,6 @@ import static io.balticrelay.testbed.simulator.Simulations.finishCleanly;
 import static io.balticrelay.testbed.simulator.Simulations.getCrewStatus;
 import static io.balticrelay.testbed.simulator.Simulations.getLiveMillis;
 import static io.balticrelay.testbed.simulator.Simulations.runUntil;
-import static io.balticrelay.testbed.simulator.Simulations.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.broadcast.GraftFrame;
@@ -88,16 +87,33 @@ class ScaleFailureTest {
     }
   }
 
-  /** The hub is everyone's best parent in all channels, until its link drops to 0.5 Mbit/s. */
   @Test
-  void hubKeepsItsChildBudgetAndIsBypassedWhenItSlowsDown() {
+  void publicHubKeepsFewChildrenAndIsBypassedWhenItSlowsDown() {
+    assertHubIsBypassed(NatType.PUBLIC, 0, 240, 30);
+  }
+
+  /**
+   * The hub is everyone's best parent in all channels. Its slow uplink of 62,500 bytes a second
+   * carries 122 links with 0.5 messages of 1 KiB.
+   */
+  @Test
+  void hubShedsTheChildrenThatItsSlowUplinkCannotCarry() {
+    assertHubIsBypassed(NatType.CONE, 123, 600, 122);
+  }
+
+  /** The hub's link drops to 0.5 Mbit/s. The counts exclude one eager link in each channel. */
+  private static void assertHubIsBypassed(
+      NatType natType, int minInitialCount, int maxInitialCount, int finalLimit) {
     Scenario scenario = new Scenario("hub", 1, 60);
     String[] channels =
         IntStream.range(0, 30).mapToObj(index -> "c" + index).toArray(String[]::new);
     int hub =
         scenario.addDevice(
-            DeviceClass.LAPTOP, NatType.PUBLIC, new AccessLink(1000, 1000, 1, 0), true, channels);
+            DeviceClass.LAPTOP, natType, new AccessLink(1000, 1000, 1, 0), true, channels);
     List<Integer> laptops = addLaptops(scenario, 20, channels);
+    if (natType != NatType.PUBLIC) {
+      scenario.addLaptop(NatType.PUBLIC);
+    }
     Arrays.stream(channels).forEach(channel -> scenario.addPosts(0, 50, 0.5, laptops, channel));
     scenario.addEvent(
         new Event.LinkChange(10 * Micros.SECOND, hub, new AccessLink(0.5, 0.5, 1, 0)));
@@ -106,11 +122,9 @@ class ScaleFailureTest {
       int eagerCount = countEagerLinks(simulation, hub, channels);
       runUntil(simulation, 30);
 
-      // Each link beyond a channel's first takes 0.5 messages of 1 KiB a second, of 62,500 bytes.
-      int maxEagerCount = channels.length + 62_500 / 512;
-      assertThat(eagerCount).isGreaterThan(maxEagerCount);
-      assertThat(sumCounter(simulation, "children_shed")).isPositive();
-      assertThat(countEagerLinks(simulation, hub, channels)).isLessThan(maxEagerCount);
+      assertThat(eagerCount - channels.length).isBetween(minInitialCount, maxInitialCount);
+      assertThat(countEagerLinks(simulation, hub, channels) - channels.length)
+          .isLessThan(finalLimit);
       RunResult result = simulation.finishRun();
       assertThat(Problems.describeViolations(result)).isEmpty();
       assertThat(getLiveMillis(result, 99)).isLessThan(1500);
