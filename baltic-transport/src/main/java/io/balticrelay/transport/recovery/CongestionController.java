@@ -253,7 +253,10 @@ final class CongestionController {
     standingQueueMicros = roundQueueMicros;
     long sustainedRate = losses.evaluateSample(bandwidth, nowMicros);
     if (sustainedRate > 0) {
+      // Where a queue announces the loss, it also ends the next start-up in time.
+ if (roundTrip.getOutboundQueueMicros() < EXCESSIVE_QUEUE_MICROS) {
       lossMemoryEndMicros = nowMicros + LOSS_MEMORY_MICROS;
+}
       limitBandwidth(sustainedRate);
       peakBandwidth = bandwidth;
       if (!isProbingRoundTrip()) {
@@ -286,7 +289,7 @@ final class CongestionController {
       case PROBE_UP -> enterState(State.DRAIN);
       case DRAIN -> {
         // This round has acknowledged the packets of the probe.
-        if (hasQueue || bandwidth < probedBandwidth * 23 / 20) {
+        if (hasQueue || bandwidth < probedBandwidth * 11 / 10) {
           enterState(State.CRUISE);
           probedBandwidth = bandwidth;
         } else if (hasProbeSucceeded && !hasRecentLoss()) {
