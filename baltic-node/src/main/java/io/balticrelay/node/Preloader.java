@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import io.balticrelay.transport.Sockets;
+import io.balticrelay.transport.tls.TlsSecurity;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -31,6 +32,8 @@ final class Preloader {
 
   private static void loadNetty() {
     Sockets.getServerChannelFactory();
+    // Only now, because two threads that load native libraries can deadlock.
+    CompletableFuture<?> unused = runOnNewThread(TlsSecurity::preloadClasses);
     ByteBufAllocator.DEFAULT.directBuffer(1).release();
     DefaultChannelId.newInstance();
   }

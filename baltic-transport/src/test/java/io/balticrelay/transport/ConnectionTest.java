@@ -7,6 +7,8 @@ import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.transport.packet.DataPacket;
+import io.balticrelay.transport.packet.Packet;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -194,6 +196,20 @@ class ConnectionTest {
     clock.runFor(55_000);
     assertThat(sender.closed).isEmpty();
     clock.runFor(15_000);
+
+    assertThat(sender.closed).containsExactly(connection);
+  }
+
+  @Test
+  void closesConnectionWhosePeerSendsButAcknowledgesNothing() {
+    sender.uplink.lossPercent = 100;
+    sendFrames(Lane.LIVE, 1, 10);
+    long receiverId = ((PacedConnection) connection).localId;
+    for (int number = 1000; number < 1100; number++) {
+      Packet packet = receiver.lastSession.sealPacket(new DataPacket(receiverId, number));
+      sender.receiveBytes(VirtualHost.encodePacket(packet), receiver.address);
+      clock.runFor(1000);
+    }
 
     assertThat(sender.closed).containsExactly(connection);
   }

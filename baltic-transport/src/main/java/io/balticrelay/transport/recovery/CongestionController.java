@@ -254,9 +254,9 @@ final class CongestionController {
     long sustainedRate = losses.evaluateSample(bandwidth, nowMicros);
     if (sustainedRate > 0) {
       // Where a queue announces the loss, it also ends the next start-up in time.
- if (roundTrip.getOutboundQueueMicros() < EXCESSIVE_QUEUE_MICROS) {
-      lossMemoryEndMicros = nowMicros + LOSS_MEMORY_MICROS;
-}
+      if (roundTrip.getOutboundQueueMicros() < EXCESSIVE_QUEUE_MICROS) {
+        lossMemoryEndMicros = nowMicros + LOSS_MEMORY_MICROS;
+      }
       limitBandwidth(sustainedRate);
       peakBandwidth = bandwidth;
       if (!isProbingRoundTrip()) {

@@ -29,8 +29,8 @@ final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.So
   private final NettyNetwork network;
   private final @Nullable ChannelHandler packetHandler;
   private ChannelHandlerContext context;
- private long batchStartMicros;
- private int bulkPacketCount;
+  private long batchStartMicros;
+  private int bulkPacketCount;
 
   UdpSocket(NettyNetwork network, @Nullable ChannelHandler packetHandler) {
     this.network = network;

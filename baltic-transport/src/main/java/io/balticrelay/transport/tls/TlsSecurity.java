@@ -1,10 +1,12 @@
 package io.balticrelay.transport.tls;
 
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.transport.ConnectionIds;
 import io.balticrelay.transport.DeviceKeys;
 import io.balticrelay.transport.Security;
 import io.balticrelay.transport.packet.HandshakePacket;
+import java.io.ByteArrayInputStream;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -13,6 +15,8 @@ import java.security.KeyPairGenerator;
 import java.security.Provider;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -21,7 +25,6 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import org.conscrypt.Conscrypt;
-import org.conscrypt.OpenSSLX509Certificate;
 import org.jspecify.annotations.Nullable;
 
 /** Conscrypt's TLS 1.3 with mutual authentication. One instance serves one thread at a time. */
@@ -59,15 +62,27 @@ public final class TlsSecurity implements Security {
           CredentialCertificate.createCertificate(keys, pair.getPublic().getEncoded(), PROVIDER);
       context = SSLContext.getInstance("TLSv1.3", PROVIDER);
       context.init(
-          new KeyManager[] {
-            new DeviceKeyManager(OpenSSLX509Certificate.fromX509Der(certificate), pair.getPrivate())
-          },
+          new KeyManager[] {new DeviceKeyManager(parseCertificate(certificate), pair.getPrivate())},
           new TrustManager[] {trustManager},
           random);
       context.getServerSessionContext().setSessionCacheSize(1);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Conscrypt cannot create a TLS 1.3 context", e);
     }
+  }
+
+  /** Loads the native library and the classes of a handshake. For a background thread. */
+  public static void preloadClasses() {
+    byte[] key = new byte[Credential.PUBLIC_KEY_BYTES];
+    Credential credential = new Credential(key, new byte[Credential.SIGNATURE_BYTES]);
+    new TlsSecurity(new DeviceKeys(key, credential, peer -> false)).createEngine(true);
+  }
+
+  /** Uses the parser of the peers' certificates. Conscrypt's own would load the locale data. */
+  private static X509Certificate parseCertificate(byte[] bytes) throws CertificateException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(bytes));
   }
 
   /** Creates an engine that requires a trusted credential of its peer. */
