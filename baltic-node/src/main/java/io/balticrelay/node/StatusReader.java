@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.messaging.Messaging;
@@ -24,6 +25,8 @@ final class StatusReader {
         .forEach((name, channel) -> channels.put(name, readProgress(engine, name, channel)));
     Map<String, Long> counters = new LinkedHashMap<>(membership.getCounters());
     counters.putAll(engine.protocol.getMessaging().getCounters());
+    List<NetworkProblem> problems = engine.contactResolver.getProblems();
+    problems.addAll(membership.getNetworkProblems());
     return new NodeStatus(
         engine.identity.getMemberId(),
         engine.identity.getDeviceClass(),
@@ -39,7 +42,7 @@ final class StatusReader {
         engine.isMetered(),
         membership.isRevoked(engine.identity.getMemberId()),
         membership.getDuplicateIdentityReporter(),
-        List.copyOf(membership.getNetworkProblems()));
+        Collections.unmodifiableList(problems));
   }
 
   private static ChannelProgress readProgress(NodeEngine engine, String name, ChannelId channel) {

@@ -136,6 +136,11 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
+  public boolean canPunch(boolean isUrgent) {
+    return transport.canPunch(isUrgent);
+  }
+
+  @Override
   public void closeRelays() {
     transport.closeRelays();
   }
