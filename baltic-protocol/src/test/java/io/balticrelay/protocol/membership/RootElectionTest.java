@@ -69,12 +69,16 @@ class RootElectionTest {
   }
 
   @Test
-  void restartedRootIsElectedAgain() {
+  void membersAgreeOnALastingRootAfterTheRootRestarts() {
     root.start();
 
     network.runFor(20_000);
 
-    assertThat(findCommonRoot()).isEqualTo(root);
+    TestMember successor = findCommonRoot();
+    assertThat(successor).isIn(laptops);
+    long changeCount = network.sumCounter("root_changes");
+    network.runFor(60_000);
+    assertThat(network.sumCounter("root_changes")).isEqualTo(changeCount);
   }
 
   @Test
@@ -166,6 +170,10 @@ class RootElectionTest {
 
   @Test
   void candidacyInTheNameOfADeadRootIsRejected() {
+    // The first root need not have the lowest rank; the winner of a later election has.
+    root.isRunning = false;
+    network.runFor(20_000);
+    root = findCommonRoot();
     root.isRunning = false;
     network.runFor(20_000);
     TestMember successor = findCommonRoot();
