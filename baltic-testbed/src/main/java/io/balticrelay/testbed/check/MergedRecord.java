@@ -19,14 +19,16 @@ final class MergedRecord {
   final Workload workload;
   final ShardSummary summary;
   final Set<Integer> faultyDevices;
+  final List<InjectedFaults.Damage> damages;
   final List<Outage> outages = new ArrayList<>();
 
   private final DeviceTimeline[] timelines;
   private final List<@Nullable OwnPost[]> postsByChannel = new ArrayList<>();
   private final List<List<Integer>> followersByChannel = new ArrayList<>();
 
-  MergedRecord(Workload workload, List<ShardSummary> shards, Set<Integer> faultyDevices) {
-    this.faultyDevices = faultyDevices;
+  MergedRecord(Workload workload, List<ShardSummary> shards, InjectedFaults faults) {
+    faultyDevices = faults.faultyDevices();
+    damages = faults.damages();
     this.workload = workload;
     summary = ShardSummary.createEmpty(workload, List.of());
     timelines = new DeviceTimeline[workload.getDevices().size()];

@@ -22,6 +22,10 @@ final class ProgressChecker {
 
   void checkSession(DeviceRecord device, DeviceRecord.Session session) {
     List<Interval> excluded = new ArrayList<>(backlogs.findIncompleteIntervals(session));
+    run.damages.stream()
+        .filter(
+            damage -> damage.device() == device.device() && damage.channel() == session.channel())
+        .forEach(damage -> excluded.add(damage.interval()));
     excluded.addAll(isolation.getDisconnectedIntervals(device.device()));
     excluded.addAll(isolation.findIntervalsWithFewerMembers(2));
     for (Interval ready : session.interval().subtractAll(excluded)) {

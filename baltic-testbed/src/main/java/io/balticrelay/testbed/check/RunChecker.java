@@ -6,7 +6,6 @@ import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import java.util.List;
-import java.util.Set;
 
 /** Merges the shards' summaries and checks the promises against them. */
 public final class RunChecker {
@@ -18,13 +17,13 @@ public final class RunChecker {
    * @throws IllegalArgumentException unless the summaries have each device of the workload once
    */
   public static RunResult checkRun(Workload workload, List<ShardSummary> summaries) {
-    return checkRun(workload, summaries, Set.of());
+    return checkRun(workload, summaries, InjectedFaults.NONE);
   }
 
-  /** Checks a run with {@code faultyDevices}, which are promised nothing and count as no holder. */
+  /** Checks a run with further {@code faults}. */
   public static RunResult checkRun(
-      Workload workload, List<ShardSummary> summaries, Set<Integer> faultyDevices) {
-    MergedRecord run = new MergedRecord(workload, summaries, faultyDevices);
+      Workload workload, List<ShardSummary> summaries, InjectedFaults faults) {
+    MergedRecord run = new MergedRecord(workload, summaries, faults);
     IsolationChecker isolation = new IsolationChecker(run);
     isolation.checkRun();
     Backlogs backlogs = new Backlogs(run);

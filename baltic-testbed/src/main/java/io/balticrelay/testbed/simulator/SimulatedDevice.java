@@ -42,6 +42,7 @@ public final class SimulatedDevice {
   private static final int MAX_CLOCK_ORIGIN_MILLIS = 1_000_000_000;
 
   final DeviceTap tap;
+  final DamageMonitor damageMonitor;
   final ObserverAdapter adapter;
   private final DeviceContext context;
   private final DeviceStorage storage;
@@ -78,6 +79,7 @@ public final class SimulatedDevice {
     this.context = context;
     tap = new DeviceTap(context, statistics);
     storage = new DeviceStorage(context);
+    damageMonitor = new DamageMonitor(context);
     adapter = new ObserverAdapter(context, tap, storage, this::getMessaging);
     random = new Random(seed);
     followedChannels = new LinkedHashSet<>(context.device().channels());
@@ -106,6 +108,12 @@ public final class SimulatedDevice {
     return new SimulatedAuthenticator(
         context.directory().getCredential(context.device().index()),
         new VirtualProcess(context.loop(), 0));
+  }
+
+  /** Destroys a random part of the log of {@code channel}. */
+  public void damageLog(int channel, Random damageRandom) {
+    damageMonitor.recordHeads(getDisk(), channel);
+    getStore().damageLog(context.directory().getChannelId(channel), damageRandom);
   }
 
   public SimulatedDisk getDisk() {
@@ -367,6 +375,7 @@ public final class SimulatedDevice {
             SAMPLE_INTERVAL_MILLIS,
             () -> {
               reportSample();
+              damageMonitor.checkLogs(getDisk());
               discoverNeighbors();
               scheduleSample();
             });

@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.simulator;
 
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.testbed.check.InjectedFaults;
 import io.balticrelay.testbed.check.RunChecker;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.check.ShardRecorder;
@@ -150,7 +151,11 @@ public final class Simulation implements AutoCloseable {
     runUntil(workload.getDurationMicros());
     devices.forEach(SimulatedDevice::reportTotals);
     return RunChecker.checkRun(
-        workload, recorders.stream().map(ShardRecorder::finishSummary).toList(), faultyDevices);
+        workload,
+        recorders.stream().map(ShardRecorder::finishSummary).toList(),
+        new InjectedFaults(
+            faultyDevices,
+            devices.stream().flatMap(device -> device.damageMonitor.damages.stream()).toList()));
   }
 
   public FrameStatistics getFrameStatistics() {

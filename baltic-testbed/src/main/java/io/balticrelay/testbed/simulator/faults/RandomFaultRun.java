@@ -120,9 +120,7 @@ public final class RandomFaultRun {
         Random damageRandom = new Random(random.nextLong());
         if (hasOtherHistoryCopy(simulation, index, channel)) {
           output.accept(prefix + "is damaged in " + workload.getChannelNames().get(channel));
-          device
-              .getStore()
-              .damageLog(simulation.getDirectory().getChannelId(channel), damageRandom);
+          device.damageLog(channel, damageRandom);
         }
       }
     }
