@@ -38,6 +38,9 @@ public final class MessagingFrames {
    * @throws MalformedDataException if the fields are invalid
    */
   public static Frame readFrame(int type, WireReader reader) {
+    if (type == FrameTypes.CLOCK) {
+      return ClockFrame.readFrom(reader);
+    }
     BiFunction<ChannelId, WireReader, Frame> decoder = findDecoder(type);
     return decoder == null
         ? UnknownFrame.readFrom(type, reader)
@@ -58,7 +61,7 @@ public final class MessagingFrames {
       case FrameTypes.ROUTE -> RouteFrame::readFrom;
       case FrameTypes.GRAFT -> GraftFrame::readFrom;
       case FrameTypes.PRUNE -> PruneFrame::readFrom;
-      case FrameTypes.CLOCK -> (unused, fields) -> ClockFrame.readFrom(fields);
+
       case FrameTypes.FLOOR_REQUEST -> FloorRequest::readFrom;
       case FrameTypes.FLOOR_RESPONSE -> FloorResponse::readFrom;
       case FrameTypes.REPLICATE -> ReplicateRequest::readFrom;

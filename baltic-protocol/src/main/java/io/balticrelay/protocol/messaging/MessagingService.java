@@ -233,6 +233,9 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   @Override
   public void onFrame(Neighbor neighbor, Frame frame) {
     Link link = context.findLink(neighbor);
+    if (link != null && frame instanceof ClockFrame clock) {
+      pruner.onClock(link, clock);
+    }
     if (link == null || !(frame instanceof ChannelFrame channelFrame)) {
       return;
     }
@@ -240,8 +243,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
     ChannelSession session = sessions.get(channelFrame.channel());
     if (frame instanceof RecruitFrame recruit) {
       table.onRecruit(link, recruit);
-    } else if (frame instanceof ClockFrame clock) {
-      pruner.onClock(link, clock);
+
     } else if (frame instanceof ArchiveFrame archive) {
       table.onArchive(link, archive);
     } else if (session != null) {

@@ -1,15 +1,15 @@
 package io.balticrelay.protocol.retention;
 
-import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.FrameTypes;
-import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.RetentionSchema;
 
-/** A request for a neighbor's wall clock, or its answer. It concerns no particular channel. */
-public record ClockFrame(boolean isRequest, long wallTimeMillis) implements ChannelFrame {
+/** A request for a neighbor's wall clock, or its answer. */
+public record ClockFrame(boolean isRequest, long wallTimeMillis) implements Frame {
   public static ClockFrame readFrom(WireReader reader) {
     RetentionSchema.Clock fields = reader.readProto(RetentionSchema.Clock.parser());
     return new ClockFrame(
@@ -17,8 +17,8 @@ public record ClockFrame(boolean isRequest, long wallTimeMillis) implements Chan
   }
 
   @Override
-  public ChannelId channel() {
-    return new ChannelId(0);
+  public Lane getLane() {
+    return Lane.LIVE;
   }
 
   @Override
@@ -27,7 +27,7 @@ public record ClockFrame(boolean isRequest, long wallTimeMillis) implements Chan
   }
 
   @Override
-  public void writeFields(WireWriter writer) {
+  public void writeTo(WireWriter writer) {
     writer.writeProto(
         RetentionSchema.Clock.newBuilder()
             .setIsRequest(isRequest)
