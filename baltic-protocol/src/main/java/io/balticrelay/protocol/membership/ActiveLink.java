@@ -34,8 +34,8 @@ final class ActiveLink implements Neighbor {
   /** Until then, this end does not release the link as surplus. */
   long retainedUntilMillis;
 
-  /** Until then, the link may be the only one between two former components, and is not evicted. */
-  long pinnedUntilMillis;
+  /** Whether the link may be the only one between two former components. It is never released. */
+boolean isPinned;
 
   /** Whether the data plane knows the link, which requires compared revocations. */
   boolean isAnnounced;

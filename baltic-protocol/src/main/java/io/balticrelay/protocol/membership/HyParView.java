@@ -70,7 +70,7 @@ final class HyParView {
 
   private static final int FULL_RETRY_MILLIS = 30_000;
   private static final int MIN_LINK_AGE_MILLIS = 10_000;
-  private static final int PIN_MILLIS = 300_000;
+  
 
   // The paper's ARWL, ka and kp. A member that is three hops away closes no triangle.
   private static final int FORWARD_JOIN_LENGTH = 3;
@@ -83,8 +83,6 @@ final class HyParView {
   /** Leaves a returning device's first seconds to catch-up. */
   private static final int FIRST_WALK_DELAY_MILLIS = 8000;
 
-  /** Slower handshakes mean starved processes or full links, to which walks would add. */
-  private static final int MAX_WALK_HANDSHAKE_MILLIS = 1000;
 
   // In a small overlay no scan finds a candidate, and no walk leads to a new member.
   private static final Backoff SCAN_BACKOFF = new Backoff(100, 3000);
@@ -147,8 +145,7 @@ final class HyParView {
     if (self.getCongestion().isCongested()) {
       return;
     }
-    if (nowMillis >= nextWalkMillis
-        && dialer.getSmoothedHandshakeMillis() < MAX_WALK_HANDSHAKE_MILLIS) {
+    if (nowMillis >= nextWalkMillis) {
       startForwardJoinIfClustered();
     }
     if (nowMillis >= nextShuffleMillis && !isResting) {
@@ -316,7 +313,7 @@ final class HyParView {
    */
   void onLinkOpened(ActiveLink link, Offer.Purpose purpose) {
     if (purpose == Offer.Purpose.MERGE) {
-      link.pinnedUntilMillis = self.getTimeMillis() + PIN_MILLIS;
+      link.isPinned = true;
       // Walks through the only link between two former components add others.
       for (ChannelId scope : Scopes.listScopes(self.getDescriptor())) {
         if (link.isInScope(scope) && !self.getCongestion().isCongested()) {
@@ -610,7 +607,7 @@ final class HyParView {
    * shared scope.
    */
   private boolean isRedundant(ActiveLink link) {
-    if (link.pinnedUntilMillis > self.getTimeMillis() || link.isOnLan()) {
+    if (link.isPinned || link.isOnLan()) {
       return false;
     }
     List<PeerDescriptor> others = new ArrayList<>(passiveView.getNeighborView(link.session));
