@@ -34,9 +34,6 @@ final class ActiveLink implements Neighbor {
   /** Until then, this end does not release the link as surplus. */
   long retainedUntilMillis;
 
-  /** Whether the link may be the only one between two former components. It is never released. */
-boolean isPinned;
-
   /** Whether the data plane knows the link, which requires compared revocations. */
   boolean isAnnounced;
 

@@ -70,7 +70,6 @@ final class HyParView {
 
   private static final int FULL_RETRY_MILLIS = 30_000;
   private static final int MIN_LINK_AGE_MILLIS = 10_000;
-  
 
   // The paper's ARWL, ka and kp. A member that is three hops away closes no triangle.
   private static final int FORWARD_JOIN_LENGTH = 3;
@@ -82,7 +81,6 @@ final class HyParView {
 
   /** Leaves a returning device's first seconds to catch-up. */
   private static final int FIRST_WALK_DELAY_MILLIS = 8000;
-
 
   // In a small overlay no scan finds a candidate, and no walk leads to a new member.
   private static final Backoff SCAN_BACKOFF = new Backoff(100, 3000);
@@ -313,7 +311,7 @@ final class HyParView {
    */
   void onLinkOpened(ActiveLink link, Offer.Purpose purpose) {
     if (purpose == Offer.Purpose.MERGE) {
-      link.isPinned = true;
+
       // Walks through the only link between two former components add others.
       for (ChannelId scope : Scopes.listScopes(self.getDescriptor())) {
         if (link.isInScope(scope) && !self.getCongestion().isCongested()) {
@@ -602,12 +600,9 @@ final class HyParView {
     }
   }
 
-  /**
-   * Returns whether the link is neither pinned nor local, and its peer has two others in every
-   * shared scope.
-   */
+  /** Returns whether the link leaves the LAN, and its peer has two others in every shared scope. */
   private boolean isRedundant(ActiveLink link) {
-    if (link.isPinned || link.isOnLan()) {
+    if (link.isOnLan()) {
       return false;
     }
     List<PeerDescriptor> others = new ArrayList<>(passiveView.getNeighborView(link.session));

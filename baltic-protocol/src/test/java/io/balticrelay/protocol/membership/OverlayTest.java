@@ -249,49 +249,54 @@ class OverlayTest {
     assertThat(network.members).noneMatch(member -> member.getPeers().contains(revoked.id));
   }
 
-@Test
-void deputiesMergeAChannelWhoseRootsNeverSearchAndKeepTheOnlyLink() {
-  TestNetwork network = new TestNetwork(1);
-  network.addMembers(2, PUBLIC, LAPTOP);
-  network.addMembers(40, CONE, LAPTOP);
-List<TestMember> alpha = network.addMembers(20, CONE, PHONE, "alpha");
-  network.members.forEach(member -> member.partition = member.address.getPort() % 2);
-  network.frameFilter = (sender, frame) -> !(frame instanceof Walk) && !(frame instanceof Search search && search.origin().id().equals(sender.id) && sender.membership.getRoot(ChannelId.fromName("alpha")).equals(sender.id));
-  network.runFor(120_000);
-assertThat(countComponents(alpha)).isEqualTo(2);
+  @Test
+  void deputiesMergeAChannelWhoseRootsNeverSearchAndKeepTheOnlyLink() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMembers(2, PUBLIC, LAPTOP);
+    network.addMembers(40, CONE, LAPTOP);
+    List<TestMember> alpha = network.addMembers(20, CONE, PHONE, "alpha");
+    network.members.forEach(member -> member.partition = member.address.getPort() % 2);
+    network.frameFilter =
+        (sender, frame) ->
+            !(frame instanceof Walk)
+                && !(frame instanceof Search search
+                    && search.origin().id().equals(sender.id)
+                    && sender.membership.getRoot(ChannelId.fromName("alpha")).equals(sender.id));
+    network.runFor(120_000);
+    assertThat(countComponents(alpha)).isEqualTo(2);
 
-  network.members.forEach(member -> member.partition = 0);
-  network.runUntil(() -> countComponents(alpha) == 1, ISOLATION_LIMIT_MILLIS);
+    network.members.forEach(member -> member.partition = 0);
+    network.runUntil(() -> countComponents(alpha) == 1, ISOLATION_LIMIT_MILLIS);
 
-  for (int second = 0; second < 400; second++) {
-    network.runFor(1000);
-    assertThat(countComponents(alpha)).isOne();
+    for (int second = 0; second < 400; second++) {
+      network.runFor(1000);
+      assertThat(countComponents(alpha)).isOne();
+    }
   }
-}
 
-@Test
-void requestedSourcesArriveInParallelAvoidACongestedLaptopAndAreReleased() {
-  TestNetwork network = new TestNetwork(1);
-  network.addMember(PUBLIC, LAPTOP);
-  TestMember congested = network.addMembers(30, CONE, LAPTOP, "alpha").get(0);
-  ChannelId alpha = ChannelId.fromName("alpha");
-  network.runFor(30_000);
-  congested.queueMillis = 300;
-  for (int second = 0; second < 10; second++) {
-    congested.membership.requestSources(alpha, 29);
-    congested.neighbors.forEach(congested.membership::retainLink);
+  @Test
+  void requestedSourcesArriveInParallelAvoidACongestedLaptopAndAreReleased() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMember(PUBLIC, LAPTOP);
+    TestMember congested = network.addMembers(30, CONE, LAPTOP, "alpha").get(0);
+    ChannelId alpha = ChannelId.fromName("alpha");
+    network.runFor(30_000);
+    congested.queueMillis = 300;
+    for (int second = 0; second < 10; second++) {
+      congested.membership.requestSources(alpha, 29);
+      congested.neighbors.forEach(congested.membership::retainLink);
+      network.runFor(1000);
+    }
+    TestMember joiner = network.addMember(CONE, LAPTOP, "alpha");
     network.runFor(1000);
+
+    joiner.membership.requestSources(alpha, 30);
+    network.runFor(20 * TestNetwork.DELAY_MILLIS);
+    assertThat(joiner.getPeers()).hasSizeGreaterThan(24);
+    network.runFor(2000);
+    assertThat(joiner.getPeers()).doesNotContain(congested.id);
+
+    network.runFor(60_000);
+    assertThat(joiner.getPeers()).hasSizeLessThan(12);
   }
-  TestMember joiner = network.addMember(CONE, LAPTOP, "alpha");
-  network.runFor(1000);
-
-  joiner.membership.requestSources(alpha, 30);
-  network.runFor(20 * TestNetwork.DELAY_MILLIS);
-  assertThat(joiner.getPeers()).hasSizeGreaterThan(24);
-  network.runFor(2000);
-  assertThat(joiner.getPeers()).doesNotContain(congested.id);
-
-  network.runFor(60_000);
-  assertThat(joiner.getPeers()).hasSizeLessThan(12);
-}
 }

@@ -107,25 +107,45 @@ class PartitionRepairTest {
     network.runUntil(() -> archiver.getPeers().contains(follower.id), 25_000);
   }
 
-@Test
-void searchGetsAroundANeighborThatAttractsAndDropsIt() {
-  TestMember follower = members.get(0);
-  TestMember holder = members.get(100);
-  TestMember faulty = network.findMember(follower.neighbors.get(0).getDescriptor().id());
-  // The faulty neighbor claims the shortest route to both directories.
-  network.frameFilter = (sender, frame) -> {
-    if (sender.equals(faulty) && frame instanceof Heartbeat heartbeat && heartbeat.beacons().stream().anyMatch(beacon -> beacon.distance() > 0)) {
-      List<Beacon> beacons = heartbeat.beacons().stream().map(beacon -> new Beacon(beacon.scope(), beacon.anchor(), beacon.counter(), beacon.token(), 0, true, beacon.certificate())).toList();
-      network.schedule(0, () -> faulty.transport.injectFrame(follower, new Heartbeat(Heartbeat.Kind.UNSOLICITED, 0, false, beacons)));
-    }
-    return !sender.equals(faulty) || !(frame instanceof Search || frame instanceof SearchReply);
-  };
-  holder.membership.setArchivedChannels(List.of(RARE));
-  network.runFor(3000);
-  assertThat(follower.getPeers()).doesNotContain(holder.id);
+  @Test
+  void searchGetsAroundANeighborThatAttractsAndDropsIt() {
+    TestMember follower = members.get(0);
+    TestMember holder = members.get(100);
+    TestMember faulty = network.findMember(follower.neighbors.get(0).getDescriptor().id());
+    // The faulty neighbor claims the shortest route to both directories.
+    network.frameFilter =
+        (sender, frame) -> {
+          if (sender.equals(faulty)
+              && frame instanceof Heartbeat heartbeat
+              && heartbeat.beacons().stream().anyMatch(beacon -> beacon.distance() > 0)) {
+            List<Beacon> beacons =
+                heartbeat.beacons().stream()
+                    .map(
+                        beacon ->
+                            new Beacon(
+                                beacon.scope(),
+                                beacon.anchor(),
+                                beacon.counter(),
+                                beacon.token(),
+                                0,
+                                true,
+                                beacon.certificate()))
+                    .toList();
+            network.schedule(
+                0,
+                () ->
+                    faulty.transport.injectFrame(
+                        follower, new Heartbeat(Heartbeat.Kind.UNSOLICITED, 0, false, beacons)));
+          }
+          return !sender.equals(faulty)
+              || !(frame instanceof Search || frame instanceof SearchReply);
+        };
+    holder.membership.setArchivedChannels(List.of(RARE));
+    network.runFor(3000);
+    assertThat(follower.getPeers()).doesNotContain(holder.id);
 
-  follower.membership.setCarriedChannels(List.of(RARE));
+    follower.membership.setCarriedChannels(List.of(RARE));
 
-  network.runUntil(() -> follower.getPeers().contains(holder.id), 20_000);
-}
+    network.runUntil(() -> follower.getPeers().contains(holder.id), 20_000);
+  }
 }
