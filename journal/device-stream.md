@@ -30,6 +30,9 @@ retention keeps the records of all.
 - One queue for each feed deadlocks on a restored author. If channel A has the old branch first and channel B the new one,
   each first message waits for one that is queued behind the other. A run therefore ends where the sequence numbers stop
   being consecutive. A true cycle, which only a faulty author signs, is broken at its oldest message.
+- The merger has no hashes, so it presumes that a held message with a lower sequence number is a predecessor. Random fault
+  seed 24 made that false across a fork, and the resulting cycle was broken at a signed dependency. Presumed edges now give
+  way first; between several, timestamps choose.
 - Hiding an unfollowed channel's records looked free. But a reader that passes over them sees a gap when the channel is
   followed again, and appending them again gives other readers duplicates. Cursors that have skipped a record now carry a
   salt that changes at the next follow, so only those readers get 410.

@@ -6,7 +6,6 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.messaging.Messaging;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -16,17 +15,19 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
   private final MemberId self;
   private final List<NodeListener> listeners;
   private final FollowedChannels followedChannels;
-  private final Supplier<PostTracker> posts;
+
+  /** Fully constructed before the first event of a channel. */
+  private final NodeEngine engine;
 
   EventDispatcher(
       MemberId self,
       List<NodeListener> listeners,
       FollowedChannels followedChannels,
-      Supplier<PostTracker> posts) {
+      NodeEngine engine) {
     this.self = self;
     this.listeners = List.copyOf(listeners);
     this.followedChannels = followedChannels;
-    this.posts = posts;
+    this.engine = engine;
   }
 
   @Override
@@ -78,7 +79,13 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
 
   @Override
   public void onSaved(ChannelId channel, long postId, List<MemberId> holders) {
-    posts.get().onSaved(channel, postId, holders);
+    engine.posts.onSaved(channel, postId, holders);
+  }
+
+  @Override
+  public void onReleased(ChannelId channel, MemberId author) {
+    engine.releases.onReleased(channel, author);
+    engine.subscriptions.onChannelChanged(channel);
   }
 
   @Override

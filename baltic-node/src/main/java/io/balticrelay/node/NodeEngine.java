@@ -49,6 +49,7 @@ final class NodeEngine {
   final StoreMonitor storeMonitor;
   final DiskReads diskReads;
   final MessageFactory messageFactory;
+  final Releases releases;
   final DeviceStream deviceStream;
   final Random random = new SecureRandom();
 
@@ -136,8 +137,7 @@ final class NodeEngine {
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
     EventDispatcher events =
-        new EventDispatcher(
-            identity.getMemberId(), settings.listeners, followedChannels, this::getPosts);
+        new EventDispatcher(identity.getMemberId(), settings.listeners, followedChannels, this);
     protocol =
         eventLoop
             .submit(
@@ -154,10 +154,11 @@ final class NodeEngine {
         new PostTracker(
             identity.getMemberId(), protocol, scheduler, store, calls, followedChannels);
     messageFactory = new MessageFactory(protocol.getMembership()::isRevoked);
+    releases = new Releases(protocol.getMessaging(), calls);
     deviceStream =
         new DeviceStream(
             storeDirectory.resolve("device-stream"),
-            new StoreStreams(store, followedChannels),
+            new StoreStreams(store, followedChannels, releases),
             followedChannels,
             messageFactory,
             random);
@@ -200,10 +201,6 @@ final class NodeEngine {
     } catch (StoreException e) {
       LoggerFactory.getLogger(BalticNode.class).debug("the protocol will open the log again", e);
     }
-  }
-
-  private PostTracker getPosts() {
-    return posts;
   }
 
   private SocketTransport bindSocket(NodeBuilder settings) throws IOException {

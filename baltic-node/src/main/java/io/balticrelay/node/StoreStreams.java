@@ -18,11 +18,13 @@ import java.util.concurrent.ConcurrentHashMap;
 final class StoreStreams implements ChannelStreams {
   private final DiskStore store;
   private final FollowedChannels followedChannels;
+  private final Releases releases;
   private final Map<ChannelId, Long> versions = new ConcurrentHashMap<>();
 
-  StoreStreams(DiskStore store, FollowedChannels followedChannels) {
+  StoreStreams(DiskStore store, FollowedChannels followedChannels, Releases releases) {
     this.store = store;
     this.followedChannels = followedChannels;
+    this.releases = releases;
   }
 
   void invalidateChannel(ChannelId channel) {
@@ -81,10 +83,18 @@ final class StoreStreams implements ChannelStreams {
 
   @Override
   public long findDependency(MemberId author, Dependency dependency) {
-    long offset =
-        getReader(dependency.channel()).findOffset(author, dependency.sequence(), dependency.tag());
+    ChannelReader reader = getReader(dependency.channel());
+    long offset = reader.findOffset(author, dependency.sequence(), dependency.tag());
+    long releaseSequence =
+        offset == ABSENT ? releases.findRelease(author, dependency) : Releases.NONE;
+    if (releaseSequence != Releases.NONE) {
+      offset = releaseSequence == 0 ? NOT_AWAITED : reader.findOffset(author, releaseSequence);
+    }
     String name = followedChannels.findName(dependency.channel());
     boolean isFetched = name != null && followedChannels.getPriority(name) != FetchPriority.PAUSED;
+    if (offset == ABSENT && isFetched) {
+      releases.requestFloor(author, dependency);
+    }
     return offset == ABSENT && !isFetched ? NOT_AWAITED : offset;
   }
 }

@@ -6,10 +6,18 @@ import static io.balticrelay.node.TestDeployment.decodePayloads;
 import static io.balticrelay.node.TestDeployment.readMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.identity.DeviceAuthenticator;
+import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -170,6 +178,77 @@ class DeviceStreamTest {
     assertThat(dataDirectory.resolve("store/device-stream/0000000000000000.order")).doesNotExist();
     assertThat(decodePayloads(readAndClose())).containsExactly("100000");
     assertThat(readAll(startNode(), messages.get(messageCount - 1).cursor())).hasSize(1);
+  }
+
+  @Test
+  void deliversAHeldMessageWhenItsAuthorReleasesTheLostOne() throws Exception {
+    DeviceIdentity identity = Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE);
+    LogFixture lostDisk = new LogFixture(dataDirectory, identity);
+    lostDisk.signMessages("jobs", 1);
+    lostDisk.signMessages("chat", 2);
+    lostDisk.storeMessages("chat");
+    ChannelId jobs = ChannelId.fromName("jobs");
+    int tag = lostDisk.getRanges("jobs").get(0).range().posts().get(0).getTag();
+    ByteString body =
+        ReplicationSchema.Release.newBuilder().addSequences(1).addTags(tag).build().toByteString();
+    Statement release =
+        Statement.sign(
+            new DeviceAuthenticator(identity, Runnable::run, Runnable::run),
+            jobs,
+            "release 1",
+            1,
+            0,
+            body);
+    NodeEngine engine =
+        NodeEngine.startNode(
+            deployment
+                .createBuilder("device")
+                .addChannel("jobs")
+                .addChannel("chat")
+                .setOffline(true));
+    try (BalticNode node = new BalticNode(engine)) {
+      Subscription subscription = node.subscribeAll(Cursor.START);
+      assertThat(awaitResult(subscription.readAvailable())).isEmpty();
+
+      awaitResult(
+          engine.calls.runCall(
+              () -> engine.protocol.getMessaging().getStatements(jobs).addStatement(release)));
+
+      assertThat(decodePayloads(readMessages(subscription, 1))).containsExactly("2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotWaitForHistoryThatIsExcludedOrThatPeersHavePruned(boolean isPruned) throws Exception {
+    InetSocketAddress contact = deployment.startHolders();
+    for (String name : List.of("source1", "source2")) {
+      NodeBuilder builder = deployment.createBuilder(name).addContact(contact);
+      LogFixture source = author.copyTo(deployment.getDataDirectory(name));
+      source.storeMessages("chat", "jobs");
+      if (isPruned) {
+        source.pruneMessages("jobs");
+      }
+      BalticNode peer = deployment.startNode(builder.addChannel("chat").addChannel("jobs"));
+      if (isPruned) {
+        awaitResult(
+            peer.applyRetention(
+                "jobs", RetentionPolicies.signPolicy(Authority.fromSeed(1), "jobs", 1, 1)));
+      }
+    }
+    ChannelOptions options =
+        isPruned ? ChannelOptions.DEFAULT : ChannelOptions.DEFAULT.withSince(100);
+
+    BalticNode node =
+        deployment.startNode(
+            deployment
+                .createBuilder("device")
+                .addContact(contact)
+                .addChannel("chat")
+                .addChannel("jobs", options));
+
+    assertThat(decodePayloads(readMessages(node.subscribeAll(Cursor.START), 2)))
+        .containsExactly("2", "4");
   }
 
   @Test

@@ -31,12 +31,24 @@ import java.util.function.BiConsumer;
 
 /** Writes an author's messages into the store of a stopped device, in any order of channels. */
 final class LogFixture {
-  private final DeviceIdentity author = Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE);
+  private final DeviceIdentity author;
   private final Map<String, List<VerifiedRange>> feeds = new TreeMap<>();
   private final Path dataDirectory;
 
   LogFixture(Path dataDirectory) {
+    this(dataDirectory, Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE));
+  }
+
+  LogFixture(Path dataDirectory, DeviceIdentity author) {
     this.dataDirectory = dataDirectory;
+    this.author = author;
+  }
+
+  /** Returns a writer of the same messages into another device's store. */
+  LogFixture copyTo(Path otherDirectory) {
+    LogFixture copy = new LogFixture(otherDirectory, author);
+    copy.feeds.putAll(feeds);
+    return copy;
   }
 
   MemberId getAuthor() {

@@ -278,28 +278,39 @@ public final class StreamMerger {
 
   /**
    * Returns the run whose first message is the oldest deliverable one, or null. If all runs wait
-   * only for one another, which no arrival can resolve, the oldest breaks the cycle.
+   * only for one another, which no arrival can resolve, the oldest breaks the cycle: if possible,
+   * one that waits only for a presumed predecessor, which may be on another branch.
    */
   private @Nullable HeldRun selectRun(MemberId author) {
     boolean isCycle = isScanComplete;
     List<HeldRun> runs = new ArrayList<>(getRuns(author));
     runs.removeIf(run -> !channels.contains(run.channel) || !fillBuffer(author, run));
     HeldRun oldestReady = null;
+    HeldRun oldestSuccessor = null;
     HeldRun oldestWaiting = null;
     for (int index = 0; index < runs.size(); index++) {
       HeldRun run = runs.get(index);
       if (run.buffer.isEmpty()) {
         hasDamage = true;
         isCycle = false;
-      } else if (!hasHeldPredecessor(run, runs.subList(0, index))) {
-        switch (checkDependencies(author, run)) {
-          case DELIVERED -> oldestReady = selectOlder(oldestReady, run);
-          case HELD -> oldestWaiting = selectOlder(oldestWaiting, run);
-          case AWAITED -> isCycle = false;
-        }
+        continue;
+      }
+      DependencyState state = checkDependencies(author, run);
+      boolean hasPredecessor = hasHeldPredecessor(run, runs.subList(0, index));
+      if (state == DependencyState.AWAITED) {
+        isCycle = false;
+      } else if (state == DependencyState.DELIVERED && hasPredecessor) {
+        oldestSuccessor = selectOlder(oldestSuccessor, run);
+      } else if (state == DependencyState.DELIVERED) {
+        oldestReady = selectOlder(oldestReady, run);
+      } else if (!hasPredecessor) {
+        oldestWaiting = selectOlder(oldestWaiting, run);
       }
     }
-    return oldestReady == null && isCycle ? oldestWaiting : oldestReady;
+    if (oldestReady != null || !isCycle) {
+      return oldestReady;
+    }
+    return oldestSuccessor != null ? oldestSuccessor : oldestWaiting;
   }
 
   private static HeldRun selectOlder(@Nullable HeldRun first, HeldRun second) {

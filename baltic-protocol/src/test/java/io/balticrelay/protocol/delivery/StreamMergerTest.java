@@ -88,6 +88,16 @@ class StreamMergerTest {
   }
 
   @Test
+  void keepsSignedOrderWhenAHeldMessageOfAnotherBranchLooksLikeAPredecessor() {
+    StreamEntry firstChat = createEntry(CHAT, AUTHOR, 1);
+    StreamEntry secondChat = createEntry(CHAT, AUTHOR, 2);
+    StreamEntry job = createEntry(JOBS, AUTHOR, 1, secondChat);
+    streams.appendEntries(job, createEntry(CHAT, AUTHOR, 1, job), firstChat, secondChat);
+
+    assertThat(mergeAll()).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
   void breaksTheCycleOfAFaultyAuthor() {
     StreamEntry job = createEntry(JOBS, AUTHOR, 1);
     StreamEntry chat = createEntry(CHAT, AUTHOR, 1, job);
