@@ -35,6 +35,9 @@ final class BirthdayPuncher {
   /** How long a punch may wait for its budget. */
   private static final long TIMEOUT_MICROS = 10_000_000;
 
+  /** Before a link is established, the peer starts when the answer has crossed the broker. */
+  private static final long BROKER_DELAY_MICROS = 500_000;
+
   private static final int FIRST_PORT = 1024;
   private static final int PORT_COUNT = 65_536 - FIRST_PORT;
 
@@ -104,7 +107,8 @@ final class BirthdayPuncher {
     for (Punch punch : new ArrayList<>(punches)) {
       boolean isNeeded =
           punch.connection.isEstablished()
-              && punch.connection.getPath().kind() != Candidate.Kind.DIRECT;
+              ? punch.connection.getPath().kind() != Candidate.Kind.DIRECT
+              : punch.connection.isOpen();
       if (!isNeeded || nowMicros >= punch.endMicros || !punch.advancePunch(nowMicros)) {
         punches.remove(punch);
         punch.endPunch();
@@ -185,7 +189,12 @@ final class BirthdayPuncher {
       closeUnusedSockets();
       if (openSocketCount + SOCKETS_PER_STAGE <= MAX_OPEN_SOCKET_COUNT) {
         stageCount++;
-        stageEndMicros = nowMicros + STAGE_MICROS + 2000L * connection.getRoundTripMillis();
+        stageEndMicros =
+            nowMicros
+                + STAGE_MICROS
+                + (connection.isEstablished()
+                    ? 2000L * connection.getRoundTripMillis()
+                    : BROKER_DELAY_MICROS);
         for (int index = 0; index < SOCKETS_PER_STAGE; index++) {
           Network.Socket socket = transport.network.openUdpSocket();
           if (socket == null) {
@@ -207,7 +216,7 @@ final class BirthdayPuncher {
     /** Passes those that the peer has reached to the connection. */
     private void closeUnusedSockets() {
       for (Network.Socket socket : sockets) {
-        if (connection.isEstablished() && connection.paths.usesSocket(socket)) {
+        if (connection.isOpen() && connection.paths.usesSocket(socket)) {
           connection.adoptSocket(socket);
         } else {
           socket.close();

@@ -42,6 +42,14 @@ final class Handshake {
     return Math.max(MIN_ROUND_TRIP_MICROS, Math.min(MAX_ROUND_TRIP_MICROS, roundTripMicros));
   }
 
+  /** Ends the key exchange. The last flight can still be repeated. */
+  void closeExchange() {
+    if (exchange != null) {
+      exchange.close();
+      exchange = null;
+    }
+  }
+
   /** Creates the dialer's first flight, once. */
   void prepareHello() throws GeneralSecurityException {
     if (isDialer && sentStep == null) {

@@ -284,7 +284,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       if (path.rank < paths.getCurrent().rank) {
         paths.validatePath(path, getTimeMicros());
       }
-    } else if (handshake != null && !ConnectionIds.isAcceptor(localId)) {
+    } else if (handshake != null) {
       paths.startProbing(path, getTimeMicros());
       handshake.probePath(path, getTimeMicros());
     }
@@ -323,6 +323,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   private void establishConnection(Handshake completed, Security.Session result, Path path) {
     long nowMicros = getTimeMicros();
+    completed.closeExchange();
     session = result;
     peer = result.getPeer();
     failure = null;
@@ -497,6 +498,9 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     state = State.TERMINATED;
     cancelTimer();
     receiver.releaseBuffers();
+    if (handshake != null) {
+      handshake.closeExchange();
+    }
     ConnectionTable.Tombstone tombstone = transport.connections.remove(this);
     try {
       if (session != null && !isClosedByPeer) {

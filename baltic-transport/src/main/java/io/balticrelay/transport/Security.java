@@ -21,6 +21,9 @@ public interface Security {
 
     /** Returns the result, after the peer's last flight. */
     Session createSession() throws GeneralSecurityException;
+
+    /** Releases the resources of the exchange. Its session stays valid. */
+    default void close() {}
   }
 
   /** The packet protection of one connection. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
@@ -15,6 +16,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.NetUtil;
+import java.lang.management.ManagementFactory;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -24,6 +26,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real sockets, which send only to loopback addresses. */
 class SocketTransportTest {
@@ -167,6 +171,33 @@ class SocketTransportTest {
                   kind, new InetSocketAddress(NetUtil.LOCALHOST6, contact.address.getPort()))),
           contact);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DIRECT", "TCP"})
+  void releasesDescriptorsOfCompletedRefusedAndAbandonedHandshakes(Candidate.Kind kind)
+      throws Exception {
+    assumeTrue(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean);
+    UnixOperatingSystemMXBean system =
+        (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    TestEndpoint stranger =
+        new TestEndpoint(group.next(), TestEndpoint.createKeys(2), new SocketSettings(ANY_PORT));
+    endpoints.add(stranger);
+    List<Connection> attempts = new ArrayList<>();
+    long previousCount = system.getOpenFileDescriptorCount();
+
+    for (int index = 0; index < 20; index++) {
+      attempts.add(dialCandidates(dialer, new Candidate(kind, acceptor.address)));
+      takeNext(acceptor.connected);
+      attempts.add(dialCandidates(dialer, new Candidate(kind, stranger.address)));
+      attempts.add(dialCandidates(dialer));
+    }
+    assertDelivers(dialer, attempts.get(0), acceptor);
+    assertThat(dialer.callOnEventLoop(attempts.get(1)::getFailure))
+        .isEqualTo(Connection.Failure.UNTRUSTED_PEER);
+    closeEndpoints();
+
+    assertThat(system.getOpenFileDescriptorCount()).isLessThanOrEqualTo(previousCount);
   }
 
   @Test

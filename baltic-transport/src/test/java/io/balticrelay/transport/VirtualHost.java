@@ -215,6 +215,11 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
           lastSession = exchange.createSession();
           return lastSession;
         }
+
+        @Override
+        public void close() {
+          exchange.close();
+        }
       };
     }
 

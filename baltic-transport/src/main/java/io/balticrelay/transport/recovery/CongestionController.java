@@ -359,7 +359,8 @@ final class CongestionController {
                   MIN_ROUND_MICROS, nowMicros - minRoundTripTimeMicros - probedRoundTripMicros));
     }
     boolean isLonger =
-        probedRoundTripMicros > probeStartRoundTripMicros * 3 / 4
+        probedRoundTripMicros > 2 * minRoundTripMicros
+            && probedRoundTripMicros > probeStartRoundTripMicros * 3 / 4
             && probedRoundTripMicros < MAX_PATH_ROUND_TRIP_MICROS;
     if (state == State.PROBE_PATH && isLonger) {
       baseRoundTripMicros =

@@ -203,8 +203,14 @@ final class NettyNetwork implements Network {
   }
 
   private TcpSocket registerTcpChannel(Channel channel, InetSocketAddress peer, boolean isClient) {
-    TcpSocket socket = new TcpSocket(this, channel, peer);
-    socket.addHandlers(settings.tcpHandlers().get(), isClient);
+    TcpSocket socket;
+    try {
+      socket = new TcpSocket(this, channel, peer, isClient);
+    } catch (RuntimeException e) { // TLS found no free descriptor.
+      eventLoop.register(channel).addListener(ChannelFutureListener.CLOSE);
+      throw e;
+    }
+    socket.addHandlers(settings.tcpHandlers().get());
     eventLoop.register(channel);
     trackChannel(channel);
     return socket;
@@ -262,9 +268,9 @@ final class NettyNetwork implements Network {
         eventLoop.register(channel).addListener(ChannelFutureListener.CLOSE);
         return;
       }
+      transport.onSocketActive(registerTcpChannel(channel, peer, false));
       inboundTcpCount++;
       tcpHandshakes.add(channel);
-      transport.onSocketActive(registerTcpChannel(channel, peer, false));
       channel
           .closeFuture()
           .addListener(

@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,16 +35,18 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   private final NettyNetwork network;
   private final Channel channel;
   private final InetSocketAddress peer;
+  private final SSLEngine engine;
   private boolean isAuthenticated;
   private Connection.@Nullable Failure failure;
 
-  TcpSocket(NettyNetwork network, Channel channel, InetSocketAddress peer) {
+  TcpSocket(NettyNetwork network, Channel channel, InetSocketAddress peer, boolean isClient) {
+    engine = network.security.createEngine(isClient);
     this.network = network;
     this.channel = channel;
     this.peer = peer;
   }
 
-  void addHandlers(@Nullable ChannelHandler byteHandler, boolean isClient) {
+  void addHandlers(@Nullable ChannelHandler byteHandler) {
     channel
         .config()
         .setWriteBufferWaterMark(QUEUE_LIMITS)
@@ -54,7 +57,7 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
     channel
         .pipeline()
         .addLast(
-            new SslHandler(network.security.createEngine(isClient)),
+            new SslHandler(engine),
             new LengthFieldBasedFrameDecoder(
                 Short.BYTES + Packet.MAX_BYTES, 0, Short.BYTES, 0, Short.BYTES),
             this);
@@ -63,14 +66,14 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent completion) {
-      SslHandler tls = context.pipeline().get(SslHandler.class);
-      isAuthenticated = completion.isSuccess() && network.security.verifyPeer(tls.engine()) != null;
+      isAuthenticated = completion.isSuccess() && network.security.verifyPeer(engine) != null;
       for (Throwable cause = completion.cause(); cause != null; cause = cause.getCause()) {
         failure =
             cause instanceof CertificateException ? Connection.Failure.UNTRUSTED_PEER : failure;
       }
       if (isAuthenticated) {
         network.tcpHandshakes.remove(channel);
+        context.executor().execute(channel::flush);
       } else {
         context.close();
       }
@@ -90,6 +93,7 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   /** Netty reports this in a task of its own, also after a failed connect. */
   @Override
   public void channelUnregistered(ChannelHandlerContext context) {
+    network.security.releaseEngine(engine);
     network.transport.onSocketClosed(this, failure);
   }
 
@@ -104,7 +108,10 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
     if (channel.isWritable()) {
       ByteBuf bytes = channel.alloc().directBuffer(Short.BYTES + packet.getByteCount());
       channel.write(PacketCodec.encodePacket(packet, bytes.writeShort(packet.getByteCount())));
-      network.requestFlush(channel);
+      // NIO discards what is flushed before the connect completes, the ClientHello included.
+      if (isAuthenticated) {
+        network.requestFlush(channel);
+      }
     }
   }
 

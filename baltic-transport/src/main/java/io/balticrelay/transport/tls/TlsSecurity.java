@@ -26,6 +26,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Conscrypt's TLS 1.3 with mutual authentication. One instance serves one thread at a time. */
 public final class TlsSecurity implements Security {
@@ -75,7 +76,7 @@ public final class TlsSecurity implements Security {
   public static void preloadClasses() {
     byte[] key = new byte[Credential.PUBLIC_KEY_BYTES];
     Credential credential = new Credential(key, new byte[Credential.SIGNATURE_BYTES]);
-    new TlsSecurity(new DeviceKeys(key, credential, peer -> false)).createEngine(true);
+    new TlsSecurity(new DeviceKeys(key, credential, peer -> false)).startKeyExchange(1).close();
   }
 
   /** Uses the parser of the peers' certificates. Conscrypt's own would load the locale data. */
@@ -94,6 +95,19 @@ public final class TlsSecurity implements Security {
     parameters.setNeedClientAuth(true);
     engine.setSSLParameters(parameters);
     return engine;
+  }
+
+  /** Frees an engine's native state, whose two descriptors would otherwise await finalization. */
+  public void releaseEngine(SSLEngine engine) {
+    try {
+      engine.closeOutbound();
+      do {
+        output.clear();
+      } while (engine.wrap(ByteBuffer.allocate(0), output).bytesProduced() > 0);
+      engine.closeInbound();
+    } catch (SSLException e) {
+      LoggerFactory.getLogger(TlsSecurity.class).debug("Cannot close a TLS engine", e);
+    }
   }
 
   /** Returns the peer of a completed handshake, or null. A resumed session is checked again. */
@@ -193,6 +207,11 @@ public final class TlsSecurity implements Security {
           exportKey(localId),
           KEY_EPOCH_BITS,
           buffers);
+    }
+
+    @Override
+    public void close() {
+      releaseEngine(engine);
     }
 
     /** The id binds the key to one direction and, for a link, to the ticket's nonce. */
