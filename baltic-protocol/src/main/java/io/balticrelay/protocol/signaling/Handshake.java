@@ -29,6 +29,10 @@ final class Handshake {
   final Map<MemberId, Relay> relays = new LinkedHashMap<>();
 
   long startMillis;
+
+  /** Whether this end has started a birthday punch, for lack of a relay. */
+  boolean isPunching;
+
   @Nullable Callback callback;
   Scheduler.@Nullable Timer timeout;
   Scheduler.@Nullable Timer relayTimer;

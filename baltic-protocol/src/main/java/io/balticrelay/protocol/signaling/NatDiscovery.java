@@ -161,7 +161,7 @@ public final class NatDiscovery implements SessionTable.Listener {
             && self.getPorts().transport().getLocalAddresses().contains(address);
     reports.receivedAddress = isInside ? null : address;
     if (address != null && !isInside) {
-      if (mappedAddresses.isEmpty()) {
+      if (mappedAddresses.isEmpty() && !isLocalPort(address.getPort())) {
         secondObserverDeadlineMillis = self.getTimeMillis() + SECOND_OBSERVER_MILLIS;
       }
       mappedAddresses.removeIf(other -> PathSelector.isIpv4(other) == PathSelector.isIpv4(address));
@@ -211,12 +211,18 @@ public final class NatDiscovery implements SessionTable.Listener {
       isConfirmed = true;
       setSymmetric(ports.size() > 1);
     } else if (observerCount == 1 && !isConfirmed) {
-      boolean isPortPreserved = false;
-      for (InetSocketAddress local : self.getPorts().transport().getLocalAddresses()) {
-        isPortPreserved |= ports.contains(local.getPort());
-      }
-      setSymmetric(!isPortPreserved && (isSymmetric || hasFailedPunch));
+      setSymmetric(!isLocalPort(ports.iterator().next()) && (isSymmetric || hasFailedPunch));
     }
+  }
+
+  /** A NAT that preserves the port is almost never symmetric. */
+  private boolean isLocalPort(int port) {
+    for (InetSocketAddress local : self.getPorts().transport().getLocalAddresses()) {
+      if (local.getPort() == port) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void setSymmetric(boolean value) {

@@ -214,6 +214,10 @@ public final class PathSelector {
     return new Relay(relay.getPeer(), getRelayAddresses(relay));
   }
 
+  boolean isUdpBlocked() {
+    return nat.isUdpBlocked();
+  }
+
   /** Connects to a further public member. Returns false if none is expected. */
   boolean requestRelay() {
     return contacts.requestRelay();

@@ -7,11 +7,13 @@ import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Transport;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,34 @@ final class PathUpgrader implements SessionTable.Listener {
     this.self = self;
     this.paths = paths;
     transport = self.getPorts().transport();
+  }
+
+  /** Returns whether a birthday punch can stand in for the relay of an answered ticket. */
+  boolean canPunch(Handshake handshake) {
+    return self.getDescriptor().isSymmetric()
+            != Objects.requireNonNull(handshake.peer).isSymmetric()
+        && !paths.isUdpBlocked()
+        && findNatAddress(Objects.requireNonNull(handshake.remote)) != null
+        && transport.canPunch(true);
+  }
+
+  /**
+   * Starts this end's half of a birthday punch for a pending ticket, once. Returns false if it
+   * cannot.
+   */
+  boolean startPunch(Handshake handshake) {
+    Connection connection = handshake.connection;
+    if (!handshake.isPunching && connection != null && canPunch(handshake)) {
+      InetSocketAddress address =
+          Objects.requireNonNull(findNatAddress(Objects.requireNonNull(handshake.remote)));
+      handshake.isPunching = true;
+      if (self.getDescriptor().isSymmetric()) {
+        connection.openPunchSockets(address);
+      } else {
+        connection.probePorts(address.getAddress());
+      }
+    }
+    return handshake.isPunching;
   }
 
   void onLinkOpened(Session link, Endpoint remote) {

@@ -19,6 +19,7 @@ public final class SignalingFrames {
       case RelayOffer.TYPE -> RelayOffer.readFrom(reader);
       case AddressReport.TYPE -> AddressReport.readFrom(reader);
       case PunchRequest.TYPE -> PunchRequest.readFrom(reader);
+      case PunchOffer.TYPE -> PunchOffer.readFrom(reader);
       default -> null;
     };
   }

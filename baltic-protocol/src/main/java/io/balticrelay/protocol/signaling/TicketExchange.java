@@ -98,6 +98,7 @@ public final class TicketExchange implements SessionTable.Listener {
     dispatcher.registerHandler(Refusal.class, this::onRefusal);
     dispatcher.registerHandler(LinkOpen.class, this::onLinkOpen);
     dispatcher.registerHandler(RelayOffer.class, this::onRelayOffer);
+    dispatcher.registerHandler(PunchOffer.class, this::onPunchOffer);
     dispatcher.registerHandler(RelayRequest.class, broker::onRelayRequest);
     dispatcher.registerHandler(PunchRequest.class, upgrader::onPunchRequest);
   }
@@ -254,7 +255,10 @@ public final class TicketExchange implements SessionTable.Listener {
     Relay relay = null;
     if (refusal == null && !reusesConnection && lacksRelay(handshake)) {
       relay = allocateRelay(offer.nonce(), offer.endpoint(), Set.of(peer));
-      if (relay == null && !paths.requestRelay() && !paths.mayBypassNat(offer.endpoint())) {
+      if (relay == null
+          && !paths.requestRelay()
+          && !paths.mayBypassNat(offer.endpoint())
+          && !upgrader.canPunch(handshake)) {
         refusal = paths.createRelayRefusal(offer.nonce(), peer);
       }
     }
@@ -395,13 +399,33 @@ public final class TicketExchange implements SessionTable.Listener {
       self.incrementCounter(MembershipCounter.RELAY_FALLBACKS);
       addRelay(handshake, relay);
       brokerSession.sendFrame(new RelayOffer(nonce, handshake.getPeerId(), relay));
-    } else if (paths.requestRelay()) {
+      return;
+    }
+    boolean isRelayExpected = paths.requestRelay();
+    boolean isOverdue =
+        self.getTimeMillis() - handshake.startMillis > getExpectedMillis(brokerSession);
+    if (lacksRelay(handshake)
+        && (isOverdue || !isRelayExpected)
+        && !handshake.isPunching
+        && upgrader.startPunch(handshake)) {
+      brokerSession.sendFrame(new PunchOffer(nonce, handshake.getPeerId()));
+    }
+    if (isRelayExpected) {
       setRelayTimer(handshake, RETRANSMISSION_MILLIS / 4);
-    } else if (lacksRelay(handshake) && !paths.mayBypassNat(remote)) {
+    } else if (lacksRelay(handshake) && !handshake.isPunching && !paths.mayBypassNat(remote)) {
       // The other end would keep its slot until the timeout.
       Refusal refusal = paths.createRelayRefusal(nonce, handshake.getPeerId());
       brokerSession.sendFrame(refusal);
       failHandshake(handshake, refusal);
+    }
+  }
+
+  private void onPunchOffer(Session source, PunchOffer offer) {
+    Handshake handshake = findHandshake(offer.nonce());
+    if (!offer.target().equals(self.getId())) {
+      broker.forwardFrame(source, offer.target(), offer);
+    } else if (handshake != null && source.equals(handshake.broker)) {
+      upgrader.startPunch(handshake);
     }
   }
 

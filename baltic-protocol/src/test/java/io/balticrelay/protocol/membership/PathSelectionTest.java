@@ -136,7 +136,21 @@ class PathSelectionTest {
   }
 
   @Test
+  void probesPortsForAPendingTicketThatGetsNoRelay() {
+    network.allowsPortProbes = true;
+    network.addMembers(2, PUBLIC, LAPTOP).forEach(contact -> contact.transport.isRelayFull = true);
+    TestMember laptop = network.addMember(CONE, LAPTOP, "alpha");
+    network.runFor(5000);
+
+    TestMember phone = network.addMember(SYMMETRIC, PHONE, "alpha");
+    network.runFor(2000);
+
+    assertThat(laptop.transport.probedHosts).containsExactly(phone.address.getAddress());
+  }
+
+  @Test
   void probesPortsAtABoundedRateHoweverOftenThePeerAsks() {
+    network.allowsPortProbes = true;
     network.addMembers(2, PUBLIC, LAPTOP);
     TestMember laptop = network.addMember(CONE, LAPTOP, "alpha");
     network.runFor(5000);

@@ -119,6 +119,11 @@ final class TestTransport implements Transport {
   }
 
   @Override
+  public boolean canPunch(boolean isUrgent) {
+    return network.allowsPortProbes;
+  }
+
+  @Override
   public void closeRelays() {
     relayedNonces.clear();
   }
