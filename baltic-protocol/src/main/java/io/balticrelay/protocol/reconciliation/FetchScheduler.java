@@ -27,7 +27,7 @@ public final class FetchScheduler {
   private static final int HEDGE_INTERVAL_MILLIS = 50;
 
   /** A relayed byte costs two uplinks, which pays only if the direct sources would take long. */
-  private static final int MIN_RELAYED_BACKLOG_BYTES = 16 * 1024 * 1024;
+  private static final int MIN_RELAYED_BACKLOG_BYTES = 2 * 1024 * 1024;
 
   /**
    * A neighbor on the LAN replaces the other sources until it has delivered nothing for this long.
@@ -42,13 +42,16 @@ public final class FetchScheduler {
   private static final int BACKLOG_BYTES_PER_HEAD = 2_700;
 
   /** The factor by which that share falls on a full downlink, and rises with slow sources. */
-  private static final int COST_FACTOR = 4;
+  private static final int COST_FACTOR = 8;
 
   /** More sources than one for each 2 Mbit/s overflow the queue of a slow downlink. */
   private static final int MIN_SOURCE_BYTES_PER_MILLI = 250;
 
   /** A backlog that has taken this long, and needs as long again, gets one source after another. */
   private static final int SLOW_BACKLOG_MILLIS = 3_000;
+
+  /** More sources than this are unlikely to be all slow, so the downlink limits their rate. */
+  private static final int MAX_SLOW_SOURCE_COUNT = 4;
 
   // The direct paths that the transport can open through a symmetric NAT.
   private static final int PUNCHES_PER_PERIOD = 7;
@@ -156,25 +159,32 @@ public final class FetchScheduler {
               Math.min(
                   affordableCount,
                   (long) (window.getBytesPerMilli() / MIN_SOURCE_BYTES_PER_MILLI)));
-      if (Math.min(window.getBusyMillis(nowMillis), window.estimateMillis(dueBytes))
-          > SLOW_BACKLOG_MILLIS) {
+      if (tracker.countBusySources() <= MAX_SLOW_SOURCE_COUNT
+          && Math.min(window.getBusyMillis(nowMillis), window.estimateMillis(dueBytes))
+              > SLOW_BACKLOG_MILLIS) {
         sourceCount =
             Math.max(sourceCount, Math.min(activeCount + 1, COST_FACTOR * affordableCount));
       }
     }
     int addedCount = (int) Math.min(sourceCount, MAX_SOURCE_COUNT) - activeCount;
     if (context.getOverlay().getDescriptor().isSymmetric()) {
-      addedCount = Math.min(addedCount, countAffordablePunches(download));
+      addedCount =
+          Math.min(
+              addedCount,
+              Math.max(
+                  countAffordablePunches(download),
+                  activeCount < SUFFICIENT_DIRECT_COUNT
+                          && download.channel.countPeers()
+                              < PUNCHES_PER_PERIOD + SUFFICIENT_DIRECT_COUNT
+                      ? 1
+                      : 0));
     }
     if (addedCount > 0) {
       context
           .getOverlay()
           .requestSources(
               download.channel.getId(),
-              (int)
-                  Math.min(
-                      download.channel.countPeers() + addedCount,
-                      2 * Math.min(sourceCount, MAX_SOURCE_COUNT)));
+              Math.min(download.channel.countPeers() + addedCount, 2 * MAX_SOURCE_COUNT));
     }
   }
 

@@ -17,6 +17,7 @@ final class FetchWindow {
   private static final int PROBE_GAIN_PERCENT = 150;
 
   private static final int RATE_PERIOD_MILLIS = 2_000;
+  private static final int CAPACITY_PERIOD_MILLIS = 60_000;
   private static final int QUEUEING_DELAY_MILLIS = 30;
   private static final int STEADY_TOLERANCE_MILLIS = 4;
   private static final int INITIAL_SLACK_MILLIS = 150;
@@ -42,6 +43,9 @@ final class FetchWindow {
   /** The decaying maximum of the delivery rate, or 0 before the first sample. */
   private double bytesPerMilli;
 
+  /** The same over a longer period. A queue at a far lower rate is at the sources. */
+  private double capacityBytesPerMilli;
+
   void addRequest(RangeRequest request) {
     request.deviceBytesAtStart = deliveredBytes;
     requestedBytes += request.estimatedBytes;
@@ -64,6 +68,10 @@ final class FetchWindow {
         dueBytes > requestedBytes ? Math.min(latencyMillis, nowMillis - lastSampleMillis) : 0;
     bytesPerMilli =
         Math.max(sample, bytesPerMilli * StrictMath.exp(-(double) busyMillis / RATE_PERIOD_MILLIS));
+    capacityBytesPerMilli =
+        Math.max(
+            sample,
+            capacityBytesPerMilli * StrictMath.exp(-(double) busyMillis / CAPACITY_PERIOD_MILLIS));
     lastSampleMillis = nowMillis;
   }
 
@@ -78,6 +86,7 @@ final class FetchWindow {
     // On a slow link, the burst of one small response is no standing queue.
     isDownlinkFull =
         requestedBytes > 0
+            && 2 * bytesPerMilli >= capacityBytesPerMilli
             && subtractPathDelay(queueingDelayMillis, nowMillis)
                 >= QUEUEING_DELAY_MILLIS + estimateMillis(MIN_BYTES / 2);
     lastFullMillis = isDownlinkFull ? nowMillis : lastFullMillis;

@@ -14,6 +14,8 @@ final class MissingFeed {
   /** A further span is this many times as long as the overrun, to keep their overlap small. */
   private static final int SPLIT_OVERRUN_FACTOR = 4;
 
+  private static final int MIN_SPLIT_SPAN_COUNT = 32;
+
   final MemberId author;
   final List<Offer> offers = new ArrayList<>(4);
   final List<Claim> claims = new ArrayList<>(0);
@@ -152,7 +154,10 @@ final class MissingFeed {
   }
 
   long getMinSplitCount() {
-    return SPLIT_OVERRUN_FACTOR * maxOverrunCount;
+    // Near the end, a long span would delay completion by more than an overlap does.
+    return Math.min(
+        SPLIT_OVERRUN_FACTOR * maxOverrunCount,
+        Math.max(maxOverrunCount, missingCount / MIN_SPLIT_SPAN_COUNT));
   }
 
   /** Returns the first unclaimed span that {@code offer} covers, or null. */

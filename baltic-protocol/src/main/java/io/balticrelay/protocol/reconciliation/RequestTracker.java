@@ -39,6 +39,14 @@ final class RequestTracker {
     return sources.computeIfAbsent(peer.getLink(), Source::new);
   }
 
+  int countBusySources() {
+    int busyCount = 0;
+    for (Source source : sources.values()) {
+      busyCount += source.requests.isEmpty() || source.link.getNeighbor().isRelayed() ? 0 : 1;
+    }
+    return busyCount;
+  }
+
   boolean hasOpenRequests() {
     return !openRequests.isEmpty();
   }
