@@ -134,26 +134,20 @@ final class NodeEngine {
 
     Authenticator authenticator =
         new DeviceAuthenticator(identity, scheduler, runtime.getCryptoExecutor());
+    RevocationFile revocations = new RevocationFile(settings.dataDirectory);
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
     EventDispatcher events =
         new EventDispatcher(identity.getMemberId(), settings.listeners, followedChannels, this);
     protocol =
         eventLoop
-            .submit(
-                () ->
-                    new ProtocolNode(
-                        membershipConfig,
-                        ports,
-                        new RevocationFile(settings.dataDirectory),
-                        events,
-                        events))
+            .submit(() -> new ProtocolNode(membershipConfig, ports, revocations, events, events))
             .syncUninterruptibly()
             .getNow();
     posts =
         new PostTracker(
             identity.getMemberId(), protocol, scheduler, store, calls, followedChannels);
-    messageFactory = new MessageFactory(protocol.getMembership()::isRevoked);
+    messageFactory = new MessageFactory(revocations::isRevoked);
     releases = new Releases(protocol.getMessaging(), calls);
     deviceStream =
         new DeviceStream(

@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.port.RevocationStore;
 import io.balticrelay.protocol.port.StoreException;
@@ -16,6 +17,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32;
 
 /**
@@ -27,6 +30,7 @@ final class RevocationFile implements RevocationStore {
   private static final int RECORD_BYTES = BODY_BYTES + Integer.BYTES;
 
   private final Path file;
+  private final Set<MemberId> revokedMembers = ConcurrentHashMap.newKeySet();
 
   RevocationFile(Path dataDirectory) {
     file = DeviceIdentity.getDirectory(dataDirectory).resolve("revocations");
@@ -48,6 +52,7 @@ final class RevocationFile implements RevocationStore {
       Revocation revocation = Revocation.readFrom(reader);
       if (reader.readInt() == computeChecksum(bytes, offset)) {
         revocations.add(revocation);
+        revokedMembers.add(revocation.member());
       }
     }
     return revocations;
@@ -57,6 +62,7 @@ final class RevocationFile implements RevocationStore {
   public void appendRevocations(List<Revocation> revocations) {
     ByteBuffer records = ByteBuffer.allocate(revocations.size() * RECORD_BYTES);
     for (Revocation revocation : revocations) {
+      revokedMembers.add(revocation.member());
       byte[] body = WireWriter.encodeValue(revocation::writeTo);
       records.put(body).putInt(computeChecksum(body, 0));
     }
@@ -72,6 +78,14 @@ final class RevocationFile implements RevocationStore {
     } catch (IOException e) {
       throw new StoreException("cannot append to " + file + ": " + e, false, e);
     }
+  }
+
+  /**
+   * Returns whether {@code member} is revoked, even if the write has failed. Any thread may call
+   * it.
+   */
+  boolean isRevoked(MemberId member) {
+    return revokedMembers.contains(member);
   }
 
   private static int computeChecksum(byte[] bytes, int offset) {

@@ -1,7 +1,6 @@
 package io.balticrelay.protocol;
 
 import io.balticrelay.protocol.broadcast.TreeMode;
-import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.membership.MembershipConfig;
 import io.balticrelay.protocol.membership.MembershipService;
@@ -9,7 +8,6 @@ import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.messaging.MessagingService;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RevocationStore;
-import java.util.List;
 
 /** One device's protocol: the membership and the messaging on top of it. Not thread-safe. */
 public final class ProtocolNode {
@@ -37,30 +35,6 @@ public final class ProtocolNode {
     membership = new MembershipService(config, ports, revocations, membershipListener);
     messaging = new MessagingService(ports, membership, messagingListener, treeMode);
     membership.start(messaging);
-  }
-
-  /** Creates a simulated node that forgets its revocations when it ends. */
-  public ProtocolNode(
-      MembershipConfig config,
-      Ports ports,
-      Membership.Listener membershipListener,
-      Messaging.Listener messagingListener,
-      TreeMode treeMode) {
-    this(
-        config,
-        ports,
-        new RevocationStore() {
-          @Override
-          public List<Revocation> readRevocations() {
-            return List.of();
-          }
-
-          @Override
-          public void appendRevocations(List<Revocation> revocations) {}
-        },
-        membershipListener,
-        messagingListener,
-        treeMode);
   }
 
   public Membership getMembership() {

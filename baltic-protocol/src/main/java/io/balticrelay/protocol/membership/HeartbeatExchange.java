@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  * interval, and the shorter one applies:
  *
  * <pre>
- * shortest   between laptops; a link in use; a next hop towards a root; every link of an alert member
+ * shortest   between laptops; a link in use or suspected; a next hop towards a root; every link of an alert member
  * monitored  a resting phone's links to the fewest laptops that cover its scopes
  * longest    every other link
  * </pre>
@@ -158,6 +158,7 @@ final class HeartbeatExchange {
   private int computeRequestMillis(ActiveLink link) {
     boolean isPeerLaptop = link.getDescriptor().isLaptop();
     if (alertTickCount > 0
+        || link.isSuspected()
         || (isPeerLaptop && self.getDescriptor().isLaptop())
         || link.idleTickCount < ACTIVE_TICK_COUNT
         || !election.listSharedScopes(link.getDescriptor()).stream()

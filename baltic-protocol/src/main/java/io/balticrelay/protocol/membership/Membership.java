@@ -76,10 +76,7 @@ public interface Membership {
    */
   void applyRevocation(Revocation revocation);
 
-  /**
-   * Returns whether {@code member}, which may be this device, is known to be revoked. Any thread
-   * may call it.
-   */
+  /** Returns whether {@code member}, which may be this device, is known to be revoked. */
   boolean isRevoked(MemberId member);
 
   /**

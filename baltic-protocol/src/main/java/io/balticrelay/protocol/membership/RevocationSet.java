@@ -13,11 +13,11 @@ import io.balticrelay.protocol.port.RevocationStore;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.ReconciledSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class RevocationSet implements ReconciledSet<Revocation> {
   private final Authenticator authenticator;
   private final RevocationStore store;
-  private final Map<MemberId, Revocation> revocationsByMember = new ConcurrentHashMap<>();
+  private final Map<MemberId, Revocation> revocationsByMember = new HashMap<>();
   private final PrefixIndex<Revocation> index =
       new PrefixIndex<>(
           revocation -> revocation.member().value(),
@@ -49,7 +49,6 @@ final class RevocationSet implements ReconciledSet<Revocation> {
     }
   }
 
-  /** Any thread may call this method. */
   @Nullable Revocation findRevocation(MemberId member) {
     return revocationsByMember.get(member);
   }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.Neighbor;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +126,7 @@ class FailureDetectionTest {
   @CsvSource({"3600000, 1", "-3600000, 0"})
   void jumpOfTheWallClockCostsNoLink(long jumpMillis, int expectedResumeCount) {
     List<Neighbor> links = List.copyOf(phone.neighbors);
+    links.forEach(phone.membership::retainLink);
     phone.wallOffsetMillis += jumpMillis;
 
     network.runFor(9000);
@@ -145,6 +148,7 @@ class FailureDetectionTest {
     network.runFor(1_200_000);
 
     assertThat(byteCount[0] / 20).isLessThan(5000);
+    assertThat(phone.getCounter("links_released")).isLessThan(network.members.size());
     assertThat(network.members).allMatch(member -> member.getCounter("leases_expired") == 0);
   }
 
@@ -159,5 +163,26 @@ class FailureDetectionTest {
       phone.partition = 0;
       network.runFor(61_700);
     }
+  }
+
+  @Test
+  void memberThatHearsNothingOnALinkNeverLengthensItsInterval() {
+    TestMember peer = network.findMember(phone.neighbors.get(0).getDescriptor().id());
+    Neighbor link =
+        peer.neighbors.stream()
+            .filter(neighbor -> neighbor.getDescriptor().id().equals(phone.id))
+            .findAny()
+            .orElseThrow();
+    link.sendFrame(new DataFrame());
+    network.runFor(2000);
+    List<Integer> requests = new ArrayList<>();
+    phone.partition = 1;
+
+    while (peer.neighbors.contains(link)) {
+      requests.add(((ActiveLink) link).ownRequestMillis);
+      network.runFor(500);
+    }
+
+    assertThat(requests).containsOnly(FailureDetector.MIN_INTERVAL_MILLIS);
   }
 }

@@ -46,6 +46,7 @@ public final class SimulatedDevice {
   final ObserverAdapter adapter;
   private final DeviceContext context;
   private final DeviceStorage storage;
+  private final SimulatedRevocationStore revocations = new SimulatedRevocationStore();
 
   private final Random random;
   private final List<InetSocketAddress> contacts = new ArrayList<>();
@@ -304,7 +305,8 @@ public final class SimulatedDevice {
                 ? new SimulatedCompressor()
                 : RangeCompressor.NONE);
     ProtocolNode node =
-        new ProtocolNode(config, ports, adapter, adapter, context.options().treeMode());
+        new ProtocolNode(
+            config, ports, revocations, adapter, adapter, context.options().treeMode());
     instance = new Instance(node, store, transport, auditor);
     earlyCalls.forEach(call -> call.accept(node));
     earlyCalls.clear();
