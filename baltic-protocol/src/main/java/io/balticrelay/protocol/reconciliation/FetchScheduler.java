@@ -159,7 +159,7 @@ public final class FetchScheduler {
               Math.min(
                   affordableCount,
                   (long) (window.getBytesPerMilli() / MIN_SOURCE_BYTES_PER_MILLI)));
-      if (tracker.countBusySources() <= MAX_SLOW_SOURCE_COUNT
+      if ((window.hasNeverQueued() || tracker.countBusySources() <= MAX_SLOW_SOURCE_COUNT)
           && Math.min(window.getBusyMillis(nowMillis), window.estimateMillis(dueBytes))
               > SLOW_BACKLOG_MILLIS) {
         sourceCount =

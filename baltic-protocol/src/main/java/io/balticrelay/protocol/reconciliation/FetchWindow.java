@@ -33,6 +33,7 @@ final class FetchWindow {
   private double slackMillis = INITIAL_SLACK_MILLIS;
   private boolean isDownlinkFull;
   private long lastFullMillis = Long.MIN_VALUE / 2;
+  private long lastQueueMillis = Long.MIN_VALUE / 2;
   private long busySinceMillis;
   private long lastUpdateMillis;
   private int steadyDelayMillis;
@@ -90,6 +91,7 @@ final class FetchWindow {
             && subtractPathDelay(queueingDelayMillis, nowMillis)
                 >= QUEUEING_DELAY_MILLIS + estimateMillis(MIN_BYTES / 2);
     lastFullMillis = isDownlinkFull ? nowMillis : lastFullMillis;
+    lastQueueMillis = queueingDelayMillis > 0 ? nowMillis : lastQueueMillis;
     if (dueBytes == 0) {
       slackMillis = INITIAL_SLACK_MILLIS;
       busySinceMillis = nowMillis;
@@ -123,6 +125,11 @@ final class FetchWindow {
   /** Returns whether the downlink has had no queue of late, so that the sources limit the rate. */
   boolean isLimitedBySources(long nowMillis) {
     return nowMillis - lastFullMillis > RATE_PERIOD_MILLIS;
+  }
+
+  /** Returns whether not even a short queue has formed since the backlog began. */
+  boolean hasNeverQueued() {
+    return lastQueueMillis < busySinceMillis;
   }
 
   double getBytesPerMilli() {
