@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
-import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.remote.RemoteWebDriver;
 
 /**
  * Drives the dashboard in headless Chromium. Skipped unless Chromium and its driver are on PATH.
@@ -25,7 +25,7 @@ class DashboardIT {
 
   @Test
   void showsLinksPostsAndKeepsMarkupAsText(@TempDir Path directory) throws Exception {
-    ChromeDriver browser = startBrowser();
+    RemoteWebDriver browser = startBrowser();
     try (ProcessFleet fleet = new ProcessFleet(directory)) {
       Node contact = fleet.startCrew();
       Node phone = fleet.startFollower("phone", contact);
@@ -41,7 +41,10 @@ class DashboardIT {
       waitForText(browser, "messages", "Gate 4 is open, Rīga");
       waitForText(browser, "links", contact.id());
       browser.findElement(By.id("post-text")).sendKeys(MARKUP, Keys.ENTER);
-      waitForText(browser, "post-result", "Saved by");
+      waitForText(browser, "messages", "this device");
+      waitUntil(
+          "the post is saved",
+          () -> !browser.findElements(By.cssSelector("#messages .saved")).isEmpty());
       waitForText(browser, "messages", MARKUP);
       browser.findElement(By.id("follow-name")).sendKeys("z " + MARKUP, Keys.ENTER);
       waitForText(browser, "channels", MARKUP);

@@ -10,13 +10,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
-import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.remote.RemoteWebDriver;
 
 /** Follows the demo's live view in headless Chromium, and then interrupts the demo. */
 class DemoIT {
   @Test
   void showsCatchUpAndHealingAndCleansUpWhenInterrupted(@TempDir Path directory) throws Exception {
-    ChromeDriver browser = TestBrowser.startBrowser();
+    RemoteWebDriver browser = TestBrowser.startBrowser();
     ProcessBuilder builder =
         new ProcessBuilder(System.getProperty("baltic.launcher"), "demo", "--duration-s", "600")
             .redirectError(ProcessBuilder.Redirect.INHERIT);
@@ -44,7 +44,7 @@ class DemoIT {
     assertThat(directory).isEmptyDirectory();
   }
 
-  private static int countShapes(ChromeDriver browser, String selector) {
+  private static int countShapes(RemoteWebDriver browser, String selector) {
     return browser.findElements(By.cssSelector("#overlay " + selector)).size();
   }
 }

@@ -10,19 +10,32 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.firefox.FirefoxDriver;
+import org.openqa.selenium.firefox.FirefoxOptions;
+import org.openqa.selenium.firefox.GeckoDriverService;
+import org.openqa.selenium.remote.RemoteWebDriver;
 
-/** Starts and queries headless Chromium. */
+/** Starts and queries headless Chromium, or Firefox with {@code -Dbaltic.browser=firefox}. */
 final class TestBrowser {
   private TestBrowser() {}
 
-  static void waitForText(ChromeDriver browser, String elementId, String text) {
+  static void waitForText(RemoteWebDriver browser, String elementId, String text) {
     waitUntil(
         elementId + " contains " + text,
         () -> browser.findElement(By.id(elementId)).getText().contains(text));
   }
 
-  /** Skips the calling test unless Chromium and its driver are on PATH. */
-  static ChromeDriver startBrowser() {
+  /** Skips the calling test unless the browser and its driver are on PATH. */
+  static RemoteWebDriver startBrowser() {
+    if ("firefox".equals(System.getProperty("baltic.browser"))) {
+      return new FirefoxDriver(
+          new GeckoDriverService.Builder()
+              .usingDriverExecutable(findProgram("geckodriver"))
+              .build(),
+          new FirefoxOptions()
+              .setBinary(findProgram("firefox-esr").toPath())
+              .addArguments("-headless"));
+    }
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findProgram("chromium"))

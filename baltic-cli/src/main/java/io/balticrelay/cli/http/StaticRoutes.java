@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 
 /** The routes of the dashboard and the OpenAPI file. They contain no data of the node. */
@@ -14,7 +15,9 @@ final class StaticRoutes {
   static void addRoutes(Router router) {
     addResource(router, "/", "dashboard.html", "text/html");
     addResource(router, "/dashboard.css", "dashboard.css", "text/css");
-    addResource(router, "/dashboard.js", "dashboard.js", "text/javascript");
+    for (String name : List.of("dashboard.js", "dashboard-common.js", "dashboard-messages.js")) {
+      addResource(router, "/" + name, name, "text/javascript");
+    }
     addResource(router, "/openapi.json", "openapi.json", "application/json");
   }
 

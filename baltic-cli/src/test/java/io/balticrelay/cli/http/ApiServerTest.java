@@ -522,7 +522,13 @@ class ApiServerTest {
   void openApiFileDescribesEveryRouteAndStatusField() {
     JsonNode document = parseJson(client.sendRequest("GET", "/openapi.json").body());
     Map<String, Set<String>> routes = new HashMap<>();
-    List.of("/", "/dashboard.css", "/dashboard.js", "/openapi.json")
+    List.of(
+            "/",
+            "/dashboard.css",
+            "/dashboard.js",
+            "/dashboard-common.js",
+            "/dashboard-messages.js",
+            "/openapi.json")
         .forEach(path -> routes.put("GET " + path, Set.of()));
     for (Map.Entry<String, JsonNode> path : document.path("paths").properties()) {
       for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {
