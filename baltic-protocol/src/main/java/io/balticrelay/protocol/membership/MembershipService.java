@@ -659,13 +659,15 @@ public final class MembershipService implements Membership, Overlay {
       }
       activeView.removeLink(link);
       revocationExchange.removeLink(link);
-      // Other neighbors may list a dead peer until their next heartbeat.
+      listener.onLinkDown(link.getPeer());
+      updateState();
+if (state == State.CONNECTED) {
+// Other neighbors may list a dead peer until their next heartbeat.
       connectivity
           .getDialer()
           .avoidMember(
               link.getPeer(), FailureDetector.MIN_INTERVAL_MILLIS + ProcessClock.TICK_MILLIS);
-      listener.onLinkDown(link.getPeer());
-      updateState();
+}
       if (link.isAnnounced) {
         getDataPlane().onNeighborDown(link);
       }
