@@ -34,5 +34,5 @@ Closing all links on a jump of the wall clock is simplest, but lets that clock d
 answer a probe; frames that waited in the socket do not count.
 
 After a SIGSTOP of 15 s, a real phone was current after 3.1 s on 0.1.0, and at first after 4.1 s now: each link that its peer had
-closed excluded that peer for 3 s. A member without links no longer excludes any, which gives 0.13 s (one run each, under load).
+closed excluded that peer for 3 s. A resumed member no longer excludes them, which gives 0.13 s (one run each, under load).
 My script saw no false `caughtUp` on either version, so only the tests show that part.

@@ -36,7 +36,7 @@ That was a real run of `phases` on 0.1.0, whose report does not name the member.
 links to members behind symmetric NATs rise from 42 to 70; no other member exceeds its capacity of 40. Those members could
 link only to public ones, which had 192 extra slots for them. When public members died, the survivors inherited the links, and
 nothing moved them back. Symmetric NATs are now punched, and the extra slots are gone. In the same workload the largest degree
-DEGREE
+is now the laptops' capacity, 63, before and after the churn, and a public member's falls from 49 to 35.
 
 ## Special cases
 

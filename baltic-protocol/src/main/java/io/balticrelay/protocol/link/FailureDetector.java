@@ -85,6 +85,11 @@ public final class FailureDetector {
     dueMillis = Math.min(dueMillis, clock.getRunningMillis());
   }
 
+  /** Returns whether the peer has yet to answer the probe that followed a resumption. */
+  public boolean isUnconfirmed() {
+    return isUnconfirmed;
+  }
+
   /** Records the reply to a probe. */
   public void confirmPeer() {
     isUnconfirmed = false;

@@ -661,13 +661,13 @@ public final class MembershipService implements Membership, Overlay {
       revocationExchange.removeLink(link);
       listener.onLinkDown(link.getPeer());
       updateState();
-if (state == State.CONNECTED) {
-// Other neighbors may list a dead peer until their next heartbeat.
-      connectivity
-          .getDialer()
-          .avoidMember(
-              link.getPeer(), FailureDetector.MIN_INTERVAL_MILLIS + ProcessClock.TICK_MILLIS);
-}
+      if (!session.getFailureDetector().isUnconfirmed()) {
+        // Other neighbors may list a dead peer until their next heartbeat.
+        connectivity
+            .getDialer()
+            .avoidMember(
+                link.getPeer(), FailureDetector.MIN_INTERVAL_MILLIS + ProcessClock.TICK_MILLIS);
+      }
       if (link.isAnnounced) {
         getDataPlane().onNeighborDown(link);
       }

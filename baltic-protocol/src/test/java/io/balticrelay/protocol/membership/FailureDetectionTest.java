@@ -186,14 +186,18 @@ class FailureDetectionTest {
     assertThat(requests).containsOnly(FailureDetector.MIN_INTERVAL_MILLIS);
   }
 
-@Test
-void resumedPhoneRelinksAtOnceToThePeersThatDroppedIt() {
-  phone.wallOffsetMillis += 600_000;
-for (TestMember peer : network.members) { peer.neighbors.stream().filter(link -> link.getDescriptor().id().equals(phone.id)).forEach(link -> ((ActiveLink) link).session.getConnection().close()); }
-phone.membership.connect();
+  @Test
+  void resumedPhoneRelinksAtOnceToThePeersThatDroppedIt() {
+    phone.wallOffsetMillis += 600_000;
+    for (TestMember peer : network.members) {
+      peer.neighbors.stream()
+          .filter(link -> link.getDescriptor().id().equals(phone.id))
+          .forEach(link -> ((ActiveLink) link).session.getConnection().close());
+    }
+    phone.membership.connect();
 
-network.runFor(1000);
+    network.runFor(1000);
 
-  assertThat(phone.neighbors).hasSizeGreaterThan(3).noneMatch(Neighbor::isSuspected);
-}
+    assertThat(phone.neighbors).hasSizeGreaterThan(3).noneMatch(Neighbor::isSuspected);
+  }
 }
