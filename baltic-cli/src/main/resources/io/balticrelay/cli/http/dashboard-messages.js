@@ -76,7 +76,9 @@ function renderMessages() {
   getElement("newest-button").hidden = !view.isPagingBack;
 
   const shownIds = new Set(view.messages.map(({ id }) => id));
-  const unlistedPosts = view.posts.filter(({ id }) => !shownIds.has(id)).map((post) => ({ ...post, author: nodeStatus.id }));
+  // Posts enter the history in order, so those before a shown one are on older pages.
+  const firstUnlistedIndex = view.posts.findLastIndex(({ id }) => shownIds.has(id)) + 1;
+  const unlistedPosts = view.posts.slice(firstUnlistedIndex).map((post) => ({ ...post, author: nodeStatus.id }));
   const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 20;
   const items = [...view.messages.toReversed(), ...unlistedPosts.slice(-PAGE_SIZE)];
   renderList(list, items, ({ id }) => id, createMessageItem, updateMessageItem);
