@@ -96,7 +96,8 @@ public final class AntiEntropy {
   public void startComparison(ChannelPeer peer) {
     Arrays.fill(recentVectorHashes, channel.getLog().getVectorHash());
     PeerState state = getState(peer);
-    state.heads.isCompared = false;
+state.heads.isCompared = false;
+state.heads.hasAllItems = false;
     state.heads.comparisonCount = 0;
     state.heads.startComparison();
   }
@@ -247,6 +248,9 @@ public final class AntiEntropy {
     final SetReconciler<T> reconciler;
     boolean isCompared;
 
+    /** Whether the peer has been known to have omitted no item, as a first comparison may. */
+    boolean hasAllItems;
+
     /** Whether the own set has had the hash that the peer last reported. */
     boolean isMatched;
 
@@ -279,9 +283,16 @@ public final class AntiEntropy {
     void startComparisonIfDue() {
       if (!(isMatched && isCompared)
           && context.getTimeMillis() >= dueMillis
-          && !peer.getLink().isLiveLaneFull()) {
+          && !peer.getLink().isLiveLaneFull() && !(hasAllItems && isDifferenceExpected())) {
         repeatComparison();
       }
+    }
+
+    /** A member that lags differs from all its peers, and comparisons would delay it further. */
+    private boolean isDifferenceExpected() {
+      return !peer.isCaughtUp()
+          || peer.getLink().getNeighbor().isCongested()
+          || listener.isExpectingMessages(peer);
     }
 
     void repeatComparison() {
@@ -302,7 +313,8 @@ public final class AntiEntropy {
       if (isMatched && !isMatchedNow) {
         postponeComparison();
       }
-      isMatched = isMatchedNow;
+isMatched = isMatchedNow;
+hasAllItems |= isMatched && isCompared;
     }
 
     private void postponeComparison() {
@@ -336,7 +348,8 @@ public final class AntiEntropy {
 
     @Override
     public void onCompared() {
-      isCompared = true;
+isCompared = true;
+hasAllItems |= isMatched || comparisonCount > 0;
       PeerState state = peers.get(peer);
       if (state != null
           && state.heads.isCompared

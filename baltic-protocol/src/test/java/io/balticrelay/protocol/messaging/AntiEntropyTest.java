@@ -1,4 +1,6 @@
 package io.balticrelay.protocol.messaging;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.SetStepFrame;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,5 +97,20 @@ class AntiEntropyTest {
         .endsWith(StatementSet.AddResult.OVER_QUOTA);
     assertThat(statements.addStatement(signStatement(laptops.get(0), 0, 1, 10)))
         .isEqualTo(StatementSet.AddResult.ADDED);
+  }
+
+  @Test
+  void comparesOnlyOnceMoreWithAPeerThatStaysBehind() {
+    FakeDevice laptop = fleet.addMesh(2).get(0);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    List<VerifiedRange> feed = fleet.createFeed(20, 100);
+FakeFleet.storeRanges(List.of(laptop), feed);
+FakeFleet.storeRanges(List.of(phone), feed.subList(0, 1));
+    phone.store.isDiskFull = true;
+    fleet.linkDevices(phone, laptop);
+
+    fleet.advanceTime(300_000);
+
+    assertThat(laptop.findLink(phone).getSentFrames(SetStepFrame.Heads.class)).filteredOn(frame -> frame.step().isOpening()).hasSize(2);
   }
 }
