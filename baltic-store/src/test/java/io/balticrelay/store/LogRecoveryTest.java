@@ -217,4 +217,18 @@ class LogRecoveryTest {
     damaged[position] ^= 0x55;
     return damaged;
   }
+
+  @Test
+  void givesNoSecondOffsetToADamagedPostThatIsSignedAgain() throws IOException {
+    replaceFiles(flipByte(segmentBytes, recordEnds.get(3) - 1), indexBytes);
+    store.readMessages();
+    store.runTasks();
+    long messageCount = store.getReader().getMessageCount();
+    TestMessage fork = TestMessage.create(BOB, bob.get(0), 300, 5);
+
+    store.appendChain(List.of(fork, TestMessage.create(BOB, fork, bob.get(1).post())));
+    store.syncStore();
+
+    assertThat(store.getReader().getMessageCount()).isEqualTo(messageCount + 1);
+  }
 }

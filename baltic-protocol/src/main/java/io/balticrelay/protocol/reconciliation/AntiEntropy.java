@@ -96,8 +96,8 @@ public final class AntiEntropy {
   public void startComparison(ChannelPeer peer) {
     Arrays.fill(recentVectorHashes, channel.getLog().getVectorHash());
     PeerState state = getState(peer);
-state.heads.isCompared = false;
-state.heads.hasAllItems = false;
+    state.heads.isCompared = false;
+    state.heads.hasAllItems = false;
     state.heads.comparisonCount = 0;
     state.heads.startComparison();
   }
@@ -283,7 +283,8 @@ state.heads.hasAllItems = false;
     void startComparisonIfDue() {
       if (!(isMatched && isCompared)
           && context.getTimeMillis() >= dueMillis
-          && !peer.getLink().isLiveLaneFull() && !(hasAllItems && isDifferenceExpected())) {
+          && !peer.getLink().isLiveLaneFull()
+          && !(hasAllItems && isDifferenceExpected())) {
         repeatComparison();
       }
     }
@@ -313,8 +314,8 @@ state.heads.hasAllItems = false;
       if (isMatched && !isMatchedNow) {
         postponeComparison();
       }
-isMatched = isMatchedNow;
-hasAllItems |= isMatched && isCompared;
+      isMatched = isMatchedNow;
+      hasAllItems |= isMatched && isCompared;
     }
 
     private void postponeComparison() {
@@ -348,8 +349,8 @@ hasAllItems |= isMatched && isCompared;
 
     @Override
     public void onCompared() {
-isCompared = true;
-hasAllItems |= isMatched || comparisonCount > 0;
+      isCompared = true;
+      hasAllItems |= isMatched || comparisonCount > 0;
       PeerState state = peers.get(peer);
       if (state != null
           && state.heads.isCompared

@@ -167,7 +167,7 @@ final class FeedWriter {
     boolean isPushed = range == null || !saves.isBursting();
     if (range != null) {
       isPushed &= host.spreadOwnRange(range, isPushed ? holders : List.of());
-      batches.put(range.getEnd(), newPosts);
+      batches.put(range.getEnd(), OwnFeed.copyClocks(range.range().posts(), newPosts));
       publisher.onOwnRangeAppended(channel.getId(), range.range());
     }
     if (!batches.isEmpty()) {

@@ -140,6 +140,26 @@ final class OwnFeed {
         draft.extension());
   }
 
+  /** Returns {@code drafts} with the clocks that they got, so that damage cannot change them. */
+  static List<Post> copyClocks(List<Post> signedPosts, List<Post> drafts) {
+    List<Post> posts = new ArrayList<>(drafts.size());
+    for (Post draft : drafts) {
+      MessageHeader header = draft.header();
+      MessageHeader signed = signedPosts.get(posts.size()).header();
+      posts.add(
+          header == null || signed == null
+              ? draft
+              : draft.withHeader(
+                  new MessageHeader(
+                      header.timestampMillis(),
+                      signed.clock(),
+                      header.dependencies(),
+                      header.keyEpoch(),
+                      header.extension())));
+    }
+    return posts;
+  }
+
   private List<Dependency> getUnmergedHeads(@Nullable FeedPosition excluded) {
     List<FeedPosition> positions = log.getHeads(self);
     heads.keySet().retainAll(positions);

@@ -1,11 +1,11 @@
 package io.balticrelay.protocol.messaging;
-import io.balticrelay.protocol.message.VerifiedRange;
-import io.balticrelay.protocol.reconciliation.SetStepFrame;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.List;
@@ -104,13 +104,15 @@ class AntiEntropyTest {
     FakeDevice laptop = fleet.addMesh(2).get(0);
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
     List<VerifiedRange> feed = fleet.createFeed(20, 100);
-FakeFleet.storeRanges(List.of(laptop), feed);
-FakeFleet.storeRanges(List.of(phone), feed.subList(0, 1));
+    FakeFleet.storeRanges(List.of(laptop), feed);
+    FakeFleet.storeRanges(List.of(phone), feed.subList(0, 1));
     phone.store.isDiskFull = true;
     fleet.linkDevices(phone, laptop);
 
     fleet.advanceTime(300_000);
 
-    assertThat(laptop.findLink(phone).getSentFrames(SetStepFrame.Heads.class)).filteredOn(frame -> frame.step().isOpening()).hasSize(2);
+    assertThat(laptop.findLink(phone).getSentFrames(SetStepFrame.Heads.class))
+        .filteredOn(frame -> frame.step().isOpening())
+        .hasSize(2);
   }
 }

@@ -56,7 +56,7 @@ final class SimulatedLog implements ChannelLog {
   private BitSet unsignedMessages = new BitSet(0);
 
   /** The messages that were lost through damage after their delivery. */
-  private BitSet damagedMessages = new BitSet(0);
+  private final List<StoredMessage> damagedMessages = new ArrayList<>();
 
   /** The floors of each feed that has ever had one. Other feeds hold all that leads to a head. */
   private final Map<Feed, List<StoredMessage>> floors = new HashMap<>();
@@ -91,7 +91,7 @@ final class SimulatedLog implements ChannelLog {
     messageCount = source.messageCount;
     payloadBytes = source.payloadBytes;
     unsignedMessages = (BitSet) source.unsignedMessages.clone();
-    damagedMessages = (BitSet) source.damagedMessages.clone();
+    damagedMessages.addAll(source.damagedMessages);
     floors.putAll(source.floors);
     heldMessages = (BitSet) source.heldMessages.clone();
     prunedMessages = (BitSet) source.prunedMessages.clone();
@@ -140,7 +140,7 @@ final class SimulatedLog implements ChannelLog {
     }
     StoredMessage lastHeld = HeadTable.findLastHeld(remaining, head);
     for (int sequence = getNextSequence(lastHeld); sequence <= head.sequence; sequence++) {
-      damagedMessages.set(head.getAncestor(sequence).bitIndex);
+      damagedMessages.add(head.getAncestor(sequence));
       setHeld(head.getAncestor(sequence), false);
     }
     setHeads(head.branch.feed, List.copyOf(remaining));
@@ -664,10 +664,22 @@ final class SimulatedLog implements ChannelLog {
     @Override
     public void commit() {
       for (StoredMessage message : messages) {
-        if (!damagedMessages.get(message.bitIndex) && !isOnOtherBranch(message.post)) {
+        if (!hasDamagedCopy(message) && !isOnOtherBranch(message.post)) {
           listener.onDelivered(archive.getChannel(), message);
         }
       }
+    }
+
+    /** As on a disk, the index keeps the post id and the payload's digest of a damaged message. */
+    private boolean hasDamagedCopy(StoredMessage message) {
+      for (StoredMessage damaged : damagedMessages) {
+        if (damaged.branch.feed == message.branch.feed
+            && damaged.post.id() == message.post.id()
+            && damaged.post.payload().equals(message.post.payload())) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private boolean isOnOtherBranch(Post post) {
