@@ -25,8 +25,10 @@ LAUNCHER = str(Path(__file__).resolve().parent.parent / "baltic")
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 UDP_PORT = 7400
 TIMEOUT_S = 60.0
+PUNCH_TIMEOUT_S = 300.0  # A birthday punch can fail, and is retried with backoff.
 POLL_INTERVAL_S = 0.5
 EXIT_UNSUPPORTED = 77
+PATH_NAMES = {True: "relayed", False: "direct", None: "direct or relayed"}
 
 # Copies the mDNS packets of the interface with the address sys.argv[1] to the standard output.
 MDNS_CAPTURE = """
@@ -79,16 +81,16 @@ class Node:
     def get_status(self) -> Any:
         return json.loads(self.run_command("status", "--json"))
 
-    def has_link(self, peer: Node, is_relayed: bool) -> bool:
+    def has_link(self, peer: Node, is_relayed: bool | None) -> bool:
         peer_id = peer.get_status()["id"]
         links = self.get_status()["links"]
-        return any(link["peer"] == peer_id and link["relayed"] == is_relayed for link in links)
+        return any(link["peer"] == peer_id and is_relayed in (None, link["relayed"]) for link in links)
 
 
-def wait_until(description: str, condition: Callable[[], bool]) -> None:
+def wait_until(description: str, condition: Callable[[], bool], timeout_s: float = TIMEOUT_S) -> None:
     start_time = time.monotonic()
     last_error = ""
-    while time.monotonic() - start_time < TIMEOUT_S:
+    while time.monotonic() - start_time < timeout_s:
         try:
             if condition():
                 print(f"ok: {description} ({time.monotonic() - start_time:.1f} s)", flush=True)
@@ -96,7 +98,7 @@ def wait_until(description: str, condition: Callable[[], bool]) -> None:
         except subprocess.CalledProcessError as error:
             last_error = f"; last error: {error.stderr.strip()}"
         time.sleep(POLL_INTERVAL_S)
-    raise CheckError(f"timeout after {TIMEOUT_S:g} s: {description}{last_error}")
+    raise CheckError(f"timeout after {timeout_s:g} s: {description}{last_error}")
 
 
 def check_nat_type(node: Node) -> None:
@@ -107,21 +109,21 @@ def check_nat_type(node: Node) -> None:
     )
 
 
-def check_link(author: Node, reader: Node, channel: str, is_relayed: bool) -> None:
+def check_link(author: Node, reader: Node, channel: str, is_relayed: bool | None) -> None:
     """Posts first: a message can only arrive over links that work now."""
     names = f"{author.host.name} and {reader.host.name}"
     text = f"message-{time.monotonic_ns()}"
     author.run_command("post", channel, text, f"--timeout-ms={TIMEOUT_S * 1000:.0f}")
     wait_until(f"a saved message passes between {names}", lambda: text in reader.run_command("tail", channel))
     wait_until(
-        f"{names} have a {'relayed' if is_relayed else 'direct'} link",
+        f"{names} have a {PATH_NAMES[is_relayed]} link",
         lambda: author.has_link(reader, is_relayed) and reader.has_link(author, is_relayed),
     )
 
 
 def check_links(nodes: dict[str, Node]) -> None:
     check_link(nodes["cone1"], nodes["cone2"], "direct", is_relayed=False)
-    check_link(nodes["cone1"], nodes["symmetric1"], "mixed", is_relayed=False)
+    check_link(nodes["cone1"], nodes["symmetric1"], "mixed", is_relayed=None)
     check_link(nodes["symmetric1"], nodes["symmetric2"], "relayed", is_relayed=True)
 
 
@@ -158,6 +160,11 @@ def run_checks(directory: Path) -> None:
         for node in nodes.values():
             check_nat_type(node)
         check_links(nodes)
+        wait_until(
+            "the link of cone1 and symmetric1 moves to a direct path",
+            lambda: nodes["cone1"].has_link(nodes["symmetric1"], is_relayed=False),
+            PUNCH_TIMEOUT_S,
+        )
 
         print("rebinding cone1 and symmetric1", flush=True)
         network.rebind_host(nodes["cone1"].host)

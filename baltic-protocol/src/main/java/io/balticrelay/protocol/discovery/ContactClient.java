@@ -264,10 +264,7 @@ public final class ContactClient implements SessionTable.Listener {
   private List<ChannelId> getChannelsWithoutLanLinks() {
     List<Session> links = new ArrayList<>(sessions.getAll());
     links.removeIf(
-        link ->
-            link.getRole() != Session.Role.LINK
-                || !link.isAlive()
-                || !PathSelector.isOnLan(self, link));
+        link -> link.getRole() != Session.Role.LINK || !link.isAlive() || !link.isOnLan());
     List<ChannelId> channels = new ArrayList<>(self.getDescriptor().channels());
     channels.removeIf(
         channel ->
@@ -488,7 +485,7 @@ public final class ContactClient implements SessionTable.Listener {
     }
     dial.contact().failure = cause;
     for (Session session : sessions.getAll()) {
-      if (session.isAlive() && (dial.contact().isOnLan || !PathSelector.isOnLan(self, session))) {
+      if (session.isAlive() && (dial.contact().isOnLan || !session.isOnLan())) {
         directory.recordFailure(dial.contact());
         return;
       }
@@ -558,7 +555,7 @@ public final class ContactClient implements SessionTable.Listener {
       }
       firstRelayRequestMillis = -1;
     }
-    if (PathSelector.isOnLan(self, session)
+    if (session.isOnLan()
         && getChannelsWithoutLanLinks().stream().anyMatch(contact::carriesChannel)) {
       Offer.Purpose priority = hasLink() ? Offer.Purpose.LOW_PRIORITY : Offer.Purpose.HIGH_PRIORITY;
       dialer.startLink(new Route(contact, List.of()), priority, new RouteDialer.Callback() {});

@@ -12,7 +12,6 @@ import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.signaling.NatDiscovery;
-import io.balticrelay.protocol.signaling.PathSelector;
 import io.balticrelay.protocol.wire.Lane;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -116,7 +115,7 @@ final class ContactExchange implements SessionTable.Listener {
   public void onDescriptorReceived(Session session, @Nullable PeerDescriptor previous) {
     PeerDescriptor peer = session.requireDescriptor();
     InetSocketAddress address = getListeningAddress(session);
-    if (address != null && (peer.isPublic() || PathSelector.isOnLan(self, session))) {
+    if (address != null && (peer.isPublic() || session.isOnLan())) {
       directory.addVerified(peer, address);
     }
     Contact contact = directory.findContact(peer.id());

@@ -11,7 +11,6 @@ import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.signaling.NatDiscovery;
-import io.balticrelay.protocol.signaling.PathSelector;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -144,13 +143,15 @@ final class ReachabilityProber {
           .removeIf(address -> !observed.contains(address) && isFamilyObserved(address, observed));
     }
     List<InetSocketAddress> local = self.getPorts().transport().getLocalAddresses();
+    // A peer in the same public prefix may be behind the same firewall, so it is the last resort.
+    boolean hasDistantPeer = !sessions.getAll().stream().allMatch(Session::isOnLan);
     List<Session> probers = new ArrayList<>();
     for (Session session : sessions.getAll()) {
       InetSocketAddress address = nat.getObservedAddress(session);
       if (address != null
           && session.isAlive()
           && isDue(address)
-          && !PathSelector.isOnLan(self, session)) {
+          && !(hasDistantPeer && session.isOnLan())) {
         // A NAT that filters by IP address alone passes the fresh port of a known peer, and one
         // peer
         // may report a false address. So a translated address needs more evidence.

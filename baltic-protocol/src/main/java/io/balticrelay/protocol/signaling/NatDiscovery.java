@@ -154,10 +154,11 @@ public final class NatDiscovery implements SessionTable.Listener {
     Reports reports = Objects.requireNonNull(reportsBySession.get(session));
 
     InetSocketAddress address = report.observedAddress();
-    // A peer on the LAN sees nothing of the NAT.
+    // A peer on a private or IPv6 LAN sees nothing of the NAT or the firewall.
     boolean isInside =
         address != null
-            && PathSelector.isOnLan(self, session)
+            && (address.getAddress().isSiteLocalAddress() || !PathSelector.isIpv4(address))
+            && session.isOnLan()
             && self.getPorts().transport().getLocalAddresses().contains(address);
     reports.receivedAddress = isInside ? null : address;
     if (address != null && !isInside) {
@@ -179,7 +180,7 @@ public final class NatDiscovery implements SessionTable.Listener {
     boolean hasTcp = false;
     boolean hasFailedPunch = hasPunchTimedOut;
     for (Session session : reportsBySession.keySet()) {
-      if (session.isAlive() && !PathSelector.isOnLan(self, session)) {
+      if (session.isAlive() && !session.isOnLan()) {
         Candidate path = session.getConnection().getPath();
         PeerDescriptor peer = session.getDescriptor();
         hasTcp |= path.isTcp();

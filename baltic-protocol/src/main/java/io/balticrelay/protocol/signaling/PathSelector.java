@@ -55,12 +55,6 @@ public final class PathSelector {
     suspectedRelays = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
   }
 
-  /** Returns whether the path of {@code session} stays within a network that {@code self} is on. */
-  public static boolean isOnLan(LocalMember self, Session session) {
-    Candidate path = session.getConnection().getPath();
-    return !path.isRelayed() && self.getPorts().transport().isOnLink(path.address().getAddress());
-  }
-
   /** Returns whether {@code session} is a live connection to a public member, without a relay. */
   public static boolean isPublicSession(Session session) {
     PeerDescriptor peer = session.getDescriptor();
@@ -212,6 +206,12 @@ public final class PathSelector {
     relay.keepOpenUntil(self.getTimeMillis() + Offer.MAX_TIMEOUT_MILLIS);
     relay.sendFrame(new RelayRequest(nonce));
     return new Relay(relay.getPeer(), getRelayAddresses(relay));
+  }
+
+  List<InetAddress> getMappedHosts() {
+    List<InetAddress> hosts = new ArrayList<>();
+    nat.getMappedAddresses().forEach(address -> hosts.add(address.getAddress()));
+    return hosts;
   }
 
   boolean isUdpBlocked() {

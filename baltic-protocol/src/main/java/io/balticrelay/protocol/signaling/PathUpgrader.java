@@ -9,9 +9,11 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Transport;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class PathUpgrader implements SessionTable.Listener {
 
   private static final class Upgrade {
     final Endpoint remote;
+    final List<InetAddress> ownHosts;
     final long urgentUntilMillis;
     long nextAttemptMillis;
     long nextResponseMillis;
@@ -45,7 +48,8 @@ final class PathUpgrader implements SessionTable.Listener {
     int proposalCount;
     int punchCount;
 
-    Upgrade(Endpoint remote, long urgentUntilMillis) {
+    Upgrade(Endpoint remote, List<InetAddress> ownHosts, long urgentUntilMillis) {
+      this.ownHosts = ownHosts;
       this.remote = remote;
       this.urgentUntilMillis = urgentUntilMillis;
     }
@@ -93,7 +97,8 @@ final class PathUpgrader implements SessionTable.Listener {
 
   void onLinkOpened(Session link, Endpoint remote) {
     if (link.isRelayed()) {
-      Upgrade upgrade = new Upgrade(remote, self.getTimeMillis() + URGENT_MILLIS);
+      Upgrade upgrade =
+          new Upgrade(remote, paths.getMappedHosts(), self.getTimeMillis() + URGENT_MILLIS);
       upgrades.put(link, upgrade);
       advanceUpgrade(link, upgrade);
     }
@@ -111,6 +116,8 @@ final class PathUpgrader implements SessionTable.Listener {
         upgrades.remove(link);
       }
     }
+    // The peer would probe an address that this device has left.
+    upgrades.values().removeIf(upgrade -> !paths.getMappedHosts().containsAll(upgrade.ownHosts));
     upgrades.forEach(this::advanceUpgrade);
   }
 

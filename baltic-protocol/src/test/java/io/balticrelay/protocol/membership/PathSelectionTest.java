@@ -116,8 +116,8 @@ class PathSelectionTest {
   /** The contact stays alive and proposes members, but passes no answer on. */
   @Test
   void pausesWhileItsBrokerCompletesNoHandshake() {
-    network.addMembers(3, PUBLIC, LAPTOP);
-    network.addMembers(60, CONE, LAPTOP, "alpha");
+    network.addMembers(6, PUBLIC, LAPTOP);
+    network.addMembers(300, CONE, LAPTOP, "alpha");
     network.runFor(30_000);
     TestMember phone = network.addMember(SYMMETRIC, PHONE, "alpha");
     network.frameFilter =
