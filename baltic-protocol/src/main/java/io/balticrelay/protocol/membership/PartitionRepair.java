@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.discovery.Connectivity;
 import io.balticrelay.protocol.discovery.ContactClient;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -35,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * simultaneous joins form them.
  *
  * <ul>
- *   <li><b>The membership.</b> Its roots and some of their neighbors probe contacts, and every member that has dialed a contact
- *       compares roots with it. Different roots lead to a link.
+ *   <li><b>The membership.</b> Its roots and some of their neighbors probe contacts, and every
+ *       member that has dialed a contact compares roots with it. Different roots lead to a link.
  *   <li><b>A channel.</b> Each component is registered at both {@link ChannelDirectory directories}
  *       by its root and by a deputy, which link to the other components and once to each archive.
  *       No contact is involved, and no single member is necessary.
@@ -69,7 +68,8 @@ final class PartitionRepair {
    */
   private static final int CONTACT_SILENCE_MILLIS = 6000;
 
-  private static final int SILENT_PROBE_COUNT = 6; private static final int BACKUP_PROBE_COUNT = 2;
+  private static final int SILENT_PROBE_COUNT = 6;
+  private static final int BACKUP_PROBE_COUNT = 2;
 
   /** Bounds the time for which a stale route at a directory can keep two components apart. */
   private static final int REFRESH_MILLIS = 11_000;
@@ -128,7 +128,8 @@ final class PartitionRepair {
   private final List<DirectoryClient> directories = new ArrayList<>();
   private final Map<ChannelId, Discovery> discoveries = new LinkedHashMap<>();
   private Search.Archive archive = new Search.Archive(Search.Archive.NO_ID, List.of());
-  private long nextProbeMillis; private long nextBackupProbeMillis;
+  private long nextProbeMillis;
+  private long nextBackupProbeMillis;
 
   /**
    * Creates a repair that passes each channel whose discovery completes to {@code
@@ -227,7 +228,11 @@ final class PartitionRepair {
     nextProbeMillis = self.getTimeMillis() + PROBE_INTERVAL_MILLIS;
     if (isMembershipRoot) {
       contacts.probeContacts(1);
-    } else if (self.getTimeMillis() >= nextBackupProbeMillis && Scopes.DIRECTORIES.stream().anyMatch(this::isBackupProber)) { nextBackupProbeMillis = self.getTimeMillis() + DEPUTY_DELAY_MILLIS; contacts.probeContacts(BACKUP_PROBE_COUNT); }
+    } else if (self.getTimeMillis() >= nextBackupProbeMillis
+        && Scopes.DIRECTORIES.stream().anyMatch(this::isBackupProber)) {
+      nextBackupProbeMillis = self.getTimeMillis() + DEPUTY_DELAY_MILLIS;
+      contacts.probeContacts(BACKUP_PROBE_COUNT);
+    }
     // After a partition, a contact in the channel is nearer than a walk through a directory.
     List<ChannelId> channels = new ArrayList<>(discoveries.keySet());
     channels.removeIf(
@@ -239,19 +244,22 @@ final class PartitionRepair {
   }
 
   /**
- * A root may be faulty, or cut off from the contacts by a partial partition. Of its neighbors that have no link to a
- * public member, its deputy therefore probes too, and all do if the root has none either.
- */
- private boolean isBackupProber(ChannelId scope) {
-  ActiveLink root = activeView.findLink(election.getRoot(scope));
-  return root != null && election.isStable(scope, COMPARABLE_ROOT_MILLIS)
-    && activeView.getLinks().stream().noneMatch(link -> !link.isSuspected() && link.getDescriptor().isPublic())
-    && (isDeputy(scope) || passiveView.getNeighborView(root.session).stream().noneMatch(PeerDescriptor::isPublic));
- }
+   * A root may be faulty, or cut off from the contacts by a partial partition. Of its neighbors
+   * that have no link to a public member, its deputy therefore probes too, and all do if the root
+   * has none either.
+   */
+  private boolean isBackupProber(ChannelId scope) {
+    ActiveLink root = activeView.findLink(election.getRoot(scope));
+    return root != null
+        && election.isStable(scope, COMPARABLE_ROOT_MILLIS)
+        && activeView.getLinks().stream()
+            .noneMatch(link -> !link.isSuspected() && link.getDescriptor().isPublic())
+        && (isDeputy(scope)
+            || passiveView.getNeighborView(root.session).stream()
+                .noneMatch(PeerDescriptor::isPublic));
+  }
 
-
-
-private boolean isStableRoot(ChannelId scope) {
+  private boolean isStableRoot(ChannelId scope) {
     return election.isRoot(scope) && isElectionFinished(scope);
   }
 

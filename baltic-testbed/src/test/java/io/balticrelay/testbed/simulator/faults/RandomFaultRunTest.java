@@ -52,14 +52,19 @@ class RandomFaultRunTest {
     assertThat(new RandomFaultRun(seed).findProblems()).as(formerFailure).isEmpty();
   }
 
-@ParameterizedTest(name = "seed {0}: {1}")
- @CsvSource({
- "24, the device stream took another branch for a predecessor and broke a false cycle",
- "51, a relayed link across a partial partition counted as half done",
- "168, a link that carried frames after a rebind counted as half done",
- "338, the faulty member counted as a possible holder",
- "499, a member with a damaged log counted as complete",
- "2065, only a root that a partial partition had cut off from the contacts probed them",
- "4837, only a faulty root probed the contacts"})
- void passesTheExtendedSeedsThatOnceFailed(long seed, String formerFailure) { assertThat(new RandomFaultRun(seed, FaultSet.EXTENDED).findProblems()).as(formerFailure).isEmpty(); }
+  @ParameterizedTest(name = "seed {0}: {1}")
+  @CsvSource({
+    "24, the device stream took another branch for a predecessor and broke a false cycle",
+    "51, a relayed link across a partial partition counted as half done",
+    "168, a link that carried frames after a rebind counted as half done",
+    "338, the faulty member counted as a possible holder",
+    "499, a member with a damaged log counted as complete",
+    "2065, only a root that a partial partition had cut off from the contacts probed them",
+    "4837, only a faulty root probed the contacts"
+  })
+  void passesTheExtendedSeedsThatOnceFailed(long seed, String formerFailure) {
+    assertThat(new RandomFaultRun(seed, FaultSet.EXTENDED).findProblems())
+        .as(formerFailure)
+        .isEmpty();
+  }
 }
