@@ -187,9 +187,6 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <forkCount>0.2C</forkCount>
-          </configuration>
-          <configuration>
             <!-- No test, and no process that it starts, sends multicast. -->
             <environmentVariables>
               <BALTIC_LAN_DISCOVERY>off</BALTIC_LAN_DISCOVERY>
