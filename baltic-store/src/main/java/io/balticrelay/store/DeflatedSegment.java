@@ -20,7 +20,7 @@ import java.util.zip.Inflater;
  */
 final class DeflatedSegment implements SegmentFile {
   /** Each random read inflates one chunk. journal/store-index.md compares sizes. */
-  private static final int CHUNK_BYTES = 16 * 1024;
+  private static final int CHUNK_BYTES = 4 * 1024;
 
   private static final int SAMPLE_COUNT = 8;
 
