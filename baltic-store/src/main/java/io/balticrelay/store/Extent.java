@@ -45,11 +45,15 @@ final class Extent {
     row[6] = start;
     row[BODY_BYTES] = header.bodyBytes();
     row[IS_DELIVERED] = Placement.isRepeated(header.placements()[start]) ? 0 : 1;
+    long[] postIds = header.postIds();
+    long[] timestamps = header.timestamps();
+    long[] clocks = header.clocks();
+    int[] payloadSizes = header.payloadSizes();
+    int[] shortHashes = header.shortHashes();
     for (int index = start; index < end; index++) {
-      row[PAYLOAD_BYTES] += header.payloadSizes()[index];
-      row[MAX_CLOCK] = Math.max(row[MAX_CLOCK], header.clocks()[index]);
-      int tag = Post.computeTag(header.postIds()[index], header.timestamps()[index]);
-      row[FIRST_MESSAGE + index - start] = Rows.joinWords(header.shortHashes()[index], tag);
+      row[PAYLOAD_BYTES] += payloadSizes[index];
+      row[MAX_CLOCK] = Math.max(row[MAX_CLOCK], clocks[index]);
+      row[FIRST_MESSAGE + index - start] = Rows.joinWords(shortHashes[index], Post.computeTag(postIds[index], timestamps[index]));
     }
     row[MAX_TIMESTAMP_MINUS_CLOCK] = branch.getMaxTimestamp() - row[MAX_CLOCK];
     return new Extent(row);
@@ -64,10 +68,11 @@ final class Extent {
     System.arraycopy(row, offsetKeyStart, copy, feedKeyStart, KEY_LENGTH);
     System.arraycopy(row, feedKeyStart, copy, offsetKeyStart, KEY_LENGTH);
     int prefixHash = previousPrefixHash;
-    for (int index = 0; index < getCount(); index++) {
-      int recordIndex = getFirstIndex() + index;
-      prefixHash += isDelivered() ? header.hashMessage(recordIndex) : 0;
-      copy[FIRST_MESSAGE + index] = Rows.joinWords(prefixHash, (int) header.postIds()[recordIndex]);
+    boolean isDelivered = isDelivered();
+    long[] postIds = header.postIds();
+    for (int word = FIRST_MESSAGE, index = getFirstIndex(); word < copy.length; word++, index++) {
+      prefixHash += isDelivered ? header.hashMessage(index) : 0;
+      copy[word] = Rows.joinWords(prefixHash, (int) postIds[index]);
     }
     return new Extent(copy);
   }

@@ -225,7 +225,10 @@ final class FeedMatcher {
     int branchCount = feed.getBranches().size();
     int branchIndex = previous == null ? Placement.NO_BRANCH : previous.getIndex();
     long branchEnd = previous == null ? -1 : previous.getLastSequence();
-    boolean isForked = feed.isForked();
+    if (branchCount == 0 || (branchCount == 1 && branchEnd == header.firstSequence() - 1)) {
+      return 1; // The usual case. A new header's placements name the first branch.
+    }
+boolean isForked = feed.isForked();
     boolean mayBeKnown = true;
     for (int index = 0; index < header.getCount(); index++) {
       long sequence = header.firstSequence() + index;

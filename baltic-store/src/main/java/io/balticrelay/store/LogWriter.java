@@ -48,9 +48,14 @@ final class LogWriter {
     RecordHeader header =
         unsizedHeader.withSizes(
             record.position() - RecordHeader.MAX_BLOCK_BYTES, segment.getSyncedSize());
-    byte[] headerBlock = Blocks.encodeBlock(header::writeTo);
+    int end = record.position();
+    ((Buffer) record).position(0);
+    Blocks.writeBlock(record, header::writeTo);
+    byte[] headerBlock = new byte[record.position()];
+    ((Buffer) record).position(0);
+    record.get(headerBlock);
     int start = RecordHeader.MAX_BLOCK_BYTES - headerBlock.length;
-    ((Buffer) record).flip().position(start);
+    ((Buffer) record).limit(end).position(start);
     ((Buffer) record.put(headerBlock)).position(start);
     segment.appendRecord(record, headerBlock);
     return header;

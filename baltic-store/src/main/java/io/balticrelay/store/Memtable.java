@@ -1,5 +1,8 @@
 package io.balticrelay.store;
 
+import java.util.HashMap;
+import java.util.function.Supplier;
+import java.util.TreeSet;
 import io.balticrelay.store.Rows.OrderRow;
 import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
@@ -18,9 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index rows of the records after a checkpoint. An append adds two rows for each extent. The
- * POST and ORDER rows, of which each message has its own, are built by the first search for them.
- * One thread adds rows, while any may read.
+ * The index rows of the records after a checkpoint. An append only queues its extents; the first search for a kind of row builds those. One thread adds rows, while any may read.
  */
 final class Memtable implements RowSource {
   /** Exceeds an extent's heap, and so also bounds the number of records that a start replays. */
@@ -29,64 +30,75 @@ final class Memtable implements RowSource {
   private static final int MESSAGE_WEIGHT = 48;
   private static final int ROW_WEIGHT = 112;
 
-  private final NavigableSet<long[]> rows = new ConcurrentSkipListSet<>(RowCursor::compareRows);
-  private final Queue<Entry> entriesWithoutOrderRows = new ConcurrentLinkedQueue<>();
-  private final Map<Long, Queue<Entry>> entriesWithoutPostRows = new ConcurrentHashMap<>();
-  private final AtomicLong weight = new AtomicLong();
+  private final NavigableSet<long[]> rows = new TreeSet<>(RowCursor::compareRows);
+
+  // The extents whose rows of one kind are not yet in the set; in the maps, by author.
+  private final Queue<Entry> offsetQueue = new ArrayDeque<>();
+  private final Map<Long, Queue<Entry>> feedQueues = new HashMap<>();
+  private final Map<Long, Queue<Entry>> postQueues = new HashMap<>();
+  private final Queue<Entry> orderQueue = new ArrayDeque<>();
+
+  private long weight;
   private long rowCount;
 
   /** Returns an upper bound on the heap that the rows take. */
-  long getWeight() {
-    return weight.get();
+  synchronized long getWeight() {
+    return weight;
   }
 
-  long getRowCount() {
+  synchronized long getRowCount() {
     return rowCount;
   }
 
   /** Counts a record that has no rows. */
-  void addFloorRecord() {
-    weight.addAndGet(EXTENT_WEIGHT);
+  synchronized void addFloorRecord() {
+    weight += EXTENT_WEIGHT;
   }
 
-  void addRow(long[] row) {
+  synchronized void addRow(long[] row) {
     rows.add(row);
     rowCount++;
-    weight.addAndGet(ROW_WEIGHT);
+    weight += ROW_WEIGHT;
   }
 
-  void addExtent(Extent byFeed, Extent byOffset, RecordHeader header) {
-    rows.add(byFeed.getRow());
-    rows.add(byOffset.getRow());
-    Entry entry = new Entry(byFeed, header);
-    entriesWithoutOrderRows.add(entry);
-    entriesWithoutPostRows
-        .computeIfAbsent(byFeed.getAuthor(), author -> new ConcurrentLinkedQueue<>())
-        .add(entry);
+  synchronized void addExtent(Extent byFeed, Extent byOffset, RecordHeader header) {
+    Entry entry = new Entry(byFeed, byOffset, header);
+    offsetQueue.add(entry);
+    getQueue(feedQueues, byFeed.getAuthor()).add(entry);
+    getQueue(postQueues, byFeed.getAuthor()).add(entry);
+    orderQueue.add(entry);
     rowCount += 2 + 2L * byFeed.getCount();
-    weight.addAndGet(EXTENT_WEIGHT + (long) MESSAGE_WEIGHT * byFeed.getCount());
+    weight += EXTENT_WEIGHT + (long) MESSAGE_WEIGHT * byFeed.getCount();
   }
 
-  /** The cursor is complete only for the key's kind, and for POST rows only for its author. */
+  /** The cursor is complete only for the key's kind, and for FEED and POST rows only for its author. */
   @Override
   public RowCursor seekRow(long... key) {
-    if (key[0] == Rows.ORDER) {
-      insertRows(entriesWithoutOrderRows, Rows.ORDER);
-    } else if (key[0] == Rows.POST) {
-      insertRows(entriesWithoutPostRows.getOrDefault(key[1], new ArrayDeque<>(0)), Rows.POST);
+    while (insertNextEntry(key)) {
+      // An append can take the lock between two entries.
     }
-    return RowCursor.iterateRows(rows.tailSet(key));
+    return new RowCursor() {
+      private long @Nullable [] last;
+
+      @Override
+      public long @Nullable [] readRow() {
+        synchronized (Memtable.this) {
+          long[] row = last == null ? rows.ceiling(key) : rows.higher(last);
+          last = row == null ? last : row;
+          return row;
+        }
+      }
+    };
   }
 
-  /** Returns cursors that together have all rows, some perhaps twice. No row may be added. */
-  List<RowCursor> scanRows() {
-    // An entry leaves its queue only after its rows are in the set, which is therefore read last.
-    Map<Long, List<Entry>> entriesByAuthor = new TreeMap<>(Long::compareUnsigned);
-    entriesWithoutPostRows.forEach(
-        (author, entries) -> entriesByAuthor.put(author, new ArrayList<>(entries)));
-    Queue<List<Entry>> groups = new ArrayDeque<>(entriesByAuthor.values());
-    groups.add(new ArrayList<>(entriesWithoutOrderRows));
-    // Builds one author's POST rows at a time, and then the ORDER rows, so that few rows are live.
+  /** Returns cursors that together have all rows. */
+  synchronized List<RowCursor> scanRows() {
+    Queue<Supplier<RowCursor>> groups = new ArrayDeque<>();
+    addGroups(groups, Rows.OFFSET, Map.of(0L, offsetQueue));
+    addGroups(groups, Rows.FEED, feedQueues);
+    addGroups(groups, Rows.POST, postQueues);
+    addGroups(groups, Rows.ORDER, Map.of(0L, orderQueue));
+    // Builds one group of rows at a time, so that few are live.
     RowCursor missingRows =
         new RowCursor() {
           private RowCursor current = () -> null;
@@ -95,23 +107,40 @@ final class Memtable implements RowSource {
           public long @Nullable [] readRow() throws IOException {
             long[] row = current.readRow();
             while (row == null && !groups.isEmpty()) {
-              long kind = groups.size() > 1 ? Rows.POST : Rows.ORDER;
-              current = sortRows(groups.remove(), kind);
+              current = groups.remove().get();
               row = current.readRow();
             }
             return row;
           }
         };
-    return List.of(RowCursor.iterateRows(rows), missingRows);
+    return List.of(RowCursor.iterateRows(new ArrayList<>(rows)), missingRows);
   }
 
-  private void insertRows(Queue<Entry> entries, long kind) {
-    synchronized (entries) {
-      for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
-        entry.emitRows(kind, rows);
-        weight.addAndGet((long) ROW_WEIGHT * entry.extent.getCount());
-        entries.remove();
-      }
+  /** Returns false if the set has all rows that a search for {@code key} needs. */
+  private synchronized boolean insertNextEntry(long[] key) {
+    long kind = key[0];
+    Queue<Entry> queue = kind == Rows.OFFSET ? offsetQueue : kind == Rows.ORDER ? orderQueue : null;
+    if (kind == Rows.FEED || kind == Rows.POST) {
+      queue = (kind == Rows.FEED ? feedQueues : postQueues).get(key[1]);
+    }
+    Entry entry = queue == null ? null : queue.poll();
+    if (entry != null) {
+      entry.emitRows(kind, rows);
+      weight += kind == Rows.POST || kind == Rows.ORDER ? (long) ROW_WEIGHT * entry.extent.getCount() : 0;
+    }
+    return entry != null;
+  }
+
+  private static Queue<Entry> getQueue(Map<Long, Queue<Entry>> queues, long author) {
+    return queues.computeIfAbsent(author, unused -> new ArrayDeque<>(1));
+  }
+
+  private static void addGroups(Queue<Supplier<RowCursor>> groups, long kind, Map<Long, Queue<Entry>> queues) {
+    Map<Long, Queue<Entry>> sortedQueues = new TreeMap<>(Long::compareUnsigned);
+    sortedQueues.putAll(queues);
+    for (Queue<Entry> queue : sortedQueues.values()) {
+      List<Entry> entries = new ArrayList<>(queue);
+      groups.add(() -> sortRows(entries, kind));
     }
   }
 
@@ -129,9 +158,11 @@ final class Memtable implements RowSource {
     private static final int FIELD_COUNT = 4;
 
     final Extent extent;
-    private final long[] fields;
+    private final long[] offsetRow;
+private final long[] fields;
 
-    Entry(Extent extent, RecordHeader header) {
+    Entry(Extent extent, Extent byOffset, RecordHeader header) {
+offsetRow = byOffset.getRow();
       this.extent = extent;
       fields = new long[FIELD_COUNT * extent.getCount()];
       for (int start = 0, index = extent.getFirstIndex();
@@ -145,6 +176,10 @@ final class Memtable implements RowSource {
     }
 
     void emitRows(long kind, Collection<long[]> target) {
+if (kind == Rows.OFFSET || kind == Rows.FEED) {
+target.add(kind == Rows.OFFSET ? offsetRow : extent.getRow());
+return;
+}
       long author = extent.getAuthor();
       int branch = extent.getBranch();
       long position = extent.getPosition();
