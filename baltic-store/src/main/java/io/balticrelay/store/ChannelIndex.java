@@ -145,9 +145,12 @@ final class ChannelIndex {
   synchronized void markLost(List<SegmentCheck.LostSpan> spans) throws IOException {
     Set<Feed> changedFeeds = new LinkedHashSet<>();
     for (SegmentCheck.LostSpan span : spans) {
-      Feed feed = beginChange(span.author(), changedFeeds);
+      
       for (long sequence = span.firstSequence(); sequence <= span.lastSequence(); sequence++) {
-        feed.getBranches().get(span.branch()).setLost(sequence, true);
+        // A known loss changes no head, whose read could schedule the same check again.
+if (!getFeed(span.author()).getBranches().get(span.branch()).isLost(sequence)) {
+beginChange(span.author(), changedFeeds).getBranches().get(span.branch()).setLost(sequence, true);
+}
       }
     }
     finishChanges(changedFeeds);

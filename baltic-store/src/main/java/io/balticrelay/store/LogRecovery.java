@@ -59,7 +59,11 @@ final class LogRecovery {
 
   private void replaySealedSegment() throws IOException {
     replaySegment(true);
-    if (!unindexedRecords.isEmpty()) {
+completeIndexFile();
+}
+
+private void completeIndexFile() {
+if (!unindexedRecords.isEmpty()) {
       try {
         // Replaced, not extended: other stores may share the file through a hard link.
         context.replaceFile(directory.getIndexPath(startPosition), this::emitCompleteIndex);
@@ -71,10 +75,12 @@ final class LogRecovery {
 
   private ActiveSegment replayLastSegment() throws IOException {
     replaySegment(false);
-    if (segmentFileBytes < indexedBytes) {
+    long recordBytes = unindexedRecords.isEmpty() ? indexedBytes : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
+if (segmentFileBytes < recordBytes) {
+completeIndexFile();
       // An append would fill the missing end with zeros, and hide the loss from the next recovery.
-      directory.addSegment(startPosition + indexedBytes);
-      return new ActiveSegment(context, directory, startPosition + indexedBytes, 0, 0, List.of());
+      directory.addSegment(startPosition + recordBytes);
+      return new ActiveSegment(context, directory, startPosition + recordBytes, 0, 0, List.of());
     }
     ActiveSegment segment =
         new ActiveSegment(

@@ -211,7 +211,21 @@ class CheckpointTest {
     assertThat(store.damageCount).isZero();
   }
 
-  private void assertReadable(List<TestMessage> feed) {
+  @Test
+void appendsAfterCheckpointedRecordIsCutAndIndexFileIsLost() throws IOException {
+  List<TestMessage> feed = TestMessage.createTimedFeed(ALICE, 3);
+  store.appendSingly(feed);
+  store.close();
+  Path segment = store.listSegments().getSegmentPath(0);
+  Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), (int) Files.size(segment) - 1));
+  Files.delete(store.listSegments().getIndexPath(0));
+  store.openStore();
+  store.appendSingly(feed.subList(2, 3));
+  store.restartStore();
+  assertReadable(feed);
+}
+
+private void assertReadable(List<TestMessage> feed) {
     store.assertDelivered(feed);
     assertThat(store.getReader().readHistory(null, 100, 100_000).messages()).hasSameSizeAs(feed);
     for (TestMessage message : feed) {
