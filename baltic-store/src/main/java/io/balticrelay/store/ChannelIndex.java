@@ -145,12 +145,15 @@ final class ChannelIndex {
   synchronized void markLost(List<SegmentCheck.LostSpan> spans) throws IOException {
     Set<Feed> changedFeeds = new LinkedHashSet<>();
     for (SegmentCheck.LostSpan span : spans) {
-      
+
       for (long sequence = span.firstSequence(); sequence <= span.lastSequence(); sequence++) {
         // A known loss changes no head, whose read could schedule the same check again.
-if (!getFeed(span.author()).getBranches().get(span.branch()).isLost(sequence)) {
-beginChange(span.author(), changedFeeds).getBranches().get(span.branch()).setLost(sequence, true);
-}
+        if (!getFeed(span.author()).getBranches().get(span.branch()).isLost(sequence)) {
+          beginChange(span.author(), changedFeeds)
+              .getBranches()
+              .get(span.branch())
+              .setLost(sequence, true);
+        }
       }
     }
     finishChanges(changedFeeds);

@@ -55,12 +55,7 @@ public final class ChannelReader {
         (log, end, records) -> {
           requireUnprunedOffset(records.getView(), afterOffset);
           long count = Math.min(maxCount, end.lastOffset() - afterOffset);
-          List<StoredMessage> messages = readMessages(records, afterOffset, count, maxPayloadBytes);
-          if (messages.isEmpty()) {
-            // Pruning may have deleted the segment during the read.
-            requireUnprunedOffset(log.getIndex().getView(), afterOffset);
-          }
-          return messages;
+          return readMessages(records, afterOffset, count, maxPayloadBytes);
         });
   }
 

@@ -53,7 +53,8 @@ final class Extent {
     for (int index = start; index < end; index++) {
       row[PAYLOAD_BYTES] += payloadSizes[index];
       row[MAX_CLOCK] = Math.max(row[MAX_CLOCK], clocks[index]);
-      row[FIRST_MESSAGE + index - start] = Rows.joinWords(shortHashes[index], Post.computeTag(postIds[index], timestamps[index]));
+      row[FIRST_MESSAGE + index - start] =
+          Rows.joinWords(shortHashes[index], Post.computeTag(postIds[index], timestamps[index]));
     }
     row[MAX_TIMESTAMP_MINUS_CLOCK] = branch.getMaxTimestamp() - row[MAX_CLOCK];
     return new Extent(row);

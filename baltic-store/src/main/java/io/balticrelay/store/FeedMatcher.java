@@ -228,7 +228,7 @@ final class FeedMatcher {
     if (branchCount == 0 || (branchCount == 1 && branchEnd == header.firstSequence() - 1)) {
       return 1; // The usual case. A new header's placements name the first branch.
     }
-boolean isForked = feed.isForked();
+    boolean isForked = feed.isForked();
     boolean mayBeKnown = true;
     for (int index = 0; index < header.getCount(); index++) {
       long sequence = header.firstSequence() + index;

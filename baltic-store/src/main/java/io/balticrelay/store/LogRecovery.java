@@ -59,11 +59,11 @@ final class LogRecovery {
 
   private void replaySealedSegment() throws IOException {
     replaySegment(true);
-completeIndexFile();
-}
+    completeIndexFile();
+  }
 
-private void completeIndexFile() {
-if (!unindexedRecords.isEmpty()) {
+  private void completeIndexFile() {
+    if (!unindexedRecords.isEmpty()) {
       try {
         // Replaced, not extended: other stores may share the file through a hard link.
         context.replaceFile(directory.getIndexPath(startPosition), this::emitCompleteIndex);
@@ -75,9 +75,12 @@ if (!unindexedRecords.isEmpty()) {
 
   private ActiveSegment replayLastSegment() throws IOException {
     replaySegment(false);
-    long recordBytes = unindexedRecords.isEmpty() ? indexedBytes : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
-if (segmentFileBytes < recordBytes) {
-completeIndexFile();
+    long recordBytes =
+        unindexedRecords.isEmpty()
+            ? indexedBytes
+            : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
+    if (segmentFileBytes < recordBytes) {
+      completeIndexFile();
       // An append would fill the missing end with zeros, and hide the loss from the next recovery.
       directory.addSegment(startPosition + recordBytes);
       return new ActiveSegment(context, directory, startPosition + recordBytes, 0, 0, List.of());

@@ -1,27 +1,24 @@
 package io.balticrelay.store;
 
-import java.util.HashMap;
-import java.util.function.Supplier;
-import java.util.TreeSet;
 import io.balticrelay.store.Rows.OrderRow;
 import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index rows of the records after a checkpoint. An append only queues its extents; the first search for a kind of row builds those. One thread adds rows, while any may read.
+ * The index rows of the records after a checkpoint. An append only queues its extents; the first
+ * search for a kind of row builds those. One thread adds rows, while any may read.
  */
 final class Memtable implements RowSource {
   /** Exceeds an extent's heap, and so also bounds the number of records that a start replays. */
@@ -71,7 +68,9 @@ final class Memtable implements RowSource {
     weight += EXTENT_WEIGHT + (long) MESSAGE_WEIGHT * byFeed.getCount();
   }
 
-  /** The cursor is complete only for the key's kind, and for FEED and POST rows only for its author. */
+  /**
+   * The cursor is complete only for the key's kind, and for FEED and POST rows only for its author.
+   */
   @Override
   public RowCursor seekRow(long... key) {
     while (insertNextEntry(key)) {
@@ -126,7 +125,8 @@ final class Memtable implements RowSource {
     Entry entry = queue == null ? null : queue.poll();
     if (entry != null) {
       entry.emitRows(kind, rows);
-      weight += kind == Rows.POST || kind == Rows.ORDER ? (long) ROW_WEIGHT * entry.extent.getCount() : 0;
+      weight +=
+          kind == Rows.POST || kind == Rows.ORDER ? (long) ROW_WEIGHT * entry.extent.getCount() : 0;
     }
     return entry != null;
   }
@@ -135,7 +135,8 @@ final class Memtable implements RowSource {
     return queues.computeIfAbsent(author, unused -> new ArrayDeque<>(1));
   }
 
-  private static void addGroups(Queue<Supplier<RowCursor>> groups, long kind, Map<Long, Queue<Entry>> queues) {
+  private static void addGroups(
+      Queue<Supplier<RowCursor>> groups, long kind, Map<Long, Queue<Entry>> queues) {
     Map<Long, Queue<Entry>> sortedQueues = new TreeMap<>(Long::compareUnsigned);
     sortedQueues.putAll(queues);
     for (Queue<Entry> queue : sortedQueues.values()) {
@@ -159,10 +160,10 @@ final class Memtable implements RowSource {
 
     final Extent extent;
     private final long[] offsetRow;
-private final long[] fields;
+    private final long[] fields;
 
     Entry(Extent extent, Extent byOffset, RecordHeader header) {
-offsetRow = byOffset.getRow();
+      offsetRow = byOffset.getRow();
       this.extent = extent;
       fields = new long[FIELD_COUNT * extent.getCount()];
       for (int start = 0, index = extent.getFirstIndex();
@@ -176,10 +177,10 @@ offsetRow = byOffset.getRow();
     }
 
     void emitRows(long kind, Collection<long[]> target) {
-if (kind == Rows.OFFSET || kind == Rows.FEED) {
-target.add(kind == Rows.OFFSET ? offsetRow : extent.getRow());
-return;
-}
+      if (kind == Rows.OFFSET || kind == Rows.FEED) {
+        target.add(kind == Rows.OFFSET ? offsetRow : extent.getRow());
+        return;
+      }
       long author = extent.getAuthor();
       int branch = extent.getBranch();
       long position = extent.getPosition();

@@ -154,7 +154,11 @@ final class OpenLog implements Closeable {
     while (true) {
       RecordReader records = index.createRecordReader();
       try {
-        return operation.apply(records);
+        T result = operation.apply(records);
+        // A segment that pruning has deleted meanwhile would appear as damage.
+        if (records.getView().getFloor().position() == index.getView().getFloor().position()) {
+          return result;
+        }
       } catch (IndexDamagedException e) {
         if (records.getView() == index.getView()) {
           requestRecovery(e);

@@ -13,6 +13,7 @@ import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -212,20 +213,20 @@ class CheckpointTest {
   }
 
   @Test
-void appendsAfterCheckpointedRecordIsCutAndIndexFileIsLost() throws IOException {
-  List<TestMessage> feed = TestMessage.createTimedFeed(ALICE, 3);
-  store.appendSingly(feed);
-  store.close();
-  Path segment = store.listSegments().getSegmentPath(0);
-  Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), (int) Files.size(segment) - 1));
-  Files.delete(store.listSegments().getIndexPath(0));
-  store.openStore();
-  store.appendSingly(feed.subList(2, 3));
-  store.restartStore();
-  assertReadable(feed);
-}
+  void appendsAfterCheckpointedRecordIsCutAndIndexFileIsLost() throws IOException {
+    List<TestMessage> feed = TestMessage.createTimedFeed(ALICE, 3);
+    store.appendSingly(feed);
+    store.close();
+    Path segment = store.listSegments().getSegmentPath(0);
+    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), (int) Files.size(segment) - 1));
+    Files.delete(store.listSegments().getIndexPath(0));
+    store.openStore();
+    store.appendSingly(feed.subList(2, 3));
+    store.restartStore();
+    assertReadable(feed);
+  }
 
-private void assertReadable(List<TestMessage> feed) {
+  private void assertReadable(List<TestMessage> feed) {
     store.assertDelivered(feed);
     assertThat(store.getReader().readHistory(null, 100, 100_000).messages()).hasSameSizeAs(feed);
     for (TestMessage message : feed) {
