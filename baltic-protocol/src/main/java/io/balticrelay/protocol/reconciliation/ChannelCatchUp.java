@@ -274,7 +274,7 @@ public final class ChannelCatchUp {
     if (hasBacklog && isLasting) {
       if (channel.getRole() == Channel.Role.FOLLOWER
           && missingFeeds.getDueCount() > MIN_PREVIEWED_BACKLOG_COUNT
-          && !scheduler.hasLanSource(download)) {
+          && !download.hasLanSource()) {
         preview.requestPreview();
       }
       if (!evidence.hasMissingPosition()) {

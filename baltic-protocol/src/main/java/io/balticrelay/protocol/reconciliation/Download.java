@@ -12,6 +12,9 @@ final class Download {
   /** A smaller backlog is fetched first, whatever the priority of the other channels. */
   static final int SMALL_BACKLOG_BYTES = 256 * 1024;
 
+  /** Neighbors on the LAN replace the other sources until they deliver nothing for this long. */
+  private static final int LAN_TIMEOUT_MILLIS = 5_000;
+
   private static final int MIN_RETRY_MILLIS = 100;
   private static final int MAX_RETRY_MILLIS = 2_000;
 
@@ -49,7 +52,25 @@ final class Download {
         : 0;
   }
 
-  /** Ends a claim whose response is processed. A null {@code status} means that it was not read. */
+    /**
+   * Returns whether a neighbor on the LAN supplies the backlog: one that is current, or else the
+   * one with the lowest id, which fetches it over the shared uplink for all.
+   */
+  boolean hasLanSource() {
+    boolean hasSupplier = false;
+    long lastDeliveryMillis = 0;
+    for (ChannelPeer peer : channel.getPeers()) {
+      if (peer.getLink().getNeighbor().isOnLan()) {
+        hasSupplier |= peer.isCaughtUp() || peer.getId().compareTo(channel.getContext().getSelf()) < 0;
+        lastDeliveryMillis =
+            Math.max(
+                lastDeliveryMillis, missingFeeds.getAnnouncer(peer).lastDeliveryMillis);
+      }
+    }
+    return hasSupplier && channel.getContext().getTimeMillis() - lastDeliveryMillis < LAN_TIMEOUT_MILLIS;
+  }
+
+/** Ends a claim whose response is processed. A null {@code status} means that it was not read. */
   void completeClaim(
       MissingFeed.Claim claim, ResponseFrame.@Nullable Status status, int retryMillis) {
     MissingFeed.Offer offer = claim.offer;

@@ -29,34 +29,6 @@ public final class FetchScheduler {
   /** A relayed byte costs two uplinks, which pays only if the direct sources would take long. */
   private static final int MIN_RELAYED_BACKLOG_BYTES = 2 * 1024 * 1024;
 
-  /**
-   * A neighbor on the LAN replaces the other sources until it has delivered nothing for this long.
-   */
-  private static final int LAN_TIMEOUT_MILLIS = 5_000;
-
-  private static final int SUFFICIENT_DIRECT_COUNT = 3;
-  private static final int MAX_SOURCE_COUNT = 16;
-
-  // A further source costs a handshake and its heads, and may add 1% to the backlog's bytes.
-  private static final int BACKLOG_BYTES_PER_SOURCE = 1024 * 1024;
-  private static final int BACKLOG_BYTES_PER_HEAD = 2_700;
-
-  /** The factor by which that share falls on a full downlink, and rises with slow sources. */
-  private static final int COST_FACTOR = 8;
-
-  /** More sources than one for each 2 Mbit/s overflow the queue of a slow downlink. */
-  private static final int MIN_SOURCE_BYTES_PER_MILLI = 250;
-
-  /** A backlog that has taken this long, and needs as long again, gets one source after another. */
-  private static final int SLOW_BACKLOG_MILLIS = 3_000;
-
-  /** More sources than this are unlikely to be all slow, so the downlink limits their rate. */
-  private static final int MAX_SLOW_SOURCE_COUNT = 4;
-
-  // The direct paths that the transport can open through a symmetric NAT.
-  private static final int PUNCHES_PER_PERIOD = 7;
-  private static final int PUNCH_PERIOD_MILLIS = 31_000;
-
   private static final int SOURCE_CHECK_INTERVAL_MILLIS = 200;
 
   private final NodeContext context;
@@ -64,6 +36,7 @@ public final class FetchScheduler {
   private final FetchWindow window = new FetchWindow();
   private final FetchMemory memory = new FetchMemory();
   private final RequestTracker tracker;
+  private final SourcePlanner planner;
   private final Alarm alarm;
   private long lastRequestId;
   private long nextSourceCheckMillis;
@@ -95,6 +68,7 @@ public final class FetchScheduler {
     this.context = context;
     this.alarm = context.createAlarm(this::sendRequests);
     this.tracker = new RequestTracker(context, window, () -> scheduleRequests(0));
+this.planner = new SourcePlanner(context, window, tracker);
   }
 
   public void removeLink(Link link) {
@@ -138,75 +112,6 @@ public final class FetchScheduler {
     alarm.scheduleWithin(delayMillis);
   }
 
-  /** Asks the membership for as many sources as the backlog and the delivery rate justify. */
-  private void requestSources(Download download) {
-    long dueBytes = download.getDueBytes();
-    if (download.channel.getSyncState() != SyncState.BEHIND || hasLanSource(download)) {
-      return;
-    }
-    long nowMillis = context.getTimeMillis();
-    int activeCount = countDirectSources(download);
-    long affordableCount =
-        dueBytes
-            / (BACKLOG_BYTES_PER_SOURCE
-                + (long) BACKLOG_BYTES_PER_HEAD * download.missingFeeds.getFeeds().size());
-    // Queues at all sources look like a full downlink, so a large backlog tries more in any case.
-    long sourceCount = affordableCount / COST_FACTOR;
-    if (window.isLimitedBySources(nowMillis)) {
-      sourceCount =
-          Math.max(
-              sourceCount,
-              Math.min(
-                  affordableCount,
-                  (long) (window.getBytesPerMilli() / MIN_SOURCE_BYTES_PER_MILLI)));
-      if ((window.hasNeverQueued() || tracker.countBusySources() <= MAX_SLOW_SOURCE_COUNT)
-          && Math.min(window.getBusyMillis(nowMillis), window.estimateMillis(dueBytes))
-              > SLOW_BACKLOG_MILLIS) {
-        sourceCount =
-            Math.max(sourceCount, Math.min(activeCount + 1, COST_FACTOR * affordableCount));
-      }
-    }
-    int addedCount = (int) Math.min(sourceCount, MAX_SOURCE_COUNT) - activeCount;
-    if (context.getOverlay().getDescriptor().isSymmetric()) {
-      addedCount =
-          Math.min(
-              addedCount,
-              Math.max(
-                  countAffordablePunches(download),
-                  activeCount < SUFFICIENT_DIRECT_COUNT
-                          && download.channel.countPeers()
-                              < PUNCHES_PER_PERIOD + SUFFICIENT_DIRECT_COUNT
-                      ? 1
-                      : 0));
-    }
-    if (addedCount > 0) {
-      context
-          .getOverlay()
-          .requestSources(
-              download.channel.getId(),
-              Math.min(download.channel.countPeers() + addedCount, 2 * MAX_SOURCE_COUNT));
-    }
-  }
-
-  /** A link beyond the NAT's mapping budget would stay relayed, and waste its peer's probes. */
-  private int countAffordablePunches(Download download) {
-    long startMillis = context.getTimeMillis() - PUNCH_PERIOD_MILLIS;
-    return PUNCHES_PER_PERIOD
-        - download.channel.countPeers(
-            peer ->
-                !peer.getLink().getNeighbor().getDescriptor().isPublic()
-                    && download.missingFeeds.getAnnouncer(peer).openedMillis > startMillis);
-  }
-
-  private int countDirectSources(Download download) {
-    return download.channel.countPeers(
-        peer -> {
-          Announcer announcer = download.missingFeeds.getAnnouncer(peer);
-          return !peer.getLink().getNeighbor().isRelayed()
-              && (!peer.isCompared() || announcer.offerCount > announcer.expiredCount);
-        });
-  }
-
   private void sendRequests() {
     long nowMillis = context.getTimeMillis();
     long nextMillis = Long.MAX_VALUE;
@@ -226,7 +131,7 @@ public final class FetchScheduler {
     if (nowMillis >= nextSourceCheckMillis
         && context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL) {
       nextSourceCheckMillis = nowMillis + SOURCE_CHECK_INTERVAL_MILLIS;
-      turns.forEach(turn -> requestSources(turn.download()));
+      turns.forEach(turn -> planner.requestSources(turn.download()));
     }
     boolean isPriorityBusy = false;
     while (!turns.isEmpty()) {
@@ -267,7 +172,7 @@ public final class FetchScheduler {
         peers.add(peer);
       }
     }
-    if (missingFeeds.hasBacklog() && hasLanSource(download)) {
+    if (missingFeeds.hasBacklog() && download.hasLanSource()) {
       peers.removeIf(peer -> !peer.getLink().getNeighbor().isOnLan());
     }
     peers.sort((left, right) -> compareSources(left, right, isLarge));
@@ -277,7 +182,7 @@ public final class FetchScheduler {
         missingFeeds.estimateMessageBytes(),
         isBulk,
         dueBytes >= MIN_RELAYED_BACKLOG_BYTES
-            && countDirectSources(download) < SUFFICIENT_DIRECT_COUNT,
+            && SourcePlanner.countDirectSources(download) < SourcePlanner.SUFFICIENT_DIRECT_COUNT,
         new ArrayDeque<>(peers));
   }
 
@@ -304,24 +209,6 @@ public final class FetchScheduler {
         : Integer.compare(
             left.getLink().getNeighbor().getRoundTripMillis(),
             right.getLink().getNeighbor().getRoundTripMillis());
-  }
-
-  /**
-   * Returns whether a neighbor on the LAN supplies the backlog: one that is current, or else the
-   * one with the lowest id, which fetches it over the shared uplink for all.
-   */
-  boolean hasLanSource(Download download) {
-    boolean hasSupplier = false;
-    long lastDeliveryMillis = 0;
-    for (ChannelPeer peer : download.channel.getPeers()) {
-      if (peer.getLink().getNeighbor().isOnLan()) {
-        hasSupplier |= peer.isCaughtUp() || peer.getId().compareTo(context.getSelf()) < 0;
-        lastDeliveryMillis =
-            Math.max(
-                lastDeliveryMillis, download.missingFeeds.getAnnouncer(peer).lastDeliveryMillis);
-      }
-    }
-    return hasSupplier && context.getTimeMillis() - lastDeliveryMillis < LAN_TIMEOUT_MILLIS;
   }
 
   private boolean isMetered(ChannelPeer peer) {
