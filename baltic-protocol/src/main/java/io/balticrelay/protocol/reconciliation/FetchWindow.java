@@ -132,7 +132,9 @@ final class FetchWindow {
     return lastQueueMillis < busySinceMillis;
   }
 
-  double getBytesPerMilli() {
+  double getCapacityBytesPerMilli() { return capacityBytesPerMilli; }
+
+double getBytesPerMilli() {
     return bytesPerMilli;
   }
 

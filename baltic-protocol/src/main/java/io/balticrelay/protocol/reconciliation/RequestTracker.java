@@ -152,7 +152,9 @@ final class RequestTracker {
       if (request.peer.getLink().getNeighbor().isSuspected()) {
         markOverdue(request);
       }
-      if (silenceMillis > Announcer.PROGRESS_TIMEOUT_MILLIS) {
+      // On a slow downlink, the device's other requests delay a correct peer's response.
+long drainMillis = Math.min(Announcer.PROGRESS_TIMEOUT_MILLIS, 2 * window.estimateMillis(window.getRequestedBytes()));
+if (silenceMillis > Announcer.PROGRESS_TIMEOUT_MILLIS + drainMillis) {
         markOverdue(request);
         request.download.missingFeeds.setStalled(request.peer, true);
       }

@@ -26,6 +26,9 @@ final class SourcePlanner {
   /** More sources than this are unlikely to be all slow, so the downlink limits their rate. */
   private static final int MAX_SLOW_SOURCE_COUNT = 4;
 
+  /** The least that a connection carries under heavy random loss. */
+  private static final int LOSSY_SOURCE_BYTES_PER_MILLI = 50;
+
   // The direct paths that the transport can open through a symmetric NAT.
   private static final int PUNCHES_PER_PERIOD = 7;
   private static final int PUNCH_PERIOD_MILLIS = 31_000;
@@ -78,8 +81,9 @@ final class SourcePlanner {
     }
     long usefulCount = (long) (window.getBytesPerMilli() / MIN_SOURCE_BYTES_PER_MILLI);
     sourceCount = Math.max(sourceCount, Math.min(affordableCount, usefulCount));
-    boolean hasSlowSources =
-        (window.hasNeverQueued() || tracker.countBusySources() <= MAX_SLOW_SOURCE_COUNT)
+    // Under random loss each further connection adds to the rate. Behind a policer none does.
+double lossyCount = window.hasNeverQueued() ? window.getCapacityBytesPerMilli() / LOSSY_SOURCE_BYTES_PER_MILLI : 0;
+boolean hasSlowSources = tracker.countBusySources() <= Math.max(MAX_SLOW_SOURCE_COUNT, lossyCount)
             && window.getBusyMillis(nowMillis) > SLOW_BACKLOG_MILLIS
             && window.estimateMillis(dueBytes) > SLOW_BACKLOG_MILLIS;
     return hasSlowSources ? Math.max(sourceCount, Math.min(directCount + 1, COST_FACTOR * affordableCount)) : sourceCount;
