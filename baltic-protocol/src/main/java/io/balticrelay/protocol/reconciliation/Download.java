@@ -97,7 +97,11 @@ final class Download {
       return;
     }
     offer.isBlocked = claim.blockedSequence > 0;
-    if (status == ResponseFrame.Status.PRUNED) {
+    if (!missingFeeds.isMissing(offer.head)) {
+// The log has gained the head otherwise: an author signs a recovered post again.
+missingFeeds.refreshFeed(offer.head.author());
+missingFeeds.dropOffer(offer);
+} else if (status == ResponseFrame.Status.PRUNED) {
       missingFeeds.dropOffer(offer);
       onPruned.accept(offer.peer, offer.head);
     } else if (status == ResponseFrame.Status.NOT_FOUND || (isExclusive && !advanceSearch(claim))) {
@@ -131,7 +135,8 @@ final class Download {
       missingFeeds.setStalled(offer.peer, true);
     }
     if (offer.isExpired || offer.refusedSinceMillis < 0) {
-      offer.refusedSinceMillis = nowMillis; // Expired offers take turns in this order.
+      // Expired offers take turns in this order.
+offer.refusedSinceMillis = nowMillis - missingFeeds.getEarlierRefusalMillis(offer.peer);
     }
     missingFeeds.getAnnouncer(offer.peer).retryMillis =
         nowMillis

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.message.VerifiedRange;
 import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -174,7 +175,35 @@ class SyncStateTest {
   }
 
   @Test
-  void becomesCurrentAsSoleFollower() {
+void dropsOfferOfMessagesThatTheLogHasGainedOtherwise() {
+ List<VerifiedRange> feed = fleet.createFeed(5, 10);
+ FakeFleet.storeRanges(laptops, feed);
+ fleet.linkDevices(phone, laptops.get(0));
+ laptops.get(0).findLink(phone).filter = Fault.RETRY::rewriteFrame;
+ fleet.advanceTime(1_000);
+
+ FakeFleet.storeRanges(List.of(phone), feed);
+ fleet.advanceTime(3_000);
+
+ assertThat(phone.getStatus().isCaughtUp()).isTrue();
+}
+
+@Test
+void shortensDeadlineOfRefusingPeerThatReconnects() {
+ FakeDevice faulty = fleet.addFollower(DeviceClass.PHONE);
+ fleet.linkToAll(phone, laptops);
+ for (int linkIndex = 0; linkIndex < 2; linkIndex++) {
+  faulty.disconnect();
+  fleet.linkDevices(phone, faulty);
+  faulty.findLink(phone).filter = Fault.RETRY::rewriteFrame;
+  faulty.findLink(phone).sendFrame(new IHaveFrame(CHANNEL, List.of(new FeedPosition(new MemberId(1), 1_000, 1, 1)), 0));
+  fleet.advanceTime(8_000);
+ }
+
+ assertThat(phone.getStatus().isCaughtUp()).isTrue();
+}
+
+@Test void becomesCurrentAsSoleFollower() {
     fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
     fleet.advanceTime(3_000);
 
