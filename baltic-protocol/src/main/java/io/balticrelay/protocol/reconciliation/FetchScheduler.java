@@ -24,6 +24,8 @@ public final class FetchScheduler {
   /** The limit on a request that is answered on the live lane. */
   private static final int MAX_REPAIR_MESSAGE_COUNT = 64;
 
+  private static final int REPAIR_BYTES = 64 * 1024;
+
   private static final int HEDGE_INTERVAL_MILLIS = 50;
 
   /** A relayed byte costs two uplinks, which pays only if the direct sources would take long. */
@@ -237,7 +239,7 @@ this.planner = new SourcePlanner(context, window, tracker);
     Download download = turn.download();
     Source source = tracker.getSource(peer);
     int requestBytes =
-        turn.isBulk() ? getBulkRequestBytes(source) : MessageRange.MAX_PAYLOAD_BYTES / 2;
+        turn.isBulk() ? getBulkRequestBytes(source) : getRepairBytes();
     if (requestBytes == 0 || !source.isAvailable(turn.isBulk())) {
       return false;
     }
@@ -297,7 +299,12 @@ this.planner = new SourcePlanner(context, window, tracker);
     return true;
   }
 
-  /** Returns the size of the next request to {@code source}, or 0 if a window is full. */
+  /** Repairs bypass the windows, unless the access link could not carry the responses. */
+private int getRepairBytes() {
+ boolean isBlocked = context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL && window.getRequestedBytes() >= REPAIR_BYTES;
+ return isBlocked ? 0 : REPAIR_BYTES; }
+
+/** Returns the size of the next request to {@code source}, or 0 if a window is full. */
   private int getBulkRequestBytes(Source source) {
     int sourceLimit = source.getWindowBytes(window.getSlackMillis());
     int deviceLimit = window.getLimitBytes(source);

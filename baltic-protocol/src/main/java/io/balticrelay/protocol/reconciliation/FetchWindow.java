@@ -27,6 +27,9 @@ final class FetchWindow {
   /** A request may take this fraction of the remaining time without delaying the end. */
   private static final double SLACK_FRACTION = 1.0 / 8;
 
+  private static final int HEDGE_PERCENT = 5;
+
+  private long hedgeCreditBytes = MIN_BYTES;
   private long dueBytes;
   private int requestedBytes;
   private long deliveredBytes;
@@ -57,8 +60,17 @@ final class FetchWindow {
   }
 
   void recordDelivery(int byteCount) {
-    deliveredBytes += byteCount;
-  }
+    deliveredBytes += byteCount; addHedgeCredit(byteCount * HEDGE_PERCENT / 100); }
+
+void addHedgeCredit(int byteCount) {
+ double limit = Math.max(MIN_BYTES, bytesPerMilli * MAX_SLACK_MILLIS / 2);
+ hedgeCreditBytes = (long) Math.min((double) (hedgeCreditBytes + byteCount), limit); }
+
+/** Bounds duplicates, since on an overloaded downlink every request looks slow. */
+boolean tryHedge(int byteCount) {
+ if (hedgeCreditBytes <= 0) { return false; }
+ hedgeCreditBytes -= byteCount;
+ return true; }
 
   /** Updates the rate after the whole response to the bulk {@code request} has arrived. */
   void sampleRate(RangeRequest request, long nowMillis) {

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.Link;
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class RequestTracker {
   private static final int ABANDON_TIMEOUT_MILLIS = 30_000;
   private static final int SAMPLED_LINK_COUNT = 3;
+  /** Enough to repeat a lost repair when nothing else is delivered. */
+  private static final int HEDGE_BYTES_PER_SECOND = 1024;
+
+  /** While the device's own link is congested, a response is late and not lost. */
+  private static final int CONGESTED_TIMEOUT_FACTOR = 4;
+
   private static final int METERED_MEMORY_MILLIS = 60_000;
 
   /** The rate to expect of a link that has been idle: 1 Mbit/s. */
@@ -127,7 +134,7 @@ final class RequestTracker {
                   ? 2 * window.estimateMillis(window.getRequestedBytes())
                   : request.estimatedBytes / REPAIR_BYTES_PER_MILLI);
       if (context.getTimeMillis() - request.sentMillis > timeoutMillis
-          && request.canBeServedBy(peer)) {
+          && request.canBeServedBy(peer) && window.tryHedge(request.estimatedBytes)) {
         markOverdue(request);
       }
     }
@@ -143,7 +150,8 @@ final class RequestTracker {
   }
 
   /** Penalizes the peers that have not responded. Called once a second. */
-  void expireRequests() {
+  void expireRequests() { window.addHedgeCredit(HEDGE_BYTES_PER_SECOND);
+int timeoutFactor = context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL ? 1 : CONGESTED_TIMEOUT_FACTOR;
     for (RangeRequest request : new ArrayList<>(openRequests)) {
       long silenceMillis =
           request.isAnswered()
@@ -154,11 +162,11 @@ final class RequestTracker {
       }
       // On a slow downlink, the device's other requests delay a correct peer's response.
 long drainMillis = Math.min(Announcer.PROGRESS_TIMEOUT_MILLIS, 2 * window.estimateMillis(window.getRequestedBytes()));
-if (silenceMillis > Announcer.PROGRESS_TIMEOUT_MILLIS + drainMillis) {
+if (silenceMillis > drainMillis + (long) timeoutFactor * Announcer.PROGRESS_TIMEOUT_MILLIS) {
         markOverdue(request);
         request.download.missingFeeds.setStalled(request.peer, true);
       }
-      if (silenceMillis > ABANDON_TIMEOUT_MILLIS) {
+      if (silenceMillis > (long) timeoutFactor * ABANDON_TIMEOUT_MILLIS) {
         removeRequest(request);
       }
     }
@@ -204,13 +212,12 @@ if (silenceMillis > Announcer.PROGRESS_TIMEOUT_MILLIS + drainMillis) {
     if (response.spanStatuses().contains(ResponseFrame.Status.METERED)) {
       source.meteredUntilMillis = nowMillis + METERED_MEMORY_MILLIS;
     }
-    if (request.frame.isBulk() && messageCount > 0) {
+    if (messageCount > 0) {
       int byteCount =
           response.getPayloadBytes() + messageCount * MissingFeeds.MESSAGE_OVERHEAD_BYTES;
       window.recordDelivery(byteCount);
       source.recordDelivery(request, byteCount, nowMillis);
-      if (response.isLast()) {
-        window.sampleRate(request, nowMillis);
+      if (response.isLast() && request.frame.isBulk()) { window.sampleRate(request, nowMillis);
         source.sampleRate(request, window.getSlackMillis(), nowMillis);
       }
     }

@@ -192,7 +192,7 @@ void dropsOfferOfMessagesThatTheLogHasGainedOtherwise() {
 void shortensDeadlineOfRefusingPeerThatReconnects() {
  FakeDevice faulty = fleet.addFollower(DeviceClass.PHONE);
  fleet.linkToAll(phone, laptops);
- for (int linkIndex = 0; linkIndex < 2; linkIndex++) {
+ fleet.advanceTime(1_000); for (int linkIndex = 0; linkIndex < 2; linkIndex++) {
   faulty.disconnect();
   fleet.linkDevices(phone, faulty);
   faulty.findLink(phone).filter = Fault.RETRY::rewriteFrame;
