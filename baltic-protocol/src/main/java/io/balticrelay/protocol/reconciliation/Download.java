@@ -52,7 +52,7 @@ final class Download {
         : 0;
   }
 
-    /**
+  /**
    * Returns whether a neighbor on the LAN supplies the backlog: one that is current, or else the
    * one with the lowest id, which fetches it over the shared uplink for all.
    */
@@ -61,16 +61,17 @@ final class Download {
     long lastDeliveryMillis = 0;
     for (ChannelPeer peer : channel.getPeers()) {
       if (peer.getLink().getNeighbor().isOnLan()) {
-        hasSupplier |= peer.isCaughtUp() || peer.getId().compareTo(channel.getContext().getSelf()) < 0;
+        hasSupplier |=
+            peer.isCaughtUp() || peer.getId().compareTo(channel.getContext().getSelf()) < 0;
         lastDeliveryMillis =
-            Math.max(
-                lastDeliveryMillis, missingFeeds.getAnnouncer(peer).lastDeliveryMillis);
+            Math.max(lastDeliveryMillis, missingFeeds.getAnnouncer(peer).lastDeliveryMillis);
       }
     }
-    return hasSupplier && channel.getContext().getTimeMillis() - lastDeliveryMillis < LAN_TIMEOUT_MILLIS;
+    return hasSupplier
+        && channel.getContext().getTimeMillis() - lastDeliveryMillis < LAN_TIMEOUT_MILLIS;
   }
 
-/** Ends a claim whose response is processed. A null {@code status} means that it was not read. */
+  /** Ends a claim whose response is processed. A null {@code status} means that it was not read. */
   void completeClaim(
       MissingFeed.Claim claim, ResponseFrame.@Nullable Status status, int retryMillis) {
     MissingFeed.Offer offer = claim.offer;
@@ -98,10 +99,10 @@ final class Download {
     }
     offer.isBlocked = claim.blockedSequence > 0;
     if (!missingFeeds.isMissing(offer.head)) {
-// The log has gained the head otherwise: an author signs a recovered post again.
-missingFeeds.refreshFeed(offer.head.author());
-missingFeeds.dropOffer(offer);
-} else if (status == ResponseFrame.Status.PRUNED) {
+      // The log has gained the head otherwise: an author signs a recovered post again.
+      missingFeeds.refreshFeed(offer.head.author());
+      missingFeeds.dropOffer(offer);
+    } else if (status == ResponseFrame.Status.PRUNED) {
       missingFeeds.dropOffer(offer);
       onPruned.accept(offer.peer, offer.head);
     } else if (status == ResponseFrame.Status.NOT_FOUND || (isExclusive && !advanceSearch(claim))) {
@@ -136,7 +137,7 @@ missingFeeds.dropOffer(offer);
     }
     if (offer.isExpired || offer.refusedSinceMillis < 0) {
       // Expired offers take turns in this order.
-offer.refusedSinceMillis = nowMillis - missingFeeds.getEarlierRefusalMillis(offer.peer);
+      offer.refusedSinceMillis = nowMillis - missingFeeds.getEarlierRefusalMillis(offer.peer);
     }
     missingFeeds.getAnnouncer(offer.peer).retryMillis =
         nowMillis

@@ -6,8 +6,6 @@ import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.channel.SyncState;
-import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,7 +68,7 @@ public final class FetchScheduler {
     this.context = context;
     this.alarm = context.createAlarm(this::sendRequests);
     this.tracker = new RequestTracker(context, window, () -> scheduleRequests(0));
-this.planner = new SourcePlanner(context, window, tracker);
+    this.planner = new SourcePlanner(context, window, tracker);
   }
 
   public void removeLink(Link link) {
@@ -238,8 +236,7 @@ this.planner = new SourcePlanner(context, window, tracker);
   private boolean sendRequest(Turn turn, ChannelPeer peer) {
     Download download = turn.download();
     Source source = tracker.getSource(peer);
-    int requestBytes =
-        turn.isBulk() ? getBulkRequestBytes(source) : getRepairBytes();
+    int requestBytes = turn.isBulk() ? getBulkRequestBytes(source) : getRepairBytes();
     if (requestBytes == 0 || !source.isAvailable(turn.isBulk())) {
       return false;
     }
@@ -300,11 +297,14 @@ this.planner = new SourcePlanner(context, window, tracker);
   }
 
   /** Repairs bypass the windows, unless the access link could not carry the responses. */
-private int getRepairBytes() {
- boolean isBlocked = context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL && window.getRequestedBytes() >= REPAIR_BYTES;
- return isBlocked ? 0 : REPAIR_BYTES; }
+  private int getRepairBytes() {
+    boolean isBlocked =
+        context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL
+            && window.getRequestedBytes() >= REPAIR_BYTES;
+    return isBlocked ? 0 : REPAIR_BYTES;
+  }
 
-/** Returns the size of the next request to {@code source}, or 0 if a window is full. */
+  /** Returns the size of the next request to {@code source}, or 0 if a window is full. */
   private int getBulkRequestBytes(Source source) {
     int sourceLimit = source.getWindowBytes(window.getSlackMillis());
     int deviceLimit = window.getLimitBytes(source);

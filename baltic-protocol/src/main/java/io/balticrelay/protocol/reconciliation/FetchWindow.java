@@ -60,17 +60,23 @@ final class FetchWindow {
   }
 
   void recordDelivery(int byteCount) {
-    deliveredBytes += byteCount; addHedgeCredit(byteCount * HEDGE_PERCENT / 100); }
+    deliveredBytes += byteCount;
+    addHedgeCredit(byteCount * HEDGE_PERCENT / 100);
+  }
 
-void addHedgeCredit(int byteCount) {
- double limit = Math.max(MIN_BYTES, bytesPerMilli * MAX_SLACK_MILLIS / 2);
- hedgeCreditBytes = (long) Math.min((double) (hedgeCreditBytes + byteCount), limit); }
+  void addHedgeCredit(int byteCount) {
+    double limit = Math.max(MIN_BYTES, bytesPerMilli * MAX_SLACK_MILLIS / 2);
+    hedgeCreditBytes = (long) Math.min((double) (hedgeCreditBytes + byteCount), limit);
+  }
 
-/** Bounds duplicates, since on an overloaded downlink every request looks slow. */
-boolean tryHedge(int byteCount) {
- if (hedgeCreditBytes <= 0) { return false; }
- hedgeCreditBytes -= byteCount;
- return true; }
+  /** Bounds duplicates, since on an overloaded downlink every request looks slow. */
+  boolean tryHedge(int byteCount) {
+    if (hedgeCreditBytes <= 0) {
+      return false;
+    }
+    hedgeCreditBytes -= byteCount;
+    return true;
+  }
 
   /** Updates the rate after the whole response to the bulk {@code request} has arrived. */
   void sampleRate(RangeRequest request, long nowMillis) {
@@ -144,9 +150,11 @@ boolean tryHedge(int byteCount) {
     return lastQueueMillis < busySinceMillis;
   }
 
-  double getCapacityBytesPerMilli() { return capacityBytesPerMilli; }
+  double getCapacityBytesPerMilli() {
+    return capacityBytesPerMilli;
+  }
 
-double getBytesPerMilli() {
+  double getBytesPerMilli() {
     return bytesPerMilli;
   }
 

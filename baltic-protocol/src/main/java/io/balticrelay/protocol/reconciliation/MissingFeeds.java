@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
@@ -54,8 +53,8 @@ final class MissingFeeds {
   private long dueCount;
   private int backlogFeedCount;
   private long backlogVersion;
-private @Nullable MemberId earlierRefuser;
-private long earlierRefusalMillis;
+  private @Nullable MemberId earlierRefuser;
+  private long earlierRefusalMillis;
   private long nextDueMillis = Long.MAX_VALUE;
 
   /** Takes a {@code requestTimer} that receives the delay after which a feed can be claimed. */
@@ -308,7 +307,8 @@ private long earlierRefusalMillis;
     if (getAnnouncer(peer).offerCount > 0) {
       for (MissingFeed feed : new ArrayList<>(feeds.values())) {
         rememberRefusals(feed, peer);
-removeOffers(feed, offer -> offer.peer == peer); isBacklogLost |= feed.isBacklog && feed.getOfferedSequence() < feed.targetSequence;
+        removeOffers(feed, offer -> offer.peer == peer);
+        isBacklogLost |= feed.isBacklog && feed.getOfferedSequence() < feed.targetSequence;
         updateFeed(feed);
       }
     }
@@ -317,16 +317,24 @@ removeOffers(feed, offer -> offer.peer == peer); isBacklogLost |= feed.isBacklog
   }
 
   /** A peer that reconnects does not get a whole new deadline for heads that it alone offered. */
-private void rememberRefusals(MissingFeed feed, ChannelPeer peer) {
- MissingFeed.Offer offer = feed.offers.get(0);
- if (feed.offers.size() == 1 && offer.peer == peer && offer.refusedSinceMillis >= 0) {
-  long elapsedMillis = offer.isExpired ? Long.MAX_VALUE : context.getTimeMillis() - offer.refusedSinceMillis;
-  earlierRefusalMillis = Math.min(Math.max(elapsedMillis, getEarlierRefusalMillis(peer)), Announcer.PROGRESS_TIMEOUT_MILLIS / 2);
-  earlierRefuser = peer.getId(); } }
+  private void rememberRefusals(MissingFeed feed, ChannelPeer peer) {
+    MissingFeed.Offer offer = feed.offers.get(0);
+    if (feed.offers.size() == 1 && offer.peer == peer && offer.refusedSinceMillis >= 0) {
+      long elapsedMillis =
+          offer.isExpired ? Long.MAX_VALUE : context.getTimeMillis() - offer.refusedSinceMillis;
+      earlierRefusalMillis =
+          Math.min(
+              Math.max(elapsedMillis, getEarlierRefusalMillis(peer)),
+              Announcer.PROGRESS_TIMEOUT_MILLIS / 2);
+      earlierRefuser = peer.getId();
+    }
+  }
 
-long getEarlierRefusalMillis(ChannelPeer peer) { return peer.getId().equals(earlierRefuser) ? earlierRefusalMillis : 0; }
+  long getEarlierRefusalMillis(ChannelPeer peer) {
+    return peer.getId().equals(earlierRefuser) ? earlierRefusalMillis : 0;
+  }
 
-/** Drops an offer that its peer cannot deliver, or that the log does not accept. */
+  /** Drops an offer that its peer cannot deliver, or that the log does not accept. */
   void dropOffer(MissingFeed.Offer offer) {
     removeOffers(offer.getFeed(), other -> other == offer);
     updateFeed(offer.getFeed());

@@ -1,11 +1,11 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.port.PathStatistics;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestTracker {
   private static final int ABANDON_TIMEOUT_MILLIS = 30_000;
   private static final int SAMPLED_LINK_COUNT = 3;
+
   /** Enough to repeat a lost repair when nothing else is delivered. */
   private static final int HEDGE_BYTES_PER_SECOND = 1024;
 
@@ -134,7 +135,8 @@ final class RequestTracker {
                   ? 2 * window.estimateMillis(window.getRequestedBytes())
                   : request.estimatedBytes / REPAIR_BYTES_PER_MILLI);
       if (context.getTimeMillis() - request.sentMillis > timeoutMillis
-          && request.canBeServedBy(peer) && window.tryHedge(request.estimatedBytes)) {
+          && request.canBeServedBy(peer)
+          && window.tryHedge(request.estimatedBytes)) {
         markOverdue(request);
       }
     }
@@ -150,8 +152,12 @@ final class RequestTracker {
   }
 
   /** Penalizes the peers that have not responded. Called once a second. */
-  void expireRequests() { window.addHedgeCredit(HEDGE_BYTES_PER_SECOND);
-int timeoutFactor = context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL ? 1 : CONGESTED_TIMEOUT_FACTOR;
+  void expireRequests() {
+    window.addHedgeCredit(HEDGE_BYTES_PER_SECOND);
+    int timeoutFactor =
+        context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL
+            ? 1
+            : CONGESTED_TIMEOUT_FACTOR;
     for (RangeRequest request : new ArrayList<>(openRequests)) {
       long silenceMillis =
           request.isAnswered()
@@ -161,8 +167,11 @@ int timeoutFactor = context.getOverlay().getCongestionLevel() == CongestionLevel
         markOverdue(request);
       }
       // On a slow downlink, the device's other requests delay a correct peer's response.
-long drainMillis = Math.min(Announcer.PROGRESS_TIMEOUT_MILLIS, 2 * window.estimateMillis(window.getRequestedBytes()));
-if (silenceMillis > drainMillis + (long) timeoutFactor * Announcer.PROGRESS_TIMEOUT_MILLIS) {
+      long drainMillis =
+          Math.min(
+              Announcer.PROGRESS_TIMEOUT_MILLIS,
+              2 * window.estimateMillis(window.getRequestedBytes()));
+      if (silenceMillis > drainMillis + (long) timeoutFactor * Announcer.PROGRESS_TIMEOUT_MILLIS) {
         markOverdue(request);
         request.download.missingFeeds.setStalled(request.peer, true);
       }
@@ -217,7 +226,8 @@ if (silenceMillis > drainMillis + (long) timeoutFactor * Announcer.PROGRESS_TIME
           response.getPayloadBytes() + messageCount * MissingFeeds.MESSAGE_OVERHEAD_BYTES;
       window.recordDelivery(byteCount);
       source.recordDelivery(request, byteCount, nowMillis);
-      if (response.isLast() && request.frame.isBulk()) { window.sampleRate(request, nowMillis);
+      if (response.isLast() && request.frame.isBulk()) {
+        window.sampleRate(request, nowMillis);
         source.sampleRate(request, window.getSlackMillis(), nowMillis);
       }
     }

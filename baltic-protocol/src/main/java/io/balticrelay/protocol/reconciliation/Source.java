@@ -26,7 +26,7 @@ final class Source {
   private double bytesPerMilli;
   private long deliveredBytes;
   private long lastBulkFrameMillis;
-private long lastRepairFrameMillis;
+  private long lastRepairFrameMillis;
 
   /** How long the latest request took. */
   private long latencyMillis;
@@ -97,14 +97,22 @@ private long lastRepairFrameMillis;
   }
 
   /** Takes {@code byteCount} bytes of the response to {@code request}. */
-void recordDelivery(RangeRequest request, int byteCount, long nowMillis) {
- deliveredBytes += byteCount;
- // A lane's responses come in order, so only that of its oldest request is progress for the others.
- boolean isBulk = request.frame.isBulk();
- for (RangeRequest oldest : requests) {
-  if (oldest.frame.isBulk() == isBulk && !oldest.isAnswered()) {
-   if (oldest == request && isBulk) { lastBulkFrameMillis = nowMillis; } else if (oldest == request) { lastRepairFrameMillis = nowMillis; }
-   return; } } }
+  void recordDelivery(RangeRequest request, int byteCount, long nowMillis) {
+    deliveredBytes += byteCount;
+    // A lane's responses come in order, so only that of its oldest request is progress for the
+    // others.
+    boolean isBulk = request.frame.isBulk();
+    for (RangeRequest oldest : requests) {
+      if (oldest.frame.isBulk() == isBulk && !oldest.isAnswered()) {
+        if (oldest == request && isBulk) {
+          lastBulkFrameMillis = nowMillis;
+        } else if (oldest == request) {
+          lastRepairFrameMillis = nowMillis;
+        }
+        return;
+      }
+    }
+  }
 
   /** Updates the rate after the whole response to the bulk {@code request} has arrived. */
   void sampleRate(RangeRequest request, int slackMillis, long nowMillis) {
@@ -121,6 +129,8 @@ void recordDelivery(RangeRequest request, int byteCount, long nowMillis) {
   /** Returns how long the unanswered {@code request} has seen no progress on its lane. */
   long getSilenceMillis(RangeRequest request, long nowMillis) {
     return nowMillis
-        - Math.max(request.sentMillis, request.frame.isBulk() ? lastBulkFrameMillis : lastRepairFrameMillis);
+        - Math.max(
+            request.sentMillis,
+            request.frame.isBulk() ? lastBulkFrameMillis : lastRepairFrameMillis);
   }
 }

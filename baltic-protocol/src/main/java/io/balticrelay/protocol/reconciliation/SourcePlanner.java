@@ -3,6 +3,7 @@ package io.balticrelay.protocol.reconciliation;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.SyncState;
+
 /** Asks the membership for as many sources as a backlog and the delivery rate justify. */
 final class SourcePlanner {
   /** With this many direct sources, relayed ones are not worth the relays' uplinks. */
@@ -59,7 +60,8 @@ final class SourcePlanner {
       return;
     }
     int directCount = countDirectSources(download);
-    int addedCount = (int) Math.min(computeSourceCount(download, directCount), MAX_SOURCE_COUNT) - directCount;
+    int addedCount =
+        (int) Math.min(computeSourceCount(download, directCount), MAX_SOURCE_COUNT) - directCount;
     if (context.getOverlay().getDescriptor().isSymmetric()) {
       addedCount = Math.min(addedCount, countAffordablePunches(download, directCount));
     }
@@ -73,7 +75,8 @@ final class SourcePlanner {
     long nowMillis = context.getTimeMillis();
     long dueBytes = download.getDueBytes();
     long headCount = download.missingFeeds.getFeeds().size();
-    long affordableCount = dueBytes / (BACKLOG_BYTES_PER_SOURCE + BACKLOG_BYTES_PER_HEAD * headCount);
+    long affordableCount =
+        dueBytes / (BACKLOG_BYTES_PER_SOURCE + BACKLOG_BYTES_PER_HEAD * headCount);
     // Queues at all sources look like a full downlink, so a large backlog tries more in any case.
     long sourceCount = affordableCount / COST_FACTOR;
     if (!window.isLimitedBySources(nowMillis)) {
@@ -82,11 +85,17 @@ final class SourcePlanner {
     long usefulCount = (long) (window.getBytesPerMilli() / MIN_SOURCE_BYTES_PER_MILLI);
     sourceCount = Math.max(sourceCount, Math.min(affordableCount, usefulCount));
     // Under random loss each further connection adds to the rate. Behind a policer none does.
-double lossyCount = window.hasNeverQueued() ? window.getCapacityBytesPerMilli() / LOSSY_SOURCE_BYTES_PER_MILLI : 0;
-boolean hasSlowSources = tracker.countBusySources() <= Math.max(MAX_SLOW_SOURCE_COUNT, lossyCount)
+    double lossyCount =
+        window.hasNeverQueued()
+            ? window.getCapacityBytesPerMilli() / LOSSY_SOURCE_BYTES_PER_MILLI
+            : 0;
+    boolean hasSlowSources =
+        tracker.countBusySources() <= Math.max(MAX_SLOW_SOURCE_COUNT, lossyCount)
             && window.getBusyMillis(nowMillis) > SLOW_BACKLOG_MILLIS
             && window.estimateMillis(dueBytes) > SLOW_BACKLOG_MILLIS;
-    return hasSlowSources ? Math.max(sourceCount, Math.min(directCount + 1, COST_FACTOR * affordableCount)) : sourceCount;
+    return hasSlowSources
+        ? Math.max(sourceCount, Math.min(directCount + 1, COST_FACTOR * affordableCount))
+        : sourceCount;
   }
 
   /** A link beyond the NAT's mapping budget would stay relayed, and waste its peer's probes. */
@@ -94,9 +103,13 @@ boolean hasSlowSources = tracker.countBusySources() <= Math.max(MAX_SLOW_SOURCE_
     long startMillis = context.getTimeMillis() - PUNCH_PERIOD_MILLIS;
     int recentCount =
         download.channel.countPeers(
-            peer -> !peer.getLink().getNeighbor().getDescriptor().isPublic() && download.missingFeeds.getAnnouncer(peer).openedMillis > startMillis);
+            peer ->
+                !peer.getLink().getNeighbor().getDescriptor().isPublic()
+                    && download.missingFeeds.getAnnouncer(peer).openedMillis > startMillis);
     // A public member needs no punch, and is tried first.
-    boolean needsPublicSource = directCount < SUFFICIENT_DIRECT_COUNT && download.channel.countPeers() < PUNCHES_PER_PERIOD + SUFFICIENT_DIRECT_COUNT;
+    boolean needsPublicSource =
+        directCount < SUFFICIENT_DIRECT_COUNT
+            && download.channel.countPeers() < PUNCHES_PER_PERIOD + SUFFICIENT_DIRECT_COUNT;
     return Math.max(PUNCHES_PER_PERIOD - recentCount, needsPublicSource ? 1 : 0);
   }
 }

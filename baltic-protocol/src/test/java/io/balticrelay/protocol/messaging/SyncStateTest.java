@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.messaging;
 
-import io.balticrelay.protocol.message.VerifiedRange;
 import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import io.balticrelay.protocol.wire.Frame;
 import java.util.List;
@@ -175,35 +175,40 @@ class SyncStateTest {
   }
 
   @Test
-void dropsOfferOfMessagesThatTheLogHasGainedOtherwise() {
- List<VerifiedRange> feed = fleet.createFeed(5, 10);
- FakeFleet.storeRanges(laptops, feed);
- fleet.linkDevices(phone, laptops.get(0));
- laptops.get(0).findLink(phone).filter = Fault.RETRY::rewriteFrame;
- fleet.advanceTime(1_000);
+  void dropsOfferOfMessagesThatTheLogHasGainedOtherwise() {
+    List<VerifiedRange> feed = fleet.createFeed(5, 10);
+    FakeFleet.storeRanges(laptops, feed);
+    fleet.linkDevices(phone, laptops.get(0));
+    laptops.get(0).findLink(phone).filter = Fault.RETRY::rewriteFrame;
+    fleet.advanceTime(1_000);
 
- FakeFleet.storeRanges(List.of(phone), feed);
- fleet.advanceTime(3_000);
+    FakeFleet.storeRanges(List.of(phone), feed);
+    fleet.advanceTime(3_000);
 
- assertThat(phone.getStatus().isCaughtUp()).isTrue();
-}
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
 
-@Test
-void shortensDeadlineOfRefusingPeerThatReconnects() {
- FakeDevice faulty = fleet.addFollower(DeviceClass.PHONE);
- fleet.linkToAll(phone, laptops);
- fleet.advanceTime(1_000); for (int linkIndex = 0; linkIndex < 2; linkIndex++) {
-  faulty.disconnect();
-  fleet.linkDevices(phone, faulty);
-  faulty.findLink(phone).filter = Fault.RETRY::rewriteFrame;
-  faulty.findLink(phone).sendFrame(new IHaveFrame(CHANNEL, List.of(new FeedPosition(new MemberId(1), 1_000, 1, 1)), 0));
-  fleet.advanceTime(8_000);
- }
+  @Test
+  void shortensDeadlineOfRefusingPeerThatReconnects() {
+    FakeDevice faulty = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(1_000);
+    for (int linkIndex = 0; linkIndex < 2; linkIndex++) {
+      faulty.disconnect();
+      fleet.linkDevices(phone, faulty);
+      faulty.findLink(phone).filter = Fault.RETRY::rewriteFrame;
+      faulty
+          .findLink(phone)
+          .sendFrame(
+              new IHaveFrame(CHANNEL, List.of(new FeedPosition(new MemberId(1), 1_000, 1, 1)), 0));
+      fleet.advanceTime(8_000);
+    }
 
- assertThat(phone.getStatus().isCaughtUp()).isTrue();
-}
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
 
-@Test void becomesCurrentAsSoleFollower() {
+  @Test
+  void becomesCurrentAsSoleFollower() {
     fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
     fleet.advanceTime(3_000);
 
