@@ -40,6 +40,7 @@ public abstract class PacedTransport implements Transport {
   final UplinkScheduler scheduler;
   final TcpPool tcpPool;
   final BirthdayPuncher puncher = new BirthdayPuncher(this);
+  int createdConnectionCount;
   private final RelayTable relays;
 
   /** Sources of link packets that arrived before their ticket, by the id of their receiver. */

@@ -28,6 +28,7 @@ final class PathSet {
 
   private final PacedTransport transport;
   private final Network.Socket udpSocket;
+  private final int connectionIndex;
   private final List<Path> paths = new ArrayList<>(2);
   private @Nullable Path current;
   private long nextProbeMicros = NEVER;
@@ -40,6 +41,7 @@ final class PathSet {
   PathSet(PacedTransport transport, Network.Socket udpSocket) {
     this.transport = transport;
     this.udpSocket = udpSocket;
+    connectionIndex = transport.createdConnectionCount++;
   }
 
   Path getCurrent() {
@@ -215,7 +217,8 @@ final class PathSet {
       isProbing = true;
       if (nowMicros >= path.probeStartMicros && isRoutable(path)) {
         if (path.candidate.isTcp() && !path.isLearned) {
-          path.socket = transport.tcpPool.getSocket(path.candidate.address(), nowMicros);
+          path.socket =
+              transport.tcpPool.getSocket(path.candidate.address(), connectionIndex, nowMicros);
         }
         needsComparison |= current != null && path.rank >= current.rank;
         prober.accept(path);

@@ -6,26 +6,33 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The TCP connections of a device. All paths to one address share an outbound connection. */
+/** The TCP connections of a device. The paths to one address share a few outbound ones. */
 final class TcpPool {
   /** A connection that has been silent for longer may have died with a change of network. */
   private static final long MAX_REUSE_SILENCE_MICROS = 5_000_000;
 
+  /** Random loss limits the rate of each TCP connection, and stalls all links in it. */
+  private static final int STRIPE_COUNT = 8;
+
+  private record Stripe(InetSocketAddress address, int index) {}
+
   private final Network network;
-  private final Map<InetSocketAddress, Network.Socket> outboundSockets = new HashMap<>();
+  private final Map<Stripe, Network.Socket> outboundSockets = new HashMap<>();
   private final Map<Network.Socket, Long> activityMicros = new LinkedHashMap<>();
 
   TcpPool(Network network) {
     this.network = network;
   }
 
-  Network.@Nullable Socket getSocket(InetSocketAddress address, long nowMicros) {
-    Network.Socket socket = outboundSockets.get(address);
+  Network.@Nullable Socket getSocket(
+      InetSocketAddress address, int connectionIndex, long nowMicros) {
+    Stripe stripe = new Stripe(address, Math.floorMod(connectionIndex, STRIPE_COUNT));
+    Network.Socket socket = outboundSockets.get(stripe);
     if (socket == null
         || nowMicros - activityMicros.getOrDefault(socket, 0L) > MAX_REUSE_SILENCE_MICROS) {
       socket = network.connectTcp(address);
       if (socket != null) {
-        outboundSockets.put(address, socket);
+        outboundSockets.put(stripe, socket);
         recordActivity(socket, nowMicros);
       }
     }

@@ -18,6 +18,7 @@ class CongestionTest {
     "1, 50, 60, 3, 100, 0, 5, 44, 2",
     "1, 50, 60, 0, 10, 0, 5, 45, 6",
     "1, 10, 60, 20, 100, 0, 10, 1.5, 2",
+    "1, 10, 60, 25, 100, 0, 30, 6, 2",
     "1, 10, 600, 1, 100, 0, 12, 6.8, 12",
     "4, 4, 60, 0, 0, 32000, 9, 3.7, 30",
     "4, 4, 0.5, 0, 0, 32000, 9, 3.7, 35",
@@ -67,6 +68,15 @@ class CongestionTest {
     transfer.getDownlink().jitterMicros = 20_000;
 
     assertThat(transfer.measureGoodput(5000)).isGreaterThan(18);
+  }
+
+  @Test
+  void undoesReductionThatReorderingCaused() {
+    Transfer transfer = startTransfer(1, 1, 50);
+    transfer.clock.runFor(70);
+    transfer.getDownlink().jitterMicros = 30_000;
+
+    assertThat(transfer.measureGoodput(2000)).isGreaterThan(40);
   }
 
   @Test

@@ -147,7 +147,8 @@ final class Downlink {
   }
 
   private long getNowMicros() {
-    return executor.ticker().nanoTime() / 1000;
+    // The origin is that of System.nanoTime, since TCP and other processes share the queue.
+    return (executor.ticker().initialNanoTime() + executor.ticker().nanoTime()) / 1000;
   }
 
   /** {@code timeMicros} is the arrival at the queue while in transit, and then the departure. */

@@ -17,6 +17,7 @@ final class CongestionController {
   private static final int BANDWIDTH_ROUND_COUNT = 10;
   private static final int CRUISE_ROUND_COUNT = 6;
   private static final int PLATEAU_ROUND_COUNT = 3;
+  private static final double POLICED_LOSS = 0.08;
   private static final long MIN_ROUND_MICROS = 10_000;
   private static final long EMPTY_QUEUE_MICROS = 10_000;
   private static final long STANDING_QUEUE_MICROS = 30_000;
@@ -67,6 +68,9 @@ final class CongestionController {
 
   private boolean hasProbeSucceeded;
 
+  private long plateauBandwidth;
+  private int plateauRoundCount;
+
   private long roundEndBytes;
   private long roundStartMicros;
   private long roundQueueMicros = Long.MAX_VALUE;
@@ -116,11 +120,10 @@ final class CongestionController {
           case PROBE_PATH -> MIN_WINDOW_BYTES;
           default -> pathBytes * 3 / 2 + ackDelayBytes + 2 * Packet.BASE_BYTES;
         };
-    return Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, windowBytes));
+    return Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, addRandomLoss(windowBytes)));
   }
 
   long getPacingRate() {
-    // The delivery rate lacks the random losses, so a gain of 100% would leave the link idle.
     int cruisePercent = standingQueueMicros < EMPTY_QUEUE_MICROS && !hasRecentLoss() ? 104 : 99;
     long rate =
         switch (state) {
@@ -136,7 +139,14 @@ final class CongestionController {
                   : bandwidth;
           default -> bandwidth * cruisePercent / 100;
         };
-    return Math.max(MIN_PACING_RATE, rate);
+    return Math.max(MIN_PACING_RATE, addRandomLoss(rate));
+  }
+
+  /** The delivery rate lacks the random losses, so sending at that rate would lower it further. */
+  private long addRandomLoss(long byteCount) {
+    return standingQueueMicros < EMPTY_QUEUE_MICROS
+        ? (long) ((double) byteCount / (1 - losses.getBackgroundLoss()))
+        : byteCount;
   }
 
   private long getBytesIn(long micros) {
@@ -210,7 +220,10 @@ final class CongestionController {
   }
 
   void onSpuriousLoss() {
-    losses.onSpuriousLoss();
+    if (losses.onSpuriousLoss()) {
+      lossMemoryEndMicros = Long.MIN_VALUE;
+      enterStartup(RESTART_WINDOW_BYTES);
+    }
   }
 
   /** Updates the model after an acknowledgement whose highest packet is {@code newest}. */
@@ -251,6 +264,15 @@ final class CongestionController {
 
   private void endRound(long nowMicros) {
     standingQueueMicros = roundQueueMicros;
+    // Under random loss, the bandwidth grows until a queue forms. Behind a policer it does not.
+    if (losses.getBackgroundLoss() < POLICED_LOSS
+        || bandwidth > plateauBandwidth * 5 / 4
+        || roundTrip.getOutboundQueueMicros() > EMPTY_QUEUE_MICROS / 2) {
+      plateauBandwidth = bandwidth;
+      plateauRoundCount = 0;
+    } else if (isRoundPathLimited && ++plateauRoundCount > BANDWIDTH_ROUND_COUNT) {
+      losses.suspendBackground(nowMicros);
+    }
     long sustainedRate = losses.evaluateSample(bandwidth, nowMicros);
     if (sustainedRate > 0) {
       // Where a queue announces the loss, it also ends the next start-up in time.

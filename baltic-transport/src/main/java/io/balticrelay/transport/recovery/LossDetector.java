@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LossDetector {
   private static final int PACKET_THRESHOLD = 3;
-  private static final int MAX_REMEMBERED_LOSS_COUNT = 32;
+  static final int MAX_REMEMBERED_LOSS_COUNT = 32;
 
   /** Receives each packet's fate, once. */
   interface Listener {

@@ -2,19 +2,26 @@ package io.balticrelay.transport.recovery;
 
 /**
  * Separates the loss of a policer or a full queue from random loss. Random loss does not fall when
- * the sender slows down, so the lowest rate of the last samples is taken as the background.
+ * the sender slows down, so a rate that persists through the last samples is taken as the
+ * background.
  */
 final class LossMonitor {
   private static final int MIN_SAMPLE_PACKETS = 24;
   private static final double TOLERATED_LOSS = 0.08;
+  private static final long SUSPENSION_MICROS = 5_000_000;
   private static final int TOLERATED_PACKETS = 3;
-  private static final double MAX_BACKGROUND_LOSS = 0.2;
+  private static final double MAX_BACKGROUND_LOSS = 0.3;
 
   /** A short outage loses a whole sample, and must not leave a rate near zero. */
   private static final double MIN_FIRST_FACTOR = 0.35;
 
   private final double[] recentLosses = new double[4];
   private int sampleCount;
+  private double backgroundLoss;
+  private long suspensionEndMicros;
+
+  /** How many losses of the last congested sample must prove spurious to refute it. */
+  private int refutingCount;
 
   /** Whether the last sample lost too much to pass for background. */
   private boolean hadSevereLoss;
@@ -38,8 +45,19 @@ final class LossMonitor {
     lostCount += packet.sentMicros < ignoredUntilMicros ? 0 : 1;
   }
 
-  void onSpuriousLoss() {
+  double getBackgroundLoss() {
+    return backgroundLoss;
+  }
+
+  /** Takes no loss for random for a while, because sending more has not delivered more. */
+  void suspendBackground(long nowMicros) {
+    suspensionEndMicros = nowMicros + SUSPENSION_MICROS;
+  }
+
+  /** Returns true if the last report of congestion was due to reordering. */
+  boolean onSpuriousLoss() {
     lostCount = Math.max(0, lostCount - 1);
+    return refutingCount > 0 && --refutingCount == 0;
   }
 
   /** Discards the current sample, and the fate of all packets that have been sent. */
@@ -58,26 +76,38 @@ final class LossMonitor {
     if (packetCount < MIN_SAMPLE_PACKETS) {
       return 0;
     }
-    double background = MAX_BACKGROUND_LOSS;
-    for (double recentLoss : recentLosses) {
-      background = Math.min(background, recentLoss);
-    }
+    double background = backgroundLoss;
     double loss = (double) lostCount / packetCount;
     double minFactor = hadSevereLoss ? 0 : MIN_FIRST_FACTOR;
     hadSevereLoss = loss > 1.5 * MAX_BACKGROUND_LOSS;
-    recentLosses[sampleCount++ & (recentLosses.length - 1)] = hadSevereLoss ? 0 : loss;
-    if (lostCount < (TOLERATED_LOSS + 1.5 * background) * packetCount + TOLERATED_PACKETS) {
+    recentLosses[sampleCount++ & (recentLosses.length - 1)] =
+        hadSevereLoss || nowMicros < suspensionEndMicros ? 0 : loss;
+    updateBackgroundLoss();
+    if (lostCount < (TOLERATED_LOSS + 1.25 * background) * packetCount + TOLERATED_PACKETS) {
       startSample(nowMicros);
+      refutingCount = 0;
       return 0;
     }
     // The average is too low if the sender paused, and the product if it sent above bandwidth.
     double averageRate =
         1e6 * (double) deliveredBytes / (double) Math.max(1, nowMicros - startMicros);
+    refutingCount = Math.min(lostCount, LossDetector.MAX_REMEMBERED_LOSS_COUNT) / 2;
     ignoreSentPackets(nowMicros);
     return 1
         + (long)
             (Math.max(averageRate, (double) bandwidth * Math.max(minFactor, 1 - loss))
                 / (1 - background));
+  }
+
+  /** The samples are small, so their minimum alone would be far too low. */
+  private void updateBackgroundLoss() {
+    double sum = 0;
+    double limit = MAX_BACKGROUND_LOSS;
+    for (double loss : recentLosses) {
+      sum += loss;
+      limit = Math.min(limit, 2 * loss);
+    }
+    backgroundLoss = Math.min(limit, sum / recentLosses.length);
   }
 
   private void startSample(long nowMicros) {

@@ -83,6 +83,12 @@ public final class SocketTransport extends PacedTransport {
   }
 
   @Override
+  protected void reportConnection(PacedConnection connection) {
+    LOGGER.debug("The {} to {} is established", connection, connection.getPeer());
+    super.reportConnection(connection);
+  }
+
+  @Override
   protected void onTerminated(PacedConnection connection, Object reason) {
     if (LOGGER.isDebugEnabled()) {
       LOGGER.debug("The {} to {} ends: {}", connection, connection.findPeer(), reason.toString());
