@@ -227,7 +227,7 @@ public final class BalticNode implements AutoCloseable {
         () -> checkCapacity(id),
         () -> engine.followedChannels.addChannel(name, options),
         () -> {
-          engine.followedChannels.applyChannel(name, messaging);
+          engine.applyChannel(name);
           engine.subscriptions.onChannelChanged(id);
         });
   }

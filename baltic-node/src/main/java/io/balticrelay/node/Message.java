@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     restarts; 0 for a preview
  * @param timestampMillis the author's signed wall clock, or null in a message of release 0.1.0
  * @param isAuthorRevoked whether the author was known to be revoked when the message was read
+ * @param authorName the name that the authority has signed, or null if there is none or it has not
+ *     arrived yet
  */
 public record Message(
     Cursor cursor,
@@ -23,10 +25,11 @@ public record Message(
     String channel,
     long offset,
     @Nullable Long timestampMillis,
-    boolean isAuthorRevoked) {
+    boolean isAuthorRevoked,
+    @Nullable String authorName) {
   /** The constructor of release 0.1.0. The channel name is empty. */
   public Message(Cursor cursor, MessageId id, long sequence, ByteBuffer payload) {
-    this(cursor, id, sequence, payload, "", cursor.offset(), null, false);
+    this(cursor, id, sequence, payload, "", cursor.offset(), null, false, null);
   }
 
   /** Returns whether the message is in no stream yet, because its predecessors have not arrived. */

@@ -9,8 +9,10 @@ import java.util.function.Predicate;
 /** Creates the application's messages. Thread-safe. */
 final class MessageFactory {
   private final Predicate<MemberId> isRevoked;
+  private final AuthorNames authorNames;
 
-  MessageFactory(Predicate<MemberId> isRevoked) {
+  MessageFactory(Predicate<MemberId> isRevoked, AuthorNames authorNames) {
+    this.authorNames = authorNames;
     this.isRevoked = isRevoked;
   }
 
@@ -31,6 +33,7 @@ final class MessageFactory {
         channel,
         stored.offset(),
         header == null ? null : header.timestampMillis(),
-        isRevoked.test(stored.author()));
+        isRevoked.test(stored.author()),
+        authorNames.findName(stored.author()));
   }
 }

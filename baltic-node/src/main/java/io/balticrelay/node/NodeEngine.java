@@ -10,6 +10,7 @@ import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.transport.DeviceKeys;
 import io.balticrelay.transport.socket.SocketSettings;
@@ -22,11 +23,13 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -49,6 +52,7 @@ final class NodeEngine {
   final StoreMonitor storeMonitor;
   final DiskReads diskReads;
   final MessageFactory messageFactory;
+  final AuthorNames authorNames;
   final Releases releases;
   final DeviceStream deviceStream;
   final Random random = new SecureRandom();
@@ -58,6 +62,10 @@ final class NodeEngine {
 
   /** Releases the resources, the last acquired first. */
   private final Deque<AutoCloseable> resources;
+
+  /** The sets that have this node's listeners. Confined to the protocol thread. */
+  private final Set<StatementSet> attachedStatements =
+      Collections.newSetFromMap(new WeakHashMap<>());
 
   private boolean isStopped;
 
@@ -134,6 +142,7 @@ final class NodeEngine {
 
     Authenticator authenticator =
         new DeviceAuthenticator(identity, scheduler, runtime.getCryptoExecutor());
+    authorNames = new AuthorNames(identity, authenticator);
     RevocationFile revocations = new RevocationFile(settings.dataDirectory);
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
@@ -144,10 +153,8 @@ final class NodeEngine {
             .submit(() -> new ProtocolNode(membershipConfig, ports, revocations, events, events))
             .syncUninterruptibly()
             .getNow();
-    posts =
-        new PostTracker(
-            identity.getMemberId(), protocol, scheduler, store, calls, followedChannels);
-    messageFactory = new MessageFactory(revocations::isRevoked);
+    posts = new PostTracker(this, scheduler);
+    messageFactory = new MessageFactory(revocations::isRevoked, authorNames);
     releases = new Releases(protocol.getMessaging(), calls);
     deviceStream =
         new DeviceStream(
@@ -176,6 +183,24 @@ final class NodeEngine {
       identity.checkConsistency();
     } catch (IOException e) {
       LoggerFactory.getLogger(BalticNode.class).error("no link can form: {}", e.getMessage());
+    }
+  }
+
+  /** Tells the protocol to follow {@code name} with its options. Runs on the protocol thread. */
+  void applyChannel(String name) {
+    followedChannels.applyChannel(name, protocol.getMessaging());
+    attachChannel(name);
+  }
+
+  /**
+   * Follows {@code name} and its statements, if that is still to do. Runs on the protocol thread.
+   */
+  void attachChannel(String name) {
+    ChannelId channel = ChannelId.fromName(name);
+    protocol.getMessaging().followChannel(channel);
+    StatementSet statements = protocol.getMessaging().getStatements(channel);
+    if (attachedStatements.add(statements)) {
+      authorNames.attachChannel(channel, statements);
     }
   }
 
@@ -219,10 +244,7 @@ final class NodeEngine {
 
   private void startProtocol(NodeBuilder settings) {
     store.setDeliveryListener(subscriptions::onChannelChanged);
-    followedChannels
-        .getAll()
-        .keySet()
-        .forEach(name -> followedChannels.applyChannel(name, protocol.getMessaging()));
+    followedChannels.getAll().keySet().forEach(this::applyChannel);
     setMetered(settings.isMetered);
     if (!settings.isOffline) {
       protocol.getMembership().connect();

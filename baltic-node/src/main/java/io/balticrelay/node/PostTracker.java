@@ -1,7 +1,6 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
-import io.balticrelay.protocol.ProtocolNode;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
@@ -35,6 +34,7 @@ final class PostTracker {
   /** A full outbox counts as a full disk once no post has been saved for this long. */
   private static final int SAVE_STALL_MILLIS = 10_000;
 
+  private final NodeEngine engine;
   private final MemberId self;
   private final Membership membership;
   private final EventLoopScheduler scheduler;
@@ -52,20 +52,15 @@ final class PostTracker {
   private final Map<ChannelId, Long> savedCounts = new HashMap<>();
   private long lastProgressMillis;
 
-  PostTracker(
-      MemberId self,
-      ProtocolNode protocol,
-      EventLoopScheduler scheduler,
-      DiskStore store,
-      ProtocolCalls calls,
-      FollowedChannels followedChannels) {
-    this.self = self;
-    this.messaging = protocol.getMessaging();
-    this.membership = protocol.getMembership();
+  PostTracker(NodeEngine engine, EventLoopScheduler scheduler) {
+    this.engine = engine;
+    this.self = engine.identity.getMemberId();
+    this.messaging = engine.protocol.getMessaging();
+    this.membership = engine.protocol.getMembership();
     this.scheduler = scheduler;
-    this.store = store;
-    this.calls = calls;
-    this.followedChannels = followedChannels;
+    this.store = engine.store;
+    this.calls = engine.calls;
+    this.followedChannels = engine.followedChannels;
   }
 
   /** Stores {@code requests} in order, and stops at the first that is refused. */
@@ -326,7 +321,8 @@ final class PostTracker {
       try {
         followedChannels.checkFollowed(channelName);
         // The followed set changes on another thread, possibly just before the protocol is told.
-        messaging.followChannel(channel);
+        engine.attachChannel(channelName);
+        engine.authorNames.publishName(channel);
         if (store.getOutbox().getPendingChannels().isEmpty()) {
           lastProgressMillis = scheduler.getTimeMillis();
         }

@@ -70,7 +70,8 @@ class BalticNodeTest {
                 CHANNEL,
                 1,
                 message.timestampMillis(),
-                false));
+                false,
+                null));
   }
 
   @Test

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Enrolls devices and runs their nodes in this process, on loopback. */
 final class TestDeployment implements AutoCloseable {
@@ -32,6 +34,16 @@ final class TestDeployment implements AutoCloseable {
 
   static <T> T awaitResult(CompletableFuture<T> future) {
     return future.copy().orTimeout(60, TimeUnit.SECONDS).join();
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.getAsBoolean()) {
+      assertThat(deadlineNanos - System.nanoTime())
+          .as("nanoseconds until the timeout")
+          .isPositive();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+    }
   }
 
   static byte[] encodeText(String text) {

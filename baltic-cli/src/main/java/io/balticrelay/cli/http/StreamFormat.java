@@ -72,6 +72,12 @@ enum StreamFormat {
     head.append("\",\"sequence\":").append(message.sequence());
     head.append(",\"timestamp\":").append(message.timestampMillis());
     head.append(",\"authorRevoked\":").append(message.isAuthorRevoked());
+    String authorName = message.authorName();
+    if (authorName != null) {
+      head.append(",\"authorName\":\"");
+      JsonStringEncoder.getInstance().quoteAsString(authorName, head);
+      head.append('"');
+    }
     if (this == RAW) {
       head.append(",\"size\":").append(message.payload().remaining()).append("}\n");
       return joinParts(head, message.payload(), "\n");

@@ -59,7 +59,8 @@ function createMessageItem({ payload }) {
 }
 
 function updateMessageItem(item, message) {
-  const author = message.author === nodeStatus.id ? "this device" : message.author;
+  const device = message.author === nodeStatus.id ? "this device" : message.author;
+  const author = message.authorName ? `${message.authorName} (${device})` : device;
   const time = message.timestamp ? ` · ${new Date(message.timestamp).toLocaleString()}` : "";
   setText(item.children[0], author + time);
   setText(item.children[1], describeState(message));

@@ -1,5 +1,6 @@
 package io.balticrelay.node.identity;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
@@ -11,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A deployment's signing key, which enrolls and revokes devices. Thread-safe. */
 public final class Authority {
@@ -21,7 +24,11 @@ public final class Authority {
   private final byte[] publicKey;
   private final CryptoProvider.Signer signer;
 
-  private Authority(byte[] privateKey) {
+  /** Null for a test deployment, which has no directory. */
+  private final @Nullable DeviceRoster roster;
+
+  private Authority(byte[] privateKey, @Nullable DeviceRoster roster) {
+    this.roster = roster;
     this.privateKey = privateKey;
     this.publicKey = PortableProvider.derivePublicKey(privateKey);
     this.signer = Crypto.getProvider().createSigner(privateKey);
@@ -36,13 +43,14 @@ public final class Authority {
     byte[] privateKey = generateSecret();
     new SecretDirectory(directory)
         .createFiles(Map.of(KEY_FILE, SecretDirectory.formatHex(privateKey)));
-    return new Authority(privateKey);
+    return new Authority(privateKey, new DeviceRoster(directory));
   }
 
   public static Authority loadKey(Path directory) throws IOException {
     SecretDirectory files = new SecretDirectory(directory);
     files.requireFile(KEY_FILE, "create a deployment with `baltic deployment create`");
-    return new Authority(files.readHex(KEY_FILE, CryptoProvider.KEY_BYTES));
+    return new Authority(
+        files.readHex(KEY_FILE, CryptoProvider.KEY_BYTES), new DeviceRoster(directory));
   }
 
   /** Returns whether {@code directory} holds an authority's private key. */
@@ -52,7 +60,7 @@ public final class Authority {
 
   /** Derives a test deployment's authority. Whoever knows {@code seed} has all its keys. */
   public static Authority fromSeed(long seed) {
-    return new Authority(deriveKey(new byte[0], seed));
+    return new Authority(deriveKey(new byte[0], seed), null);
   }
 
   /** Returns the deployment's identifier, 16 hexadecimal digits. */
@@ -62,12 +70,27 @@ public final class Authority {
 
   /** Returns a new device with a random key. {@link DeviceIdentity#saveIdentity} stores it. */
   public DeviceIdentity enrollDevice(DeviceClass deviceClass) {
-    return certifyKey(generateSecret(), deviceClass);
+    return enrollDevice(deviceClass, null);
+  }
+
+  /** Like {@link #enrollDevice(DeviceClass)}, with a display name. See also {@link Enrollment}. */
+  public DeviceIdentity enrollDevice(DeviceClass deviceClass, @Nullable String name) {
+    return certifyKey(generateSecret(), deviceClass, name);
+  }
+
+  /** Returns the roster, ordered by id. It lacks the devices that release 0.1.0 enrolled. */
+  public List<EnrolledDevice> listDevices() throws IOException {
+    return roster == null ? List.of() : roster.listDevices();
+  }
+
+  /** Returns whether {@code member} is in the roster. */
+  public boolean hasDevice(MemberId member) {
+    return roster != null && roster.hasDevice(member);
   }
 
   /** Returns the device whose key depends only on this authority and on {@code deviceIndex}. */
   public DeviceIdentity deriveDevice(int deviceIndex, DeviceClass deviceClass) {
-    return certifyKey(deriveKey(privateKey, deviceIndex), deviceClass);
+    return certifyKey(deriveKey(privateKey, deviceIndex), deviceClass, null);
   }
 
   /** Returns the identifier of {@link #deriveDevice}'s result, without signing a credential. */
@@ -76,7 +99,11 @@ public final class Authority {
         PortableProvider.derivePublicKey(deriveKey(privateKey, deviceIndex)));
   }
 
+  /** Signs a revocation of any id. Check an id that a person has typed with {@link #hasDevice}. */
   public Revocation revokeDevice(MemberId member) {
+    if (roster != null) {
+      roster.markRevoked(member);
+    }
     return new Revocation(member, signer.signMessage(Statements.encodeRevocation(member)));
   }
 
@@ -91,11 +118,23 @@ public final class Authority {
     return secret;
   }
 
-  private DeviceIdentity certifyKey(byte[] deviceKey, DeviceClass deviceClass) {
-    byte[] devicePublicKey = PortableProvider.derivePublicKey(deviceKey);
+  private DeviceIdentity certifyKey(
+      byte[] deviceKey, DeviceClass deviceClass, @Nullable String name) {
+    return approveKey(PortableProvider.derivePublicKey(deviceKey), deviceClass, name)
+        .createIdentity(deviceKey);
+  }
+
+  Enrollment.Approval approveKey(
+      byte[] devicePublicKey, DeviceClass deviceClass, @Nullable String name) {
     byte[] signature = signer.signMessage(Statements.encodeCredential(devicePublicKey));
-    return new DeviceIdentity(
-        deviceKey, new Credential(devicePublicKey, signature), publicKey, deviceClass);
+    Credential credential = new Credential(devicePublicKey, signature);
+    ByteString nameCertificate =
+        name == null ? ByteString.EMPTY : DisplayName.signName(this, credential, name);
+    if (roster != null) {
+      roster.addDevice(credential.getMemberId(), deviceClass, name);
+    }
+    return new Enrollment.Approval(
+        credential, ByteString.copyFrom(publicKey), deviceClass, nameCertificate);
   }
 
   private static byte[] deriveKey(byte[] parentKey, long index) {

@@ -1,5 +1,6 @@
 package io.balticrelay.node.identity;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -13,8 +14,10 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,6 +34,7 @@ public final class DeviceIdentity {
   private static final String CREDENTIAL_FILE = "credential";
   private static final String AUTHORITY_FILE = "authority.pub";
   private static final String CLASS_FILE = "device-class";
+  private static final String NAME_FILE = "name-certificate";
   private static final String TOKEN_FILE = "api-token";
   private static final String ENROLLMENT_ADVICE = "enroll the device with `baltic device enroll`";
 
@@ -38,6 +42,7 @@ public final class DeviceIdentity {
   private final Credential credential;
   private final byte[] authorityPublicKey;
   private final DeviceClass deviceClass;
+  private final ByteString nameCertificate;
   private CryptoProvider.@Nullable Signer signer;
 
   /**
@@ -50,7 +55,9 @@ public final class DeviceIdentity {
       byte[] privateKey,
       Credential credential,
       byte[] authorityPublicKey,
-      DeviceClass deviceClass) {
+      DeviceClass deviceClass,
+      ByteString nameCertificate) {
+    this.nameCertificate = nameCertificate;
     this.privateKey = privateKey;
     this.credential = credential;
     this.authorityPublicKey = authorityPublicKey;
@@ -79,7 +86,10 @@ public final class DeviceIdentity {
         files.readHex(KEY_FILE, CryptoProvider.KEY_BYTES),
         Credential.readFrom(new WireReader(ByteBuffer.wrap(credentialBytes))),
         files.readHex(AUTHORITY_FILE, CryptoProvider.KEY_BYTES),
-        deviceClass);
+        deviceClass,
+        Files.exists(getDirectory(dataDirectory).resolve(NAME_FILE))
+            ? files.readHex(NAME_FILE)
+            : ByteString.EMPTY);
   }
 
   /** Returns the bearer token of the local HTTP API, which is never empty. */
@@ -99,9 +109,8 @@ public final class DeviceIdentity {
    * @throws IllegalArgumentException if {@code dataDirectory} has an identity already
    */
   public void saveIdentity(Path dataDirectory) throws IOException {
-
-    new SecretDirectory(getDirectory(dataDirectory))
-        .createFiles(
+    Map<String, String> linesByFileName =
+        new HashMap<>(
             Map.of(
                 KEY_FILE, SecretDirectory.formatHex(privateKey),
                 CREDENTIAL_FILE,
@@ -109,6 +118,10 @@ public final class DeviceIdentity {
                 AUTHORITY_FILE, SecretDirectory.formatHex(authorityPublicKey),
                 CLASS_FILE, deviceClass.name().toLowerCase(Locale.ROOT),
                 TOKEN_FILE, SecretDirectory.formatHex(Authority.generateSecret())));
+    if (!nameCertificate.isEmpty()) {
+      linesByFileName.put(NAME_FILE, SecretDirectory.formatHex(nameCertificate.toByteArray()));
+    }
+    new SecretDirectory(getDirectory(dataDirectory)).createFiles(linesByFileName);
   }
 
   /**
@@ -144,6 +157,26 @@ public final class DeviceIdentity {
 
   public DeviceClass getDeviceClass() {
     return deviceClass;
+  }
+
+  /** Returns {@link Authority#getDeploymentId} of the authority that this device trusts. */
+  public String getDeploymentId() {
+    return MemberId.fromPublicKey(authorityPublicKey).toString();
+  }
+
+  /** Returns the name that the authority has signed for this device, or null. */
+  public @Nullable String getDisplayName() {
+    return verifyName(credential, nameCertificate);
+  }
+
+  /** Returns the signed form of the display name, which is empty if the device has none. */
+  public ByteString getNameCertificate() {
+    return nameCertificate;
+  }
+
+  /** Returns the name in {@code certificate} if the authority has signed it for {@code device}. */
+  public @Nullable String verifyName(Credential device, ByteString certificate) {
+    return DisplayName.verifyName(this, device, certificate);
   }
 
   /** Returns a copy of the raw Ed25519 private key. */

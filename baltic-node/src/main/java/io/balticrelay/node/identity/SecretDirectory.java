@@ -1,6 +1,7 @@
 package io.balticrelay.node.identity;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.store.DurableFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.channels.FileChannel;
@@ -42,15 +43,26 @@ final class SecretDirectory {
           Files.write(
               staging.resolve(entry.getKey()),
               (entry.getValue() + "\n").getBytes(StandardCharsets.UTF_8));
-      if (isPosix()) {
-        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
-      }
+      setPermissions(file, "rw-------");
       syncPath(file, StandardOpenOption.WRITE);
     }
     syncDirectory(staging);
     Files.deleteIfExists(directory);
     Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
     syncDirectory(parent);
+  }
+
+  /** Writes one file atomically and durably, and creates the directory if necessary. */
+  void replaceFile(String fileName, String text) throws IOException {
+    setPermissions(Files.createDirectories(directory), "rwx------");
+    DurableFiles.replaceFile(directory.resolve(fileName), text.getBytes(StandardCharsets.UTF_8));
+    setPermissions(directory.resolve(fileName), "rw-------");
+  }
+
+  private void setPermissions(Path path, String permissions) throws IOException {
+    if (isPosix()) {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(permissions));
+    }
   }
 
   /** Returns a file's text without a byte-order mark or surrounding white space. */
@@ -73,6 +85,10 @@ final class SecretDirectory {
           directory.resolve(fileName) + " must hold " + 2 * byteCount + " hexadecimal digits");
     }
     return ByteString.fromHex(text).toByteArray();
+  }
+
+  ByteString readHex(String fileName) throws IOException {
+    return ByteString.copyFrom(readHex(fileName, readLine(fileName).length() / 2));
   }
 
   static String formatHex(byte[] bytes) {

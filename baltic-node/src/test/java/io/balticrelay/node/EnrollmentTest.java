@@ -1,0 +1,104 @@
+package io.balticrelay.node;
+
+import static io.balticrelay.node.TestDeployment.CHANNEL;
+import static io.balticrelay.node.TestDeployment.awaitResult;
+import static io.balticrelay.node.TestDeployment.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.node.identity.EnrolledDevice;
+import io.balticrelay.node.identity.Enrollment;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class EnrollmentTest {
+  @Test
+  void approvedDevicePostsUnderItsName(@TempDir Path directory) throws IOException {
+    try (TestDeployment deployment = new TestDeployment(directory)) {
+      Path data = deployment.getDataDirectory("phone");
+      String request = Enrollment.createRequest(data, DeviceClass.PHONE);
+      assertThat(Enrollment.createRequest(data, DeviceClass.PHONE)).isEqualTo(request);
+      Enrollment.installApproval(
+          data, Enrollment.approveRequest(Authority.fromSeed(1), request, "Līga Ozola"));
+      assertThat(data.resolve("enrollment")).doesNotExist();
+      InetSocketAddress contact = deployment.startHolders();
+      awaitResult(
+          deployment.startFollower("phone", contact).postMessage(CHANNEL, new byte[1]).saved());
+
+      BalticNode reader = deployment.startFollower("reader", contact);
+
+      waitUntil(
+          () ->
+              awaitResult(reader.readHistory(CHANNEL, HistoryQuery.NEWEST)).messages().stream()
+                  .anyMatch(message -> "Līga Ozola".equals(message.authorName())));
+    }
+  }
+
+  @Test
+  void rosterListsEnrolledApprovedAndRevokedDevices(@TempDir Path directory) throws IOException {
+    Authority authority = Authority.createKey(directory.resolve("authority"));
+    MemberId enrolled = authority.enrollDevice(DeviceClass.LAPTOP).getMemberId();
+    String request = Enrollment.createRequest(directory.resolve("phone"), DeviceClass.PHONE);
+    Enrollment.approveRequest(authority, request, "Gate 4");
+    authority.revokeDevice(enrolled);
+
+    assertThat(Authority.loadKey(directory.resolve("authority")).listDevices())
+        .containsExactlyInAnyOrder(
+            new EnrolledDevice(enrolled, DeviceClass.LAPTOP, null, true),
+            new EnrolledDevice(
+                Enrollment.getMemberId(request), DeviceClass.PHONE, "Gate 4", false));
+    assertThat(authority.hasDevice(enrolled)).isTrue();
+    assertThat(authority.hasDevice(new MemberId(1))).isFalse();
+  }
+
+  @Test
+  void nameIsValidOnlyForItsDeviceAndDeployment() {
+    DeviceIdentity named = Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE, "Anna");
+    DeviceIdentity other = Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE);
+    DeviceIdentity foreign = Authority.fromSeed(2).enrollDevice(DeviceClass.PHONE);
+
+    assertThat(other.verifyName(named.getCredential(), named.getNameCertificate()))
+        .isEqualTo("Anna");
+    assertThat(other.verifyName(other.getCredential(), named.getNameCertificate())).isNull();
+    assertThat(foreign.verifyName(named.getCredential(), named.getNameCertificate())).isNull();
+  }
+
+  @Test
+  void invalidInputIsRefused(@TempDir Path directory) throws IOException {
+    Authority authority = Authority.fromSeed(1);
+    String request = Enrollment.createRequest(directory.resolve("first"), DeviceClass.PHONE);
+    Enrollment.createRequest(directory.resolve("second"), DeviceClass.PHONE);
+    String approval = Enrollment.approveRequest(authority, request, "Anna");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Enrollment.installApproval(directory.resolve("second"), approval))
+        .withMessageContaining("is for member " + Enrollment.getMemberId(request));
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> Enrollment.installApproval(directory.resolve("first"), corruptText(approval)))
+        .withMessageContaining("signature");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Enrollment.approveRequest(authority, corruptText(request), null))
+        .withMessageContaining("signature");
+    for (String name : List.of("", " Anna", "An\nna", "a".repeat(129))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Enrollment.approveRequest(authority, request, name))
+          .withMessageContaining("display name");
+    }
+  }
+
+  private static String corruptText(String text) {
+    char[] characters = text.toCharArray();
+    int index = characters.length - 20;
+    characters[index] = characters[index] == 'A' ? 'B' : 'A';
+    return new String(characters);
+  }
+}
