@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
 import java.util.ArrayList;
@@ -129,6 +130,10 @@ class RootElectionTest {
         new RootCertificate(candidate, signed.incarnation(), 1, 0, signed.signature()));
   }
 
+  private static long computeRank(TestMember member) {
+    return Identifiers.mixBits(member.id.value() ^ ALPHA.value());
+  }
+
   private TestMember findOtherLaptop() {
     return laptops.get(laptops.get(0).equals(root) ? 1 : 0);
   }
@@ -170,13 +175,14 @@ class RootElectionTest {
 
   @Test
   void candidacyInTheNameOfADeadRootIsRejected() {
-    // The first root need not have the lowest rank; the winner of a later election has.
-    root.isRunning = false;
-    network.runFor(20_000);
-    root = findCommonRoot();
-    root.isRunning = false;
-    network.runFor(20_000);
-    TestMember successor = findCommonRoot();
+    // Only a candidacy that would win is verified, and a root need not outrank its successor.
+    TestMember successor = root;
+    do {
+      root = successor;
+      root.isRunning = false;
+      network.runFor(20_000);
+      successor = findCommonRoot();
+    } while (computeRank(successor) < computeRank(root));
 
     sendBeacon(phone, createBeacon(phone, root.getCredential()));
     network.runFor(100);
