@@ -85,6 +85,12 @@ public final class ChildBudget {
           >= copyCount * ownRate.getBytesPerSecond(context.getTimeMillis());
     }
 
+    /** Returns how long the uplink takes for {@code byteCount} bytes, or 0 if that is unknown. */
+    int getTransmissionMillis(long byteCount) {
+      long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
+      return capacity == 0 ? 0 : (int) Math.min(MAX_QUEUE_MILLIS, 1_000 * byteCount / capacity);
+    }
+
     void close() {
       accounts.remove(this);
     }

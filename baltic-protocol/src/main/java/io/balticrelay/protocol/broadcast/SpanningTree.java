@@ -308,7 +308,9 @@ final class SpanningTree implements EagerPeerPolicy {
     RouteFrame route = Objects.requireNonNull(advertisedRoute);
     int childIndex = eagerPeers.getChildren().indexOf(edge.peer);
     int earlierCount = childIndex < 0 ? eagerPeers.getChildren().size() : childIndex;
-    int cost = Math.min(RouteFrame.MAX_COST, route.cost() + CHILD_COST * earlierCount);
+    int transmissionMillis = budget.getTransmissionMillis(channel.getMeanPayloadBytes());
+int queueCost = transmissionMillis + Math.max(CHILD_COST, transmissionMillis) * earlierCount;
+int cost = Math.min(RouteFrame.MAX_COST, route.cost() + queueCost);
     RouteFrame sent = edge.sentRoute;
     if (sent == null
         || !sent.path().equals(route.path())
