@@ -187,6 +187,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <forkCount>0.2C</forkCount>
             <!-- No test, and no process that it starts, sends multicast. -->
             <environmentVariables>
               <BALTIC_LAN_DISCOVERY>off</BALTIC_LAN_DISCOVERY>
