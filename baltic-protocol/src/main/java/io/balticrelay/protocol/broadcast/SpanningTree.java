@@ -309,8 +309,8 @@ final class SpanningTree implements EagerPeerPolicy {
     int childIndex = eagerPeers.getChildren().indexOf(edge.peer);
     int earlierCount = childIndex < 0 ? eagerPeers.getChildren().size() : childIndex;
     int transmissionMillis = budget.getTransmissionMillis(channel.getMeanPayloadBytes());
-int queueCost = transmissionMillis + Math.max(CHILD_COST, transmissionMillis) * earlierCount;
-int cost = Math.min(RouteFrame.MAX_COST, route.cost() + queueCost);
+    int queueCost = transmissionMillis + Math.max(CHILD_COST, transmissionMillis) * earlierCount;
+    int cost = Math.min(RouteFrame.MAX_COST, route.cost() + queueCost);
     RouteFrame sent = edge.sentRoute;
     if (sent == null
         || !sent.path().equals(route.path())
