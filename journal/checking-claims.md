@@ -30,7 +30,8 @@ Simulated. The first row has the catch-up and replication of release 0.1.0.
   `current`. That was real, and delaying it did not fix the seed. The merged sequence showed the cause: the merger took a
   message of another branch for a predecessor, saw a cycle, and broke it.
 - **No punch without a relay** (basic 39075, and 8 isolations in `faults`). With every contact down, a symmetric device that
-  keeps one punched link has a broker, so promise 4 applies. In 0.1.0 it had no link and was exempt.
+  keeps one punched link has a broker, so promise 4 applies. In 0.1.0 it had no link and was exempt. With the fix, the
+  longest isolation in the first 245 s of `faults` was 30.25 s on one commit and 18.5 s on a later one, so the margin is small.
 - **Only the roots probed the contacts** (extended 2065, 4837). One root was faulty, and the other was cut off by a partial
   partition. Some of a root's neighbors now probe too. Letting every member probe was not tried, because its load on the
   contacts grows with the fleet.

@@ -13,13 +13,16 @@ The virtual address encodes the real one, because a table of 20,000 devices woul
 Both runners use one NAT table class. `node run --firewall` keeps real ports, since its peers have no emulation.
 
 A workload of 12 devices with every addition gave these `catch_up_s` for 8.2 MB of text, in one run each. The real one ran at
-a load of about 22 on 32 cores.
+a load of about 30 on 32 cores.
 
 | Return | Simulated, s | Real processes, s |
 | --- | --- | --- |
-| Symmetric NAT with 128 mappings | 4.9 | 4.4 |
-| Three phones on one site | 5.4 | 5.5 |
-| UDP blocked | 8.4 | 5.6 |
+| Symmetric NAT with 128 mappings | 2.1 | 2.1 |
+| Three phones on one site | 3.5 | 3.1 |
+| UDP blocked | 3.3 | 3.2 |
+
+The first real run was invalid, although it had no violation. The TCP handler and the datagram downlink gave one queue the
+times of two clocks, so a device lost all UDP after its first TCP byte, and the nodes fell back to TCP.
 
 The TCP models differ: the simulator's window shrinks at a loss, whereas the kernel's never sees the emulated link. Treat
 real-process figures over TCP as optimistic.
