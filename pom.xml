@@ -232,15 +232,21 @@
           <artifactId>animal-sniffer-maven-plugin</artifactId>
           <version>1.28</version>
           <configuration>
+            <!-- A subset of API 29 (Android 10), plus what D8 rewrites. See docs/android.md. -->
             <signature>
               <groupId>com.toasttab.android</groupId>
-              <artifactId>gummy-bears-api-34</artifactId>
-              <version>0.12.0</version>
+              <artifactId>gummy-bears-api-26</artifactId>
+              <version>0.15.0</version>
             </signature>
+            <!-- D8 converts records to classes. -->
+            <ignores>
+              <ignore>java.lang.Record</ignore>
+            </ignores>
           </configuration>
           <executions>
             <execution>
               <id>check-android-api</id>
+              <phase>process-classes</phase>
               <goals>
                 <goal>check</goal>
               </goals>

@@ -49,7 +49,7 @@
   </build>
 
   <profiles>
-    <!-- This module runs on phones, so it may use only the API of Android 14. -->
+    <!-- This module runs on phones, so it may use only the API of Android 10. -->
     <profile>
       <id>analysis</id>
       <activation>

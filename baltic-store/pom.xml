@@ -22,8 +22,25 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>animal-sniffer-maven-plugin</artifactId>
+          <configuration>
+            <!-- Crc32c uses it only where it exists. -->
+            <ignores combine.children="append">
+              <ignore>java.util.zip.CRC32C</ignore>
+            </ignores>
+          </configuration>
+        </plugin>
+      </plugins>
+    </pluginManagement>
+  </build>
+
   <profiles>
-    <!-- This module runs on phones, so it may use only the API of Android 14. -->
+    <!-- This module runs on phones, so it may use only the API of Android 10. -->
     <profile>
       <id>analysis</id>
       <activation>
@@ -36,12 +53,6 @@
           <plugin>
             <groupId>org.codehaus.mojo</groupId>
             <artifactId>animal-sniffer-maven-plugin</artifactId>
-            <configuration>
-              <!-- Crc32c uses it only where it exists. -->
-              <ignores>
-                <ignore>java.util.zip.CRC32C</ignore>
-              </ignores>
-            </configuration>
           </plugin>
         </plugins>
       </build>

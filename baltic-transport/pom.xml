@@ -71,4 +71,24 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- This module runs on phones, so it may use only the API of Android 10. -->
+    <profile>
+      <id>analysis</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>animal-sniffer-maven-plugin</artifactId>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -28,8 +28,8 @@ public final class LineFiles {
     for (String line : readText(file).split("\r\n|\r|\n", -1)) {
       lineNumber++;
       try {
-        if (!line.isBlank()) {
-          entries.add(parser.apply(line.strip()));
+        if (!line.trim().isEmpty()) {
+          entries.add(parser.apply(line.trim()));
         }
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(

@@ -17,6 +17,7 @@ import io.balticrelay.transport.socket.SocketSettings;
 import io.balticrelay.transport.socket.SocketTransport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -130,7 +131,7 @@ final class NodeEngine {
         new MembershipConfig(
             identity.getDeviceClass(),
             settings.reachability,
-            configuredContacts.stream().filter(contact -> !contact.isUnresolved()).toList());
+            configuredContacts.stream().filter(contact -> !contact.isUnresolved()).collect(Collectors.toList()));
 
     SocketTransport socket = bindSocket(settings);
     resources.push(() -> socket.close().awaitUninterruptibly());
@@ -166,7 +167,7 @@ final class NodeEngine {
     subscriptions =
         new Subscriptions(store, diskReads, followedChannels, deviceStream, messageFactory);
     List<InetSocketAddress> namedContacts =
-        configuredContacts.stream().filter(InetSocketAddress::isUnresolved).toList();
+        configuredContacts.stream().filter(InetSocketAddress::isUnresolved).collect(Collectors.toList());
     contactResolver =
         new ContactResolver(
             namedContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor());

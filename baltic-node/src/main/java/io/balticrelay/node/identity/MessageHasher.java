@@ -7,6 +7,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class MessageHasher {
     if (header.capacity() < HEADER_BYTES + post.getHeaderBytes()) {
       header = ByteBuffer.allocate(HEADER_BYTES + post.getHeaderBytes());
     }
-    header.clear();
+    ((Buffer) header).clear();
     WireWriter writer = WireWriter.wrap(header);
     previousHash.writeTo(writer);
     MessageHeader messageHeader = post.header();

@@ -75,7 +75,7 @@ final class SecretDirectory {
     }
     return new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
         .replace("\uFEFF", "")
-        .strip();
+        .trim();
   }
 
   byte[] readHex(String fileName, int byteCount) throws IOException {
@@ -108,7 +108,7 @@ final class SecretDirectory {
       return false;
     }
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries.findAny().isEmpty();
+      return !entries.findAny().isPresent();
     }
   }
 

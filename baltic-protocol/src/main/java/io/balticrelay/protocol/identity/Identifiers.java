@@ -3,7 +3,6 @@ package io.balticrelay.protocol.identity;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 
 /** Derivation and text form of 64-bit identifiers. */
 public final class Identifiers {
@@ -21,7 +20,8 @@ public final class Identifiers {
   }
 
   public static String formatHex(long value) {
-    return HexFormat.of().toHexDigits(value);
+    String digits = Long.toHexString(value);
+    return "0000000000000000".substring(digits.length()) + digits;
   }
 
   /** Parses exactly 16 hexadecimal digits, or throws {@link IllegalArgumentException}. */
@@ -30,7 +30,12 @@ public final class Identifiers {
       throw new IllegalArgumentException(
           "an identifier must have 16 hexadecimal digits, got " + text.length() + " characters");
     }
-    return HexFormat.fromHexDigitsToLong(text);
+    // parseUnsignedLong alone would accept a plus sign and non-ASCII digits.
+    if (!text.chars().allMatch(digit -> digit < 0x80 && Character.digit(digit, 16) >= 0)) {
+      throw new NumberFormatException(
+          "an identifier must have only hexadecimal digits, got \"" + text + "\"");
+    }
+    return Long.parseUnsignedLong(text, 16);
   }
 
   /** Returns the SplitMix64 output for the state {@code value}. It is not cryptographic. */

@@ -6,6 +6,7 @@ import io.balticrelay.transport.ConnectionIds;
 import io.balticrelay.transport.DeviceKeys;
 import io.balticrelay.transport.Security;
 import io.balticrelay.transport.packet.HandshakePacket;
+import java.nio.Buffer;
 import java.io.ByteArrayInputStream;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -102,7 +103,7 @@ public final class TlsSecurity implements Security {
     try {
       engine.closeOutbound();
       do {
-        output.clear();
+        ((Buffer) output).clear();
       } while (engine.wrap(ByteBuffer.allocate(0), output).bytesProduced() > 0);
       engine.closeInbound();
     } catch (SSLException e) {
@@ -162,9 +163,9 @@ public final class TlsSecurity implements Security {
 
     @Override
     public byte[] processFlight(byte[] flight) throws GeneralSecurityException {
-      input.clear();
-      input.put(flight).flip();
-      output.clear();
+      ((Buffer) input).clear();
+      ((Buffer) input.put(flight)).flip();
+      ((Buffer) output).clear();
       try {
         while (input.hasRemaining()) {
           SSLEngineResult result = engine.unwrap(input, output);
@@ -176,7 +177,7 @@ public final class TlsSecurity implements Security {
       } catch (SSLException e) {
         throw new GeneralSecurityException("the TLS handshake failed: " + e.getMessage(), e);
       }
-      output.flip();
+      ((Buffer) output).flip();
       byte[] reply = new byte[output.remaining()];
       output.get(reply);
       return reply;

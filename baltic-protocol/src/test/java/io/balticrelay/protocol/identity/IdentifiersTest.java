@@ -1,0 +1,28 @@
+package io.balticrelay.protocol.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.HexFormat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IdentifiersTest {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 0xABCDEFL, Long.MAX_VALUE, Long.MIN_VALUE, -1})
+  void formatsAndParsesAsHexFormatDoes(long value) {
+    String expected = HexFormat.of().toHexDigits(value);
+
+    assertThat(Identifiers.formatHex(value)).isEqualTo(expected);
+    assertThat(Identifiers.parseHex(expected)).isEqualTo(value);
+    assertThat(Identifiers.parseHex(HexFormat.of().withUpperCase().toHexDigits(value)))
+        .isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1", "+000000000000001", "-000000000000001", "000000000000000g", "000000000000000１"})
+  void rejectsAnythingButSixteenAsciiDigits(String text) {
+    assertThatIllegalArgumentException().isThrownBy(() -> Identifiers.parseHex(text));
+  }
+}
