@@ -17,7 +17,6 @@ import io.balticrelay.transport.socket.SocketSettings;
 import io.balticrelay.transport.socket.SocketTransport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-import java.util.stream.Collectors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
 /** Opens a node's resources, connects them to the protocol, and releases them. */
@@ -131,7 +131,9 @@ final class NodeEngine {
         new MembershipConfig(
             identity.getDeviceClass(),
             settings.reachability,
-            configuredContacts.stream().filter(contact -> !contact.isUnresolved()).collect(Collectors.toList()));
+            configuredContacts.stream()
+                .filter(contact -> !contact.isUnresolved())
+                .collect(Collectors.toList()));
 
     SocketTransport socket = bindSocket(settings);
     resources.push(() -> socket.close().awaitUninterruptibly());
@@ -167,7 +169,9 @@ final class NodeEngine {
     subscriptions =
         new Subscriptions(store, diskReads, followedChannels, deviceStream, messageFactory);
     List<InetSocketAddress> namedContacts =
-        configuredContacts.stream().filter(InetSocketAddress::isUnresolved).collect(Collectors.toList());
+        configuredContacts.stream()
+            .filter(InetSocketAddress::isUnresolved)
+            .collect(Collectors.toList());
     contactResolver =
         new ContactResolver(
             namedContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor());

@@ -21,7 +21,13 @@ class IdentifiersTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"1", "+000000000000001", "-000000000000001", "000000000000000g", "000000000000000１"})
+      strings = {
+        "1",
+        "+000000000000001",
+        "-000000000000001",
+        "000000000000000g",
+        "000000000000000１"
+      })
   void rejectsAnythingButSixteenAsciiDigits(String text) {
     assertThatIllegalArgumentException().isThrownBy(() -> Identifiers.parseHex(text));
   }
