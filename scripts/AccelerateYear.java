@@ -7,6 +7,7 @@ import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -17,7 +18,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /**
  * Runs six real nodes in this process, and advances their monotonic clocks by a week at a time. Each
@@ -31,7 +35,7 @@ public final class AccelerateYear {
   private static final int RETENTION_DAYS = 14;
   private static final int WEEKLY_POST_COUNT = 500;
   private static final int SETTLE_SECONDS = 20;
-  private static final int IDLE_SECONDS = 30;
+  private static final int IDLE_SECONDS = 15;
   private static final int WEEKS_PER_ROW = 4;
 
   private final Authority authority = Authority.fromSeed(1);
@@ -63,7 +67,8 @@ public final class AccelerateYear {
       startNode();
     }
     setRetention("crew");
-    System.out.println("week\theap_kb\toldest_store_kb\tnewest_store_kb\treadable\tidle_bytes_s");
+    System.out.println(
+        "week\theap_kb\topen_logs\toldest_store_kb\tnewest_store_kb\treadable\tidle_bytes_s");
     for (int week = 1; week <= weekCount; week++) {
       nodes.remove(PERMANENT_NODE_COUNT).close();
       startNode();
@@ -125,15 +130,33 @@ public final class AccelerateYear {
     long startBytes = readLoopbackBytes();
     TimeUnit.SECONDS.sleep(IDLE_SECONDS);
     long idleBytes = readLoopbackBytes() - startBytes;
-    System.gc();
+    String histogram = readClassHistogram();
+    Files.writeString(directory.resolve("histogram-" + week + ".txt"), histogram);
     System.out.printf(
-        "%d\t%d\t%d\t%d\t%d\t%d%n",
+        "%d\t%d\t%d\t%d\t%d\t%d\t%d%n",
         week,
-        (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) / 1000,
+        findNumber(histogram, "Total +\\d+ +(\\d+)") / 1000,
+        findNumber(histogram, "(\\d+) +\\d+ +io.balticrelay.store.DiskChannelLog\\s"),
         measureStoreBytes(0) / 1000,
         measureStoreBytes(deviceCount - 1) / 1000,
         readableCount,
         idleBytes / IDLE_SECONDS);
+  }
+
+  /** Collects the garbage, and returns the instances and bytes of each class. */
+  private static String readClassHistogram() throws JMException {
+    return (String)
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram",
+                new Object[] {new String[0]},
+                new String[] {String[].class.getName()});
+  }
+
+  private static long findNumber(String text, String pattern) {
+    return Long.parseLong(
+        Pattern.compile(pattern).matcher(text).results().findFirst().orElseThrow().group(1));
   }
 
   private long measureStoreBytes(int deviceIndex) throws IOException {

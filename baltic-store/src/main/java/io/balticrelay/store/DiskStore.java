@@ -197,6 +197,11 @@ public final class DiskStore implements MessageStore, Closeable {
     return channels;
   }
 
+  @Override
+  public List<ChannelId> listOpenLogs() {
+    return new ArrayList<>(logs.keySet());
+  }
+
   /** Counts the segments before compression, without the indexes. */
   @Override
   public long getLogBytes(ChannelId channel) {

@@ -20,6 +20,14 @@ public interface MessageStore {
   /** Returns the channels that have stored messages or state, in ascending order. Opens no log. */
   List<ChannelId> listLogs();
 
+  /**
+   * Returns the channels whose logs may take memory. That includes logs that only the application's
+   * readers have opened, which need not exist on the disk.
+   */
+  default List<ChannelId> listOpenLogs() {
+    return listLogs();
+  }
+
   /** Returns the disk space that {@code channel} takes. Opens no log. */
   long getLogBytes(ChannelId channel);
 

@@ -94,6 +94,19 @@ public final class LogPruner {
       lastRunWallTimeMillis = context.getWallTimeMillis();
       HoldingClock.Reading now = clock.takeReading();
       store.listLogs().forEach(channel -> context.tryStoreOperation(() -> pruneLog(channel, now)));
+      closeUnusedLogs();
+    }
+  }
+
+  /**
+   * The device stream opens the log of every channel that a dependency or an old record names,
+   * whether it is followed or not. A later read opens it again.
+   */
+  private void closeUnusedLogs() {
+    for (ChannelId channel : store.listOpenLogs()) {
+      if (!host.isOpen(channel) && !openArchives.contains(channel)) {
+        store.closeLog(channel);
+      }
     }
   }
 

@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -28,6 +30,7 @@ final class FakeStore implements MessageStore, Outbox {
   private final MemberId self;
   private final Scheduler scheduler;
   private final Map<ChannelId, FakeLog> logs = new HashMap<>();
+  private final Set<ChannelId> openLogs = new TreeSet<>();
   final Map<String, byte[]> states = new HashMap<>();
   private Map<String, byte[]> syncedStates = Map.of();
   private final Map<ChannelId, Map<String, byte[]>> channelStates = new HashMap<>();
@@ -41,6 +44,7 @@ final class FakeStore implements MessageStore, Outbox {
 
   @Override
   public FakeLog openLog(ChannelId channel) {
+    openLogs.add(channel);
     return logs.computeIfAbsent(
         channel,
         unused ->
@@ -53,7 +57,14 @@ final class FakeStore implements MessageStore, Outbox {
   }
 
   @Override
-  public void closeLog(ChannelId channel) {}
+  public void closeLog(ChannelId channel) {
+    openLogs.remove(channel);
+  }
+
+  @Override
+  public List<ChannelId> listOpenLogs() {
+    return List.copyOf(openLogs);
+  }
 
   @Override
   public List<ChannelId> listLogs() {
@@ -68,7 +79,7 @@ final class FakeStore implements MessageStore, Outbox {
 
   @Override
   public long getLogBytes(ChannelId channel) {
-    return openLog(channel).getPayloadBytes();
+    return logs.containsKey(channel) ? logs.get(channel).getPayloadBytes() : 0;
   }
 
   @Override

@@ -107,6 +107,15 @@ class RetentionTest {
   }
 
   @Test
+  void closesLogThatOnlyReaderHasOpened() {
+    author.store.openLog(ChannelId.fromName("unfollowed"));
+
+    skipMillis(3_600_000);
+
+    assertThat(author.store.listOpenLogs()).containsExactly(CHANNEL);
+  }
+
+  @Test
   void longAbsentDeviceBecomesCurrentAndNobodyFetchesItsOldMessages() {
     FakeDevice phone = addLinkedPhone();
     postMessages(3);
