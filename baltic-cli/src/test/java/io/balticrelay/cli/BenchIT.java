@@ -22,6 +22,12 @@ class BenchIT {
   }
 
   @Test
+  void catchUpStartsWithHeldMessagesAndChecksStatus() throws Exception {
+    JsonNode result = runBenchmark("catch-up", "--held-messages", "50", "--check-status");
+    assertThat(result.path("verifiedCount").asInt()).isEqualTo(350);
+  }
+
+  @Test
   void apiReportsEveryInterface() throws Exception {
     JsonNode result = runBenchmark("api", "--posts", "5");
     for (String name : List.of("library", "http", "cli")) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,7 +52,7 @@ public final class BenchCommand {
   @Command(
       name = "catch-up",
       description = {
-        "Time a new process with an empty store, from connecting until all messages are synced.",
+        "Time a new process from connecting until all messages are synced.",
         "Payloads have 1,024 bytes. Afterwards the store is reopened and every message is checked."
       },
       footer = {
@@ -69,6 +70,25 @@ public final class BenchCommand {
     boolean isWarm;
 
     @Option(
+        names = "--held-messages",
+        paramLabel = "N",
+        description =
+            "Add N older messages, of all authors, that the receiver already has. Default: ${DEFAULT-VALUE}.")
+    int heldCount;
+
+    @Option(
+        names = "--check-status",
+        description =
+            "Poll the receiver's status until it is caught up, and fail if it then lacks a message.")
+    boolean checksStatus;
+
+    @Option(
+        names = "--receiver-cpus",
+        paramLabel = "LIST",
+        description = "Run the receiver on these CPUs, such as 3 or 0-1. Needs taskset.")
+    @Nullable String receiverCpus;
+
+    @Option(
         names = "--runs",
         paramLabel = "N",
         description =
@@ -79,7 +99,14 @@ public final class BenchCommand {
     public Integer call() throws IOException {
       CatchUpBenchmark benchmark =
           new CatchUpBenchmark(
-              history.messageCount, history.authorCount, runCount, isWarm, history.jvmOptions);
+              history.messageCount,
+              heldCount,
+              history.authorCount,
+              runCount,
+              isWarm,
+              checksStatus,
+              receiverCpus,
+              history.jvmOptions);
       return printResult(benchmark.runBenchmark());
     }
   }

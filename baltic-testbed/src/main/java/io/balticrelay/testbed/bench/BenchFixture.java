@@ -41,6 +41,7 @@ final class BenchFixture implements AutoCloseable {
   static final String CHANNEL = "bench";
 
   private static final long SEED = 1;
+  private static final long HISTORY_MICROS = 3600 * Micros.SECOND;
   private static final int READ_BATCH_BYTES = 1 << 20;
 
   private final Authority authority = Authority.fromSeed(SEED);
@@ -53,8 +54,18 @@ final class BenchFixture implements AutoCloseable {
 
   BenchFixture(int messageCount, int authorCount, int payloadBytes, List<String> jvmOptions)
       throws IOException {
+    this(0, messageCount, authorCount, payloadBytes, jvmOptions);
+  }
+
+  /**
+   * Precedes the {@code messageCount} messages with {@code heldCount} that receivers start with. If
+   * there are any, the newer messages come from at most {@code messageCount} of the authors.
+   */
+  BenchFixture(
+      int heldCount, int messageCount, int authorCount, int payloadBytes, List<String> jvmOptions)
+      throws IOException {
     this.jvmOptions = jvmOptions;
-    workload = createWorkload(messageCount, authorCount, payloadBytes);
+    workload = createWorkload(heldCount, messageCount, authorCount, payloadBytes);
     directory = Files.createTempDirectory("baltic-bench-");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
@@ -83,17 +94,29 @@ final class BenchFixture implements AutoCloseable {
 
   /** Returns the data directory of a new laptop that holds the history. */
   Path createHolder() throws IOException {
-    return populateStore(createDevice(DeviceClass.LAPTOP));
+    return populateStore(createDevice(DeviceClass.LAPTOP), 0);
+  }
+
+  /** Returns the data directory of a new phone that has only the held messages. */
+  Path createReceiver() throws IOException {
+    return populateStore(createDevice(DeviceClass.PHONE), workload.getDevices().size() - 1);
   }
 
   /** Returns the data directory of the busiest author, which holds the history. */
   Path createBusiestAuthor() throws IOException {
-    return populateStore(saveIdentity(authority.deriveDevice(0, DeviceClass.LAPTOP)));
+    return populateStore(saveIdentity(authority.deriveDevice(0, DeviceClass.LAPTOP)), 0);
   }
 
   /** Starts a JVM with a node's options, whose standard error is this process's. */
   Process startProcess(Class<?> mainClass, Object... arguments) throws IOException {
-    return startJvm(mainClass.getName(), jvmOptions, false, arguments);
+    return startPinnedProcess(null, mainClass, arguments);
+  }
+
+  /** Like {@link #startProcess}, on the CPUs in {@code cpuList}, or on all if it is null. */
+  Process startPinnedProcess(@Nullable String cpuList, Class<?> mainClass, Object... arguments)
+      throws IOException {
+    List<String> prefix = cpuList == null ? List.of() : List.of("taskset", "--cpu-list", cpuList);
+    return startJvm(prefix, mainClass.getName(), jvmOptions, false, arguments);
   }
 
   /** Starts a command as the launcher does. Its standard error is merged into its output. */
@@ -101,15 +124,21 @@ final class BenchFixture implements AutoCloseable {
     List<String> options =
         new ArrayList<>(arguments[0].equals("node") ? List.of() : NodeJvm.getClientOptions());
     options.addAll(jvmOptions);
-    return startJvm("io.balticrelay.cli.Main", options, true, arguments);
+    return startJvm(List.of(), "io.balticrelay.cli.Main", options, true, arguments);
   }
 
   private synchronized Process startJvm(
-      String mainClassName, List<String> options, boolean mergesErrors, Object[] values)
+      List<String> commandPrefix,
+      String mainClassName,
+      List<String> options,
+      boolean mergesErrors,
+      Object[] values)
       throws IOException {
     List<String> arguments = Stream.of(values).map(String::valueOf).toList();
+    List<String> command = new ArrayList<>(commandPrefix);
+    command.addAll(NodeJvm.createCommand(mainClassName, options, arguments));
     Process process =
-        new ProcessBuilder(NodeJvm.createCommand(mainClassName, options, arguments))
+        new ProcessBuilder(command)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .redirectErrorStream(mergesErrors)
             .start();
@@ -189,20 +218,24 @@ final class BenchFixture implements AutoCloseable {
     return dataDirectory;
   }
 
-  private Path populateStore(Path dataDirectory) throws IOException {
+  private Path populateStore(Path dataDirectory, int deviceIndex) throws IOException {
     if (history == null) {
       history =
           HistoryCache.buildHistory(workload, authority, directory.resolve("history"), List.of(0));
     }
-    history.populateStore(dataDirectory.resolve("store"), 0);
+    history.populateStore(dataDirectory.resolve("store"), deviceIndex);
     return dataDirectory;
   }
 
-  private static Workload createWorkload(int messageCount, int authorCount, int payloadBytes) {
-    List<AuthorCount> counts = distributeMessages(messageCount, authorCount);
+  private static Workload createWorkload(
+      int heldCount, int messageCount, int authorCount, int payloadBytes) {
+    List<AuthorCount> counts =
+        distributeMessages(
+            messageCount, heldCount == 0 ? authorCount : Math.min(authorCount, messageCount));
     WorkloadBuilder builder = new WorkloadBuilder(CHANNEL, SEED, Micros.SECOND);
     List<Integer> channels = List.of(builder.resolveChannel(CHANNEL));
-    for (int index = 0; index < authorCount; index++) {
+    // The last device is the receiver.
+    for (int index = 0; index <= authorCount; index++) {
       builder.addDevice(
           new Device(
               index,
@@ -212,10 +245,17 @@ final class BenchFixture implements AutoCloseable {
               channels,
               AccessLink.IDEAL,
               false,
-              0));
+              index < authorCount ? 0 : -2 * HISTORY_MICROS));
     }
-    return builder
-        .addHistory(new History(0, -3600 * Micros.SECOND, 0, payloadBytes, counts))
-        .build();
+    if (heldCount > 0) {
+      builder.addHistory(
+          new History(
+              0,
+              -4 * HISTORY_MICROS,
+              -3 * HISTORY_MICROS,
+              payloadBytes,
+              distributeMessages(heldCount, authorCount)));
+    }
+    return builder.addHistory(new History(0, -HISTORY_MICROS, 0, payloadBytes, counts)).build();
   }
 }
