@@ -22,7 +22,9 @@ from loopback_node import find_free_address, require_condition
 REPOSITORY = Path(__file__).resolve().parent.parent
 CLI_JAR = REPOSITORY / "baltic-cli/target/baltic/lib/baltic.jar"
 JAVA = ["java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
-R8_VERSION = "9.6.3"
+R8_ARTIFACT = "com.android.tools:r8:9.6.3"
+# The Linux build of the newest version that is published for Android.
+CONSCRYPT_ARTIFACT = "org.conscrypt:conscrypt-openjdk-uber:2.7.0"
 MIN_API_LEVEL = 29
 NATIVE_LIBRARY_PATTERN = re.compile(r".*conscrypt.*linux-x86_64\.so|linux/amd64/libzstd.*\.so")
 TIMEOUT_S = 120
@@ -106,6 +108,14 @@ def run_maven(*arguments: str) -> None:
     subprocess.run(["mvn", "-q", "-B", "-Dquick", *arguments], check=True, cwd=REPOSITORY)
 
 
+def fetch_jar(artifact: str, output_directory: Path) -> Path:
+    _, name, version = artifact.split(":")
+    jar = output_directory / f"{name}-{version}.jar"
+    if not jar.exists():
+        run_maven("-N", "dependency:copy", f"-Dartifact={artifact}", f"-DoutputDirectory={output_directory}")
+    return jar
+
+
 def get_library_jars() -> list[str]:
     """Returns baltic-node and its run-time dependencies."""
     target = REPOSITORY / "baltic-node/target"
@@ -117,11 +127,9 @@ def build_application(runtime_directory: Path, output_directory: Path) -> None:
     """Writes ScriptedNode.class, dex.jar and the native libraries in jni/ to output_directory."""
     classpath_arguments = ["dependency:build-classpath", "-DincludeScope=runtime", "-Dmdep.outputFile=target/classpath"]
     run_maven("-Dmaven.test.skip", "-Drelease.skip", "package", *classpath_arguments)
-    r8_jar = output_directory / f"r8-{R8_VERSION}.jar"
-    if not r8_jar.exists():
-        artifact = f"com.android.tools:r8:{R8_VERSION}"
-        run_maven("-N", "dependency:copy", f"-Dartifact={artifact}", f"-DoutputDirectory={output_directory}")
-    jars = get_library_jars()
+    r8_jar = fetch_jar(R8_ARTIFACT, output_directory)
+    jars = [jar for jar in get_library_jars() if not Path(jar).name.startswith("conscrypt")]
+    jars.append(str(fetch_jar(CONSCRYPT_ARTIFACT, output_directory)))
     source = REPOSITORY / "scripts/android/ScriptedNode.java"
     subprocess.run(["javac", "--release", "17", "-cp", os.pathsep.join(jars), "-d", output_directory, source], check=True)
     d8_command = [*JAVA, "-cp", r8_jar, "com.android.tools.r8.D8", "--release", "--min-api", str(MIN_API_LEVEL)]
