@@ -5,30 +5,36 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Lets all channels of a thread read into one buffer. Netty's pool does not keep large buffers that
- * are rarely needed, so it would allocate and clear one for each packet.
+ * Lets all channels of a thread read into the same buffers. Netty's pool does not keep large
+ * buffers that are rarely needed, so it would allocate and clear one for each packet.
  */
 final class ReusedReadBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final int MAX_READS_PER_TURN = 64;
+  private static final int EPOLL_READS_PER_TURN = 64;
+  private static final int NIO_READS_PER_TURN = 16;
 
-  private final FastThreadLocal<ByteBuf> buffers =
+  private final int maxBufferCount;
+  private final FastThreadLocal<List<ByteBuf>> threadBuffers =
       new FastThreadLocal<>() {
         @Override
-        protected ByteBuf initialValue() {
-          return Unpooled.directBuffer(BUFFER_BYTES);
+        protected List<ByteBuf> initialValue() {
+          return new ArrayList<>();
         }
 
         @Override
-        protected void onRemoval(ByteBuf buffer) {
-          buffer.release();
+        protected void onRemoval(List<ByteBuf> buffers) {
+          buffers.forEach(ByteBuf::release);
         }
       };
 
-  ReusedReadBuffer() {
-    super(MAX_READS_PER_TURN);
+  /** Epoll delivers each packet before the next read; NIO delivers none until the turn's end. */
+  ReusedReadBuffer(boolean isEpoll) {
+    super(isEpoll ? EPOLL_READS_PER_TURN : NIO_READS_PER_TURN);
+    maxBufferCount = isEpoll ? 1 : NIO_READS_PER_TURN;
   }
 
   @Override
@@ -41,11 +47,23 @@ final class ReusedReadBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
 
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
-        if (buffers.get().refCnt() > 1) {
-          buffers.remove(); // A handler still holds the last packet.
-        }
-        return buffers.get().retain().clear();
+        return getFreeBuffer().retain().clear();
       }
     };
+  }
+
+  private ByteBuf getFreeBuffer() {
+    List<ByteBuf> buffers = threadBuffers.get();
+    for (int index = 0; index < buffers.size(); index++) {
+      if (buffers.get(index).refCnt() == 1) {
+        return buffers.get(index);
+      }
+    }
+    if (buffers.size() == maxBufferCount) {
+      buffers.remove(0).release(); // Handlers still hold all of them.
+    }
+    ByteBuf buffer = Unpooled.directBuffer(BUFFER_BYTES);
+    buffers.add(buffer);
+    return buffer;
   }
 }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Event loops and sockets of the platform's best kind: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
-  private static final ReusedReadBuffer READ_BUFFER = new ReusedReadBuffer();
+  private static final ReusedReadBuffer READ_BUFFER = new ReusedReadBuffer(Epoll.isAvailable());
 
   private Sockets() {}
 
