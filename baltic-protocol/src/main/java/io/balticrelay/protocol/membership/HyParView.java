@@ -565,14 +565,14 @@ final class HyParView {
     }
   }
 
-  /** Releases one link that this member has opened and that no scope needs, triangles first. */
+  /** Releases one link that this member has opened and that no scope needs, triangles first. A congested member with many links releases any, since each brings it announcements. */
   private void releaseSurplusLink() {
+boolean isOverCapacity = self.getCongestion().isCongested() && activeView.getLinks().size() > CONGESTED_CAPACITY;
     long nowMillis = self.getTimeMillis();
     List<ActiveLink> releasable =
         activeView.selectLinks(
             link ->
-                link.origin != null
-                    && link.origin != LinkOrigin.FORWARD_JOIN
+                (isOverCapacity || (link.origin != null && link.origin != LinkOrigin.FORWARD_JOIN))
                     && link.retainedUntilMillis <= nowMillis
                     && nowMillis - link.openMillis > MIN_LINK_AGE_MILLIS);
     List<PeerDescriptor> peers = listCountedPeers();
@@ -590,7 +590,7 @@ final class HyParView {
                               : degree.totalCount())
                           <= getBaseTarget(scope)));
     }
-    releasable.sort(Comparator.comparing(link -> Objects.requireNonNull(link.origin)));
+    releasable.sort(Comparator.comparing(link -> link.origin == null ? LinkOrigin.NEIGHBOR_VIEW : link.origin));
     for (ActiveLink link : releasable) {
       if (isRedundant(link)) {
         self.incrementCounter(MembershipCounter.LINKS_RELEASED);
