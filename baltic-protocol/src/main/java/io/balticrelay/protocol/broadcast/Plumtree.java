@@ -188,9 +188,11 @@ public final class Plumtree {
 
   /** Sends the announcements that {@code peer} awaits, or returns false if they must wait. */
   public boolean flushAnnouncements(ChannelPeer peer) {
-    if (lazyQueue.containsKey(peer) && !peer.isEager() && (!budget.hasCapacityForChild() || peer.getLink().getNeighbor().isCongested())) {
+    if (lazyQueue.containsKey(peer)
+        && !peer.isEager()
+        && (!budget.hasCapacityForChild() || peer.getLink().getNeighbor().isCongested())) {
       // A request costs the uplink as much as a child, so other members should announce first.
-// A congested peer would request what is still queued for it.
+      // A congested peer would request what is still queued for it.
       long nowMillis = context.getTimeMillis();
       if (nowMillis
           < deferralEnds.computeIfAbsent(

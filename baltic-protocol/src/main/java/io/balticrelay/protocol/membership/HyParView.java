@@ -565,9 +565,13 @@ final class HyParView {
     }
   }
 
-  /** Releases one link that this member has opened and that no scope needs, triangles first. A congested member with many links releases any, since each brings it announcements. */
+  /**
+   * Releases one link that this member has opened and that no scope needs, triangles first. A
+   * congested member with many links releases any, since each brings it announcements.
+   */
   private void releaseSurplusLink() {
-boolean isOverCapacity = self.getCongestion().isCongested() && activeView.getLinks().size() > CONGESTED_CAPACITY;
+    boolean isOverCapacity =
+        self.getCongestion().isCongested() && activeView.getLinks().size() > CONGESTED_CAPACITY;
     long nowMillis = self.getTimeMillis();
     List<ActiveLink> releasable =
         activeView.selectLinks(
@@ -590,7 +594,8 @@ boolean isOverCapacity = self.getCongestion().isCongested() && activeView.getLin
                               : degree.totalCount())
                           <= getBaseTarget(scope)));
     }
-    releasable.sort(Comparator.comparing(link -> link.origin == null ? LinkOrigin.NEIGHBOR_VIEW : link.origin));
+    releasable.sort(
+        Comparator.comparing(link -> link.origin == null ? LinkOrigin.NEIGHBOR_VIEW : link.origin));
     for (ActiveLink link : releasable) {
       if (isRedundant(link)) {
         self.incrementCounter(MembershipCounter.LINKS_RELEASED);

@@ -140,7 +140,7 @@ class PeerInputFuzzTest {
   }
 
   private static List<byte[]> readSeedFrames() throws IOException {
-    return Files.readAllLines(Path.of("src/test/fixtures/release-0.1.0-frames.txt")).stream()
+    return Files.readAllLines(Path.of("src/test/fixtures/seed-frames.txt")).stream()
         .map(line -> HexFormat.of().parseHex(line.split(" ", 2)[1]))
         .toList();
   }
