@@ -285,7 +285,6 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
         paths.validatePath(path, getTimeMicros());
       }
     } else if (handshake != null) {
-      paths.startProbing(path, getTimeMicros());
       handshake.probePath(path, getTimeMicros());
     }
   }
@@ -382,12 +381,17 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   private void onPathProbe(DataPacket packet, Path path, long nowMicros) {
     RoundTripEstimator roundTrip = sender.getRoundTrip();
     if (packet.challenge != 0) {
-      output.sendPathProbe(path, 0, packet.challenge);
+      output.sendPathProbe(path, 0, packet.challenge, packet.getByteCount() >= Packet.BASE_BYTES);
       if (path.rank < paths.getCurrent().rank) {
         paths.validatePath(path, nowMicros);
       }
     } else if (paths.onResponse(
         path, packet.response, roundTrip.getProbeTimeoutMicros(), nowMicros)) {
+      if (path.rank < paths.getCurrent().rank && packet.getByteCount() < Packet.BASE_BYTES) {
+        // A working path is left only for one that carries full packets (RFC 9000, 8.2.1).
+        output.sendPathProbe(path, path.challenge, 0, true);
+        return;
+      }
       selectPath(path, roundTrip.getMinMicros(), nowMicros);
       sender.requestPing(); // Measures the path, and shows the peer that this end has moved.
       transport.getListener().onPathChanged(this);
@@ -436,7 +440,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   private void probePaths() {
     if (isEstablished()) {
-      paths.probePaths(getTimeMicros(), path -> output.sendPathProbe(path, path.challenge, 0));
+      paths.probePaths(
+          getTimeMicros(), path -> output.sendPathProbe(path, path.challenge, 0, false));
       return;
     }
     Handshake pending = Objects.requireNonNull(handshake);
@@ -553,10 +558,11 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       paths.sendPacket(sealed, paths.getCurrent());
     }
 
-    void sendPathProbe(Path path, long challenge, long response) {
+    void sendPathProbe(Path path, long challenge, long response, boolean isPadded) {
       DataPacket packet = new DataPacket(ConnectionIds.toPeerId(localId), nextNumber++);
       packet.challenge = challenge;
       packet.response = response;
+      packet.paddingBytes = isPadded ? Packet.BASE_BYTES - packet.getByteCount() : 0;
       paths.sendPacket(Objects.requireNonNull(session).sealPacket(packet), path);
     }
   }

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The paths of one connection: which of them are probed when, and which one carries the data.
  *
- * <p>Data goes only to a path on which the peer has returned a secret (RFC 9000, section 8). The
- * connection moves to such a path if it ranks better than the current one, or if the current one
- * leaves its own challenges unanswered.
+ * <p>After the handshake, data moves only to a path on which the peer has returned a secret (RFC
+ * 9000, section 8). The connection does so if it ranks better than the current one, or if the
+ * current one leaves its own challenges unanswered.
  */
 final class PathSet {
   private static final int MAX_CANDIDATE_COUNT = 32;
@@ -167,8 +167,11 @@ final class PathSet {
   /** Probes {@code path} for some seconds; a candidate of an attempt, until the attempt ends. */
   void startProbing(Path path, long startMicros) {
     path.probeStartMicros = startMicros;
-    path.probeEndMicros =
-        current == null && !path.isLearned ? NEVER : startMicros + PROBE_DURATION_MICROS;
+    path.probeEndMicros = startMicros + PROBE_DURATION_MICROS;
+    if (current == null) {
+      // An attempt's probes are large, and the source of an early packet is unproven.
+      path.probeEndMicros = path.isLearned ? startMicros + 2 * FIRST_INTERVAL_MICROS : NEVER;
+    }
   }
 
   /** Starts to validate a path on which the peer has appeared, unless that is under way. */

@@ -66,6 +66,33 @@ class PathTest {
   }
 
   @Test
+  void staysRelayedWhileDirectPathDropsFullPackets() {
+    openRelayedLink();
+    dialer.isDropped =
+        (packet, recipient) -> !recipient.equals(relay.address) && packet.getByteCount() > 1000;
+    acceptor.isDropped = (packet, recipient) -> false;
+    clock.runFor(7000);
+
+    assertWorksOver(Candidate.Kind.RELAY, 300);
+  }
+
+  @Test
+  void answersPunchFromUnknownAddressWithOneHello() {
+    dialer.openLink(NONCE, acceptor, true);
+    clock.runFor(10);
+    dialer.transport.receivePacket(
+        new PunchPacket(ConnectionIds.fromNonce(NONCE)), dialer, relay.address);
+    dialer
+        .transport
+        .getConnections(0)
+        .get(0)
+        .addCandidates(List.of(Candidate.createDirect(acceptor.address)));
+    clock.runFor(7000);
+
+    assertThat(relay.downlink.offeredBytes).isEqualTo(1228);
+  }
+
+  @Test
   void movesToAddedRelayWhenDirectPathFails() {
     openLink();
     assertWorksOver(Candidate.Kind.DIRECT, 20_000);

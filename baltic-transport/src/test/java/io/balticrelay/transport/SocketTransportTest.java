@@ -115,6 +115,20 @@ class SocketTransportTest {
   }
 
   @Test
+  void closesLeastRecentTcpConnectionOfMemberWithTooMany() throws InterruptedException {
+    DeviceKeys keys = TestEndpoint.createKeys(1);
+    List<Connection> accepted = new ArrayList<>();
+    for (int index = 0; index < 33; index++) {
+      TestEndpoint clone = new TestEndpoint(group.next(), keys, new SocketSettings(ANY_PORT));
+      endpoints.add(clone);
+      dialCandidates(clone, new Candidate(Candidate.Kind.TCP, acceptor.address));
+      accepted.add(takeNext(acceptor.connected));
+    }
+
+    assertThat(takeNext(acceptor.closed)).isIn(accepted.subList(0, 32));
+  }
+
+  @Test
   void closesTcpConnectionThatIsNotTls() throws Exception {
     try (java.net.Socket socket =
         new java.net.Socket(NetUtil.LOCALHOST4, acceptor.address.getPort())) {

@@ -1,5 +1,6 @@
 package io.balticrelay.transport.socket;
 
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.transport.Network;
 import io.balticrelay.transport.PacedTransport;
@@ -21,8 +22,11 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,7 @@ final class NettyNetwork implements Network {
   private static final int ETHERNET_MTU_BYTES = 1500;
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_INBOUND_TCP_COUNT = 1024;
+  private static final int MAX_INBOUND_TCP_PER_MEMBER = 32;
   private static final int MAX_TCP_HANDSHAKE_COUNT = 128;
 
   final EventLoop eventLoop;
@@ -44,7 +49,9 @@ final class NettyNetwork implements Network {
   PacedTransport transport;
 
   /** The inbound TCP connections whose peer is not yet authenticated, the oldest first. */
-  final Set<Channel> tcpHandshakes = new LinkedHashSet<>();
+  private final Set<Channel> tcpHandshakes = new LinkedHashSet<>();
+
+  private final Map<MemberId, List<TcpSocket>> inboundSocketsByMember = new HashMap<>();
 
   private final SocketSettings settings;
   private final long originNanos = System.nanoTime();
@@ -214,6 +221,34 @@ final class NettyNetwork implements Network {
     eventLoop.register(channel);
     trackChannel(channel);
     return socket;
+  }
+
+  /**
+   * Keeps one member from occupying all inbound connections: its least recently used one closes.
+   */
+  void onTcpAuthenticated(TcpSocket socket, MemberId member) {
+    if (!tcpHandshakes.remove(socket.channel)) {
+      return;
+    }
+    List<TcpSocket> sockets =
+        inboundSocketsByMember.computeIfAbsent(member, key -> new ArrayList<>());
+    if (sockets.size() >= MAX_INBOUND_TCP_PER_MEMBER) {
+      TcpSocket evicted =
+          Collections.min(sockets, Comparator.comparingLong(other -> other.lastReadMicros));
+      sockets.remove(evicted);
+      evicted.close();
+    }
+    socket.lastReadMicros = getTimeMicros();
+    sockets.add(socket);
+    socket
+        .channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              if (sockets.remove(socket) && sockets.isEmpty()) {
+                inboundSocketsByMember.remove(member);
+              }
+            });
   }
 
   void requestFlush(Channel channel) {

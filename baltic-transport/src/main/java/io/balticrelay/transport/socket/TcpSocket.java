@@ -1,5 +1,6 @@
 package io.balticrelay.transport.socket;
 
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.transport.Network;
 import io.balticrelay.transport.packet.Packet;
@@ -33,10 +34,11 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
       new WriteBufferWaterMark(Network.MAX_TCP_QUEUE_BYTES, Network.MAX_TCP_QUEUE_BYTES);
 
   private final NettyNetwork network;
-  private final Channel channel;
+  final Channel channel;
   private final InetSocketAddress peer;
   private final SSLEngine engine;
   private boolean isAuthenticated;
+  long lastReadMicros;
   private Connection.@Nullable Failure failure;
 
   TcpSocket(NettyNetwork network, Channel channel, InetSocketAddress peer, boolean isClient) {
@@ -66,13 +68,14 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent completion) {
-      isAuthenticated = completion.isSuccess() && network.security.verifyPeer(engine) != null;
+      MemberId member = completion.isSuccess() ? network.security.verifyPeer(engine) : null;
+      isAuthenticated = member != null;
       for (Throwable cause = completion.cause(); cause != null; cause = cause.getCause()) {
         failure =
             cause instanceof CertificateException ? Connection.Failure.UNTRUSTED_PEER : failure;
       }
-      if (isAuthenticated) {
-        network.tcpHandshakes.remove(channel);
+      if (member != null) {
+        network.onTcpAuthenticated(this, member);
         context.executor().execute(channel::flush);
       } else {
         context.close();
@@ -86,6 +89,7 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
     Packet packet = network.codec.decodePacket(bytes);
     bytes.release();
     if (packet != null && isAuthenticated) {
+      lastReadMicros = network.getTimeMicros();
       network.transport.receivePacket(packet, this, peer);
     }
   }
