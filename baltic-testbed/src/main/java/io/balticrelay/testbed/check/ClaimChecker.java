@@ -46,6 +46,15 @@ final class ClaimChecker {
     }
   }
 
+  /** Counts a first claim that precedes the end of the backlog, also within the allowed 30 s. */
+  void countPrematureClaim(int device, DeviceRecord.Session session) {
+    long endMicros = Math.min(session.interval().endMicros(), backlogs.findCompletionTime(session));
+    if (session.claimMicros() < endMicros - TOLERANCE_MICROS) {
+      run.getFindings().add(Finding.PREMATURE_CAUGHT_UP, session.claimMicros(), device, session.channel(),
+              "saved messages were missing until " + Micros.toSeconds(endMicros) + " s");
+    }
+  }
+
   /**
    * No claim is true without a message that was saved before the session and within reach for 30 s
    * of it.

@@ -56,7 +56,10 @@ public enum Finding {
   /** A post was saved in a later session or never, because its author left within 10 s. */
   INTERRUPTED_SAVE(Category.CENSORED_SAMPLE),
   /** A follower left without a message that was posted in its session and saved 5 s earlier. */
-  UNDELIVERED_LIVE_MESSAGE(Category.CENSORED_SAMPLE);
+  UNDELIVERED_LIVE_MESSAGE(Category.CENSORED_SAMPLE),
+
+  /** A node reported {@code caughtUp} over a second before its backlog was complete. */
+  PREMATURE_CAUGHT_UP(Category.STATISTIC);
 
   /** How a finding relates to the promises. */
   public enum Category {
@@ -67,7 +70,10 @@ public enum Finding {
      * A sample that a latency distribution lacks. It excuses nothing: each deadline is checked
      * separately.
      */
-    CENSORED_SAMPLE
+    CENSORED_SAMPLE,
+
+    /** An undesirable event that no promise forbids by itself. */
+    STATISTIC
   }
 
   private final Category category;

@@ -54,6 +54,7 @@ public final class RunChecker {
       claimChecker.checkPeers(device);
       for (DeviceRecord.Session session : device.sessions()) {
         claimChecker.checkSession(device.device(), session);
+        claimChecker.countPrematureClaim(device.device(), session);
         progressChecker.checkSession(device, session);
         lossChecker.countUndelivered(device.device(), session);
         if (session.interval().getLengthMicros() >= Limits.CATCH_UP_MICROS) {

@@ -34,14 +34,14 @@ public final class Report {
           "public_uplink_utilization");
   static final List<String> FINDING_GROUPS = List.of("violations", "exemptions");
 
-  /** The counts of the samples that the distributions lack. */
-  static final List<String> CENSORED_COUNTS =
+  /** The counts of the samples that the distributions lack, and of premature claims. */
+  static final List<String> COUNTS =
       List.of(
           "catch_up_unfinished_count",
           "recent_ready_unfinished_count",
           "unsaved_post_count",
           "interrupted_save_count",
-          "undelivered_live_message_count");
+          "undelivered_live_message_count", "premature_caught_up_count");
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -96,7 +96,7 @@ public final class Report {
               measure.get("p99"),
               measure.get("max")));
     }
-    Stream.concat(RATIOS.stream(), CENSORED_COUNTS.stream())
+    Stream.concat(RATIOS.stream(), COUNTS.stream())
         .forEach(
             key -> text.append(String.format(Locale.ROOT, "%-34s %10s%n", key, json.get(key))));
     FINDING_GROUPS.forEach(

@@ -51,7 +51,7 @@ final class ReportPage {
                 + ". The last section explains each key.");
     addDistributions(
         "Measure", Report.MAIN_MEASURES.stream().map(key -> Map.entry(key, report.path(key))));
-    for (List<String> keys : List.of(Report.RATIOS, Report.CENSORED_COUNTS)) {
+    for (List<String> keys : List.of(Report.RATIOS, Report.COUNTS)) {
       page.addTable(keys, List.of(keys.stream().map(key -> report.path(key).asText()).toList()));
     }
     if (report.path("phases").size() > 1) {

@@ -45,6 +45,13 @@ class ClaimCheckTest {
     assertFindings(createRun(50.1, 22).createReport(), "false_caught_up");
   }
 
+  @ParameterizedTest
+  @CsvSource({"22.9, 0", "23.1, 1"})
+  void countsClaimThatPrecedesTheBacklogByOverOneSecond(double deliverySeconds, int expectedCount) {
+    assertThat(createRun(deliverySeconds, 22).createReport().path("premature_caught_up_count").asInt(-1))
+        .isEqualTo(expectedCount);
+  }
+
   @Test
   void acceptsClaimThatIsWithdrawnInTime() {
     assertFindings(createRun(70, 22, 49, 70).createReport());
