@@ -114,10 +114,11 @@ class PathSelectionTest {
   }
 
   /** The contact stays alive and proposes members, but passes no answer on. */
-  @Test
-  void pausesWhileItsBrokerCompletesNoHandshake() {
-    network.addMembers(6, PUBLIC, LAPTOP);
-    network.addMembers(300, CONE, LAPTOP, "alpha");
+  @ParameterizedTest
+  @CsvSource({"3, 60", "6, 300"})
+  void pausesWhileItsBrokerCompletesNoHandshake(int contactCount, int laptopCount) {
+    network.addMembers(contactCount, PUBLIC, LAPTOP);
+    network.addMembers(laptopCount, CONE, LAPTOP, "alpha");
     network.runFor(30_000);
     TestMember phone = network.addMember(SYMMETRIC, PHONE, "alpha");
     network.frameFilter =

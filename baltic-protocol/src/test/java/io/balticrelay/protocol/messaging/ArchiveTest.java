@@ -88,7 +88,7 @@ class ArchiveTest {
     holder.service.unfollowChannel(CHANNEL);
     fleet.advanceTime(2_000);
     fleet.linkToAll(holder, laptops);
-    fleet.advanceTime(20_000);
+    fleet.advanceTime(10_000);
     assertThat(laptops).allMatch(laptop -> laptop.getLog().getMessageCount() == 30);
     holder.links.forEach(link -> link.sentFrames.clear());
     holder.links.forEach(link -> link.reverse.sentFrames.clear());
