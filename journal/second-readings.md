@@ -159,3 +159,52 @@ is narrower than that sentence was. Four test rows cover both of its bounds.
 Read, not run, by a model that did not write it. The mutation alters the samples of the record's last seconds, and the first of
 them may be 5 s late, so 62 s could yield a run shorter than the limit of 60 s, which is no violation. 66 s is the shortest
 whole duration that always exceeds the limit. The check and its limit are unchanged.
+
+## Release 0.2 (1ca26f4 to 3e2553e, and the next edit of `BroadcastTest`)
+
+Model-reviewed. Read: every modified or deleted test and script, the checker, the random faults, the simulated disk, and
+the later edits of tests that are new in this release. Where a row names a result, the old version was run on the new code.
+No test was checked by mutating the product.
+
+### Weakened without need, and restored
+
+| Change | What was lost | Now |
+| --- | --- | --- |
+| `false_caught_up` replaced the warning `premature_caught_up` | The violation starts at 30 s. A claim at 1 s of a 25 s catch-up appeared nowhere, and 0.1.0 had 67 warnings in `faults`. | The report has `premature_caught_up_count`, with the old rule. |
+| `BroadcastTest.requestsAtItsOwnPace…` was replaced | Both rows with a backlog behind a stalled bulk lane, which the first reading above had restored. | `StalledBulkLaneTest` passes with the old workload and final assertions. The phone now keeps its parent in both rows. |
+| `ReleasedFramesTest` was deleted, and its fixture kept for the fuzzer | All 33 seeds failed to decode, which left valid seeds for 14 frame types. | The change's author replaced the fixture during this reading. |
+| `ArchiveTest.sendsNothingOnce…` waited 20 s, not 10 s | The limit. | Passes at 10 s. |
+| `PathSelectionTest.pausesWhileItsBroker…` had 306 members, not 63 | The small network. | Both rows pass. |
+
+### Not as strict, and not restored
+
+| Change | Evidence | Verdict |
+| --- | --- | --- |
+| `fetchesChannelWithFewestSourcesFirst` resets a priority at 1.6 s | Without that step, 33,012 of 36,000 messages are stored at 8 s. | The limit holds only for equal priorities, as 0.1.0 had them. A priority channel costs total time, which no test bounds here. |
+| `everyReturnBehindSymmetricNat…` expects any three links, one direct | The old assertion fails: a phone has two contacts and a laptop. | Justified, since punching makes the contacts unnecessary. Whether it still detects stale proposals is not shown. |
+| `shedsOnlyTheChildren…` starts at 400 kB/s, not 100 kB/s | At 100 kB/s the root has 3 of 7 children, for a load of 70 kB/s. | The workload was changed to fit the code. It no longer shows that children stay near the capacity. |
+| The hub test and `refusesGraftsAboveBudget…` | The exact budget (48, and never exceeded) became ranges at sampled times. The case of a short stall is gone. | The counters are deleted with their mechanism. The public hub keeps its limits of 240, 30 and 1,500 ms. |
+| `previewsNewestMessages…` waits 450 ms, not 350 ms | Fails at 350 ms. | Accepted: it expects 72 messages, not 50. |
+| `RootElectionTest`: an overloaded root stays, a restarted one need not return, and a silent one needs two witnesses | Changes of behavior; no promise names a root. | Accepted. The limit of 20 s is unchanged. |
+| `ReleasedFramesTest` | The fuzzer's fixture is not checked for decoding. | Restore the test with that fixture when wire format 2 is frozen. |
+| `AdmissionTest.refusesResumedSession` | The transport now verifies the credential of a resumed session instead. | Sound by reading, but untested. |
+| `NatTableTest.rebindClosesOldPort` | `NatTable` no longer rebinds. | `publicPeerFollowsRebind` checks the new address, but not that the old one is closed. |
+| `SimulatedLog.damageFeed` skips feeds with floors | No old seed has a floor. | No old case is lost. Damage under retention is not simulated. |
+
+### As strict or stricter
+
+| Change | Reason |
+| --- | --- |
+| Live traffic is deducted from the capacity; `saturated_follower` excuses a deadline | Wider than in 0.1.0, and exactly the reading of promise 2 that this release was given. Both now also need `caughtUp` false for the last 30 s. |
+| The public uplinks' exemption | Narrower for symmetric NATs. New for devices without UDP, whose traffic off their LAN must use those uplinks. |
+| A rebind's limit of 25 s, not 17 s | It follows the longest lease, stays under 30 s, and moves the start of an isolation earlier. A link counts as surviving only if it carries later frames. |
+| A wake-up is a freeze of over 5 s | Part of a new check. Shorter freezes are unchecked. |
+| A faulty member has no findings and is no holder | Only in the new fault set. The basic set draws the same workloads as before. |
+| `SimulatedLog` suppresses the copy of a damaged post | The disk store does the same: `givesNoSecondOffsetToADamagedPostThatIsSignedAgain`. |
+| `TreeStabilityTest.findRoot`, `contactThatGoesOfflineStopsRelaying`, `candidacyInTheNameOfADeadRoot…` | They establish the premise; the assertions are unchanged. |
+| `ArchitectureTest` | It excludes only generated code and one named class. |
+| `ReplicaTest`'s handover cases | The mechanism is deleted. `ArchiveTest` requires every former follower to serve, not three. |
+| `check_nat.py` | The mixed pair may have either path, and must then become direct. |
+| `TestTransport.canPunch` is false by default | It keeps the old network for the old tests. |
+| The other QUIC tests | Apart from those of the library's own behavior, they have counterparts in the new suite (matched by name only). |
+| Store, node and HTTP tests | Additions, or changes that follow the formats and the stricter HTTP parsing. |

@@ -50,7 +50,12 @@ final class ClaimChecker {
   void countPrematureClaim(int device, DeviceRecord.Session session) {
     long endMicros = Math.min(session.interval().endMicros(), backlogs.findCompletionTime(session));
     if (session.claimMicros() < endMicros - TOLERANCE_MICROS) {
-      run.getFindings().add(Finding.PREMATURE_CAUGHT_UP, session.claimMicros(), device, session.channel(),
+      run.getFindings()
+          .add(
+              Finding.PREMATURE_CAUGHT_UP,
+              session.claimMicros(),
+              device,
+              session.channel(),
               "saved messages were missing until " + Micros.toSeconds(endMicros) + " s");
     }
   }

@@ -41,7 +41,8 @@ public final class Report {
           "recent_ready_unfinished_count",
           "unsaved_post_count",
           "interrupted_save_count",
-          "undelivered_live_message_count", "premature_caught_up_count");
+          "undelivered_live_message_count",
+          "premature_caught_up_count");
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 

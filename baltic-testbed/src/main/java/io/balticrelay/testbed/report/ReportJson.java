@@ -70,7 +70,8 @@ final class ReportJson {
   private void putFindings(ObjectNode node) {
     for (Finding finding : Finding.values()) {
       long count = result.findings().getCount(finding);
-      if (finding.getCategory() == Finding.Category.CENSORED_SAMPLE || finding.getCategory() == Finding.Category.STATISTIC) {
+      if (finding.getCategory() == Finding.Category.CENSORED_SAMPLE
+          || finding.getCategory() == Finding.Category.STATISTIC) {
         node.put(finding.getKey() + "_count", count);
       } else {
         node.withObjectProperty(formatEnum(finding.getCategory()) + "s")

@@ -48,7 +48,11 @@ class ClaimCheckTest {
   @ParameterizedTest
   @CsvSource({"22.9, 0", "23.1, 1"})
   void countsClaimThatPrecedesTheBacklogByOverOneSecond(double deliverySeconds, int expectedCount) {
-    assertThat(createRun(deliverySeconds, 22).createReport().path("premature_caught_up_count").asInt(-1))
+    assertThat(
+            createRun(deliverySeconds, 22)
+                .createReport()
+                .path("premature_caught_up_count")
+                .asInt(-1))
         .isEqualTo(expectedCount);
   }
 
