@@ -46,3 +46,13 @@ No fault was found in these properties:
 | A device whose whole data directory is restored from before a removal encrypts under the old key until it learns of it again. | Document it. |
 | A scope names a revoked device only if the author has its addition. Another member, which lacks the revocation, may grant it the key. | Document it. |
 | A post id reveals 24 of the 64 bits that blind its payload hash. With 2^40 hashes, a carrier refutes a wrong guess with probability 1/e. | An HMAC under the full secret. |
+
+## Second reading of the fixes
+
+The transport (2acf889) limits each member's TCP connections, pads a probe before it moves to a better path, and answers
+a punch with one HELLO. Its other findings remain.
+
+In private channels, an appointment now replaces the whole roster, and an epoch's creator counts only its own grants. A
+reader ends the wait after a false grant with `releaseHeldMessages`. The restore and the revocation cases are documented.
+One further finding went to the author: an appointment's version derives from versions that the replaced administrator
+chose. At `Long.MAX_VALUE - 1`, every later removal would succeed and be ignored.
