@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Compiles the sources in examples/ against this build, and runs them beside real nodes. */
 class ExamplesIT {
   @TempDir Path directory;
+  private final List<Process> exampleProcesses = new ArrayList<>();
 
   @Test
   void chatPostsAndGaugesConverge() throws Exception {
@@ -42,6 +43,38 @@ class ExamplesIT {
       assertThat(contact.client().awaitMessages(CHANNEL, 1).get(0).path("payload").binaryValue())
           .asString()
           .isEqualTo("hello");
+    }
+  }
+
+  @Test
+  void chatReopensAPrivateChannelAtItsNewestPage() throws Exception {
+    compileExamples();
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      String[] options = {fleet.startCrew().udpAddress(), "hr", "--create-private"};
+      fleet.runSuccessfully(
+          "device",
+          "enroll",
+          "--deployment",
+          "authority",
+          "--data",
+          "phone",
+          "--class",
+          "phone",
+          "--name",
+          "Anna");
+      String lines = "oldest\n" + "newer\n".repeat(49) + "newest\n";
+      Path output = startExample(fleet, "Chat", "phone", lines, options);
+      waitUntil(
+          "all posts are saved",
+          () -> readText(output).lines().filter(line -> line.contains("saved by")).count() == 51);
+      exampleProcesses.get(0).getOutputStream().close();
+      assertThat(exampleProcesses.get(0).waitFor()).isZero();
+
+      startExample(fleet, "Chat", "phone", "/older\n", options);
+
+      waitUntil("the older page is printed", () -> readText(output).contains("oldest"));
+      assertThat(readText(output))
+          .containsSubsequence("channel private:", "Anna: newest (saved)", "Anna: oldest (saved)");
     }
   }
 
@@ -73,6 +106,7 @@ class ExamplesIT {
     Process process =
         fleet.startProcess(
             new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile()));
+    exampleProcesses.add(process);
     process.getOutputStream().write(input.getBytes(StandardCharsets.UTF_8));
     process.getOutputStream().flush();
     return output;

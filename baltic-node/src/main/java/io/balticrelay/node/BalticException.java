@@ -40,6 +40,14 @@ public final class BalticException extends RuntimeException {
     /** The channel already has another digest. */
     DIGEST_ATTACHED,
     /** Retention has removed the messages after the cursor. */
-    PRUNED
+    PRUNED,
+    /** As far as this device knows, it is not a member of the private channel. */
+    NOT_A_MEMBER,
+    /** Another member administers the private channel. */
+    NOT_ADMINISTRATOR,
+    /**
+     * The device lacks a key of the private channel, or cannot publish one. The message says why.
+     */
+    KEY_UNAVAILABLE
   }
 }

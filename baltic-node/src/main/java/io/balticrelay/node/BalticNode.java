@@ -194,9 +194,14 @@ public final class BalticNode implements AutoCloseable {
     return engine.subscriptions.releaseHeldMessages(null);
   }
 
-  /** Like {@link #releaseHeldMessages()}, for the messages of {@code author}. */
+  /**
+   * Like {@link #releaseHeldMessages()}, for the messages of {@code author}. Where it is a former
+   * member of a private channel, streams also skip its messages whose keys are missing, until the
+   * next restart.
+   */
   public CompletableFuture<Void> releaseHeldMessages(MemberId author) {
-    return engine.subscriptions.releaseHeldMessages(Objects.requireNonNull(author, "author"));
+    engine.privateChannels.releaseAuthor(Objects.requireNonNull(author, "author"));
+    return engine.subscriptions.releaseHeldMessages(author);
   }
 
   /** Reads a page of a followed channel in conversation order, which all devices share. */
@@ -266,6 +271,7 @@ public final class BalticNode implements AutoCloseable {
         },
         () -> {
           attachedDigests.remove(id);
+          engine.privateChannels.runIfPrivate(name, PrivateChannel::detachDigest);
           messaging.unfollowChannel(id);
           engine.subscriptions.onChannelChanged(id);
         });
@@ -301,7 +307,8 @@ public final class BalticNode implements AutoCloseable {
                 Reason.DIGEST_ATTACHED,
                 "channel '" + channel + "' already has a digest; use one channel for each digest");
           }
-          messaging.attachDigest(id, digest);
+          messaging.attachDigest(
+              id, engine.privateChannels.sealDigest(resolveName(channel), digest));
         });
   }
 
@@ -399,20 +406,65 @@ public final class BalticNode implements AutoCloseable {
    */
   public CompletableFuture<Void> applyRetention(String channel, String policy) {
     ChannelId id = resolveId(channel);
-    Statement statement = RetentionPolicies.parsePolicy(policy);
-    return runIfFollowed(channel, () -> messaging.applyRetention(id, statement))
-        .thenCompose(
-            applied ->
-                engine.calls.submitCall(
-                    promise ->
-                        engine.store.syncWrites(
-                            failure -> {
-                              if (failure == null) {
-                                promise.setResult(null);
-                              } else {
-                                promise.setFailure(failure);
-                              }
-                            })));
+    Statement statement = StatementText.parseStatement("retention policy", policy);
+    return syncAfter(runIfFollowed(channel, () -> messaging.applyRetention(id, statement)));
+  }
+
+  private CompletableFuture<Void> syncAfter(CompletableFuture<Void> change) {
+    return change.thenCompose(
+        applied ->
+            engine.calls.submitCall(
+                promise ->
+                    engine.store.syncWrites(
+                        failure -> {
+                          if (failure == null) {
+                            promise.setResult(null);
+                          } else {
+                            promise.setFailure(failure);
+                          }
+                        })));
+  }
+
+  /**
+   * Follows a private channel that this device administers, and returns the name that all other
+   * calls take. The same device and {@code label} always give the same channel.
+   */
+  public CompletableFuture<String> createPrivateChannel(String label) {
+    String name = PrivateChannelNames.deriveName(engine.identity, label);
+    return followChannel(name).thenApply(followed -> name);
+  }
+
+  /**
+   * Adds {@code member} to a private channel that this device administers, also while offline. The
+   * member gets the keys, and so the whole history, once it follows the channel.
+   */
+  public CompletableFuture<Void> addChannelMember(String channel, MemberId member) {
+    Objects.requireNonNull(member, "member");
+    return changeRoster(channel, target -> target.setMember(member, true));
+  }
+
+  /** Removes {@code member}. It can read nothing that an author posts after learning of this. */
+  public CompletableFuture<Void> removeChannelMember(String channel, MemberId member) {
+    Objects.requireNonNull(member, "member");
+    return changeRoster(channel, target -> target.setMember(member, false));
+  }
+
+  /** Stores and spreads the result of {@link Appointments#signAppointment}. */
+  public CompletableFuture<Void> applyAppointment(String channel, String appointment) {
+    Statement statement = StatementText.parseStatement("appointment", appointment);
+    return changeRoster(channel, target -> target.applyAppointment(statement));
+  }
+
+  private CompletableFuture<Void> changeRoster(String channel, Consumer<PrivateChannel> change) {
+    String name = resolveName(channel);
+    return syncAfter(
+        engine.calls.runCall(() -> change.accept(engine.privateChannels.getChannel(name))));
+  }
+
+  /** Returns the roster of a followed private channel. */
+  public CompletableFuture<ChannelMembers> getChannelMembers(String channel) {
+    String name = resolveName(channel);
+    return engine.calls.supplyResult(() -> engine.privateChannels.getChannel(name).getMembers());
   }
 
   /** Returns where the history of a followed channel starts on this device. */

@@ -42,6 +42,7 @@ public final class ChannelNames {
    *     invisible character other than U+0020, a joiner or the variation selector of an emoji
    */
   public static String normalizeName(String name) {
+    PrivateChannelNames.checkPrefix(name);
     if (name.getBytes(StandardCharsets.UTF_8).length == name.length()) {
       return checkExactName(name); // ASCII needs no Unicode tables, whose loading delays the start.
     }
@@ -52,6 +53,11 @@ public final class ChannelNames {
       }
     }
     return normalized;
+  }
+
+  /** Returns whether {@code name} has the form of {@link BalticNode#createPrivateChannel}. */
+  public static boolean isPrivate(String name) {
+    return PrivateChannelNames.isPrivate(name);
   }
 
   /** Returns whether {@link #normalizeName} accepts {@code name} and leaves it unchanged. */

@@ -37,19 +37,22 @@ final class ChannelSource implements MessageSource {
     }
     boolean hadMore = afterOffset < reader.getMessageCount();
     List<Message> messages = new ArrayList<>();
+    Cursor end = cursor;
     try {
       startCheck.accept(reader);
       startCheck = checkedReader -> {};
       for (StoredMessage message : reader.read(afterOffset, maxCount, maxPayloadBytes)) {
-        messages.add(messageFactory.createMessage(name, message));
+        if (!messageFactory.addMessage(messages, name, message)) {
+          return new Batch(messages, end, Remainder.NONE);
+        }
+        end = new Cursor(message.offset(), message.prefixHash());
       }
     } catch (PrunedOffsetException e) {
       return new Batch(List.of(), cursor, Remainder.AVAILABLE); // The floor has just moved.
     }
-    if (messages.isEmpty()) {
+    if (end.offset() == cursor.offset()) {
       return new Batch(messages, cursor, hadMore ? Remainder.DAMAGED : Remainder.NONE);
     }
-    Cursor end = messages.get(messages.size() - 1).cursor();
     return new Batch(
         messages,
         end,

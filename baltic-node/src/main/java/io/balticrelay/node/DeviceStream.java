@@ -210,13 +210,16 @@ final class DeviceStream {
             });
       }
       hasSkipped |= name == null;
-      end =
+      Cursor next =
           new Cursor(
               selection.after() + index + 1,
               record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0));
-      if (stored != null && name != null) {
-        messages.add(messageFactory.createMessage(name, stored, end));
+      if (stored != null
+          && name != null
+          && !messageFactory.addMessage(messages, name, stored, next)) {
+        return new Batch(messages, end, Remainder.NONE);
       }
+      end = next;
     }
     return new Batch(
         messages,

@@ -57,6 +57,7 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
     } else {
       LoggerFactory.getLogger(BalticNode.class).debug("member {} is revoked", member);
     }
+    engine.privateChannels.onMemberRevoked();
     dispatchEvent(listener -> listener.onMemberRevoked(member));
   }
 
@@ -98,6 +99,9 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
   public void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {
     String name = followedChannels.findName(channel);
     if (name != null) {
+      if (isCaughtUp) {
+        engine.privateChannels.runIfPrivate(name, PrivateChannel::onCaughtUp);
+      }
       dispatchEvent(listener -> listener.onCaughtUpChanged(name, isCaughtUp));
     }
   }

@@ -57,11 +57,12 @@ final class HistoryReader {
       page = mergePreview(page, preview, query);
     }
     List<Message> messages = new ArrayList<>();
-    page.messages()
-        .forEach(message -> messages.add(engine.messageFactory.createMessage(name, message)));
+    boolean isComplete = isCaughtUp && !page.hasDamage();
+    for (StoredMessage message : page.messages()) {
+      isComplete &= engine.messageFactory.addMessage(messages, name, message);
+    }
     ConversationPosition next = getNextPosition(page);
-    return new History(
-        messages, next == null ? null : next.toString(), isCaughtUp && !page.hasDamage());
+    return new History(messages, next == null ? null : next.toString(), isComplete);
   }
 
   /** Returns the page with the previewed messages that belong to it, which have offset 0. */

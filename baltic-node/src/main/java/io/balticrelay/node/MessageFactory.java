@@ -4,32 +4,50 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.store.StoredMessage;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Creates the application's messages. Thread-safe. */
 final class MessageFactory {
   private final Predicate<MemberId> isRevoked;
   private final AuthorNames authorNames;
+  private final PrivateChannels privateChannels;
 
-  MessageFactory(Predicate<MemberId> isRevoked, AuthorNames authorNames) {
+  MessageFactory(
+      Predicate<MemberId> isRevoked, AuthorNames authorNames, PrivateChannels privateChannels) {
+    this.privateChannels = privateChannels;
     this.authorNames = authorNames;
     this.isRevoked = isRevoked;
   }
 
-  /** Returns a message with its cursor in the channel's stream. */
-  Message createMessage(String channel, StoredMessage stored) {
-    return createMessage(channel, stored, new Cursor(stored.offset(), stored.prefixHash()));
+  /** Adds a message with its cursor in the channel's stream; see the other overload. */
+  boolean addMessage(List<Message> output, String channel, StoredMessage stored) {
+    return addMessage(output, channel, stored, new Cursor(stored.offset(), stored.prefixHash()));
   }
 
-  /** Copies the payload, which would otherwise keep the store's whole record in memory. */
-  Message createMessage(String channel, StoredMessage stored, Cursor cursor) {
-    byte[] payload = Message.copyBytes(stored.payload());
+  /**
+   * Adds the message to {@code output}, unless it is invalid in its private channel. Copies the
+   * payload, which would otherwise keep the store's whole record in memory.
+   *
+   * @return false if it cannot be decrypted yet, so that a stream must stop before it
+   */
+  boolean addMessage(List<Message> output, String channel, StoredMessage stored, Cursor cursor) {
+    Plaintext plaintext = privateChannels.openMessage(channel, stored);
+    ByteBuffer payload = plaintext.payload();
+    if (payload != null) {
+      output.add(createMessage(channel, stored, cursor, payload));
+    }
+    return !plaintext.isPending();
+  }
+
+  private Message createMessage(
+      String channel, StoredMessage stored, Cursor cursor, ByteBuffer payload) {
     MessageHeader header = stored.header();
     return new Message(
         cursor,
         new MessageId(stored.author(), stored.postId()),
         stored.sequence(),
-        ByteBuffer.wrap(payload),
+        payload,
         channel,
         stored.offset(),
         header == null ? null : header.timestampMillis(),

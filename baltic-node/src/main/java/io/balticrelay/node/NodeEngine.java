@@ -54,12 +54,15 @@ final class NodeEngine {
   final DiskReads diskReads;
   final MessageFactory messageFactory;
   final AuthorNames authorNames;
+  final PrivateChannels privateChannels;
+  final EventLoopScheduler scheduler;
+  final Authenticator authenticator;
+  final RevocationFile revocations;
   final Releases releases;
   final DeviceStream deviceStream;
   final Random random = new SecureRandom();
 
   private final EventLoop eventLoop;
-  private final EventLoopScheduler scheduler;
 
   /** Releases the resources, the last acquired first. */
   private final Deque<AutoCloseable> resources;
@@ -143,26 +146,32 @@ final class NodeEngine {
         (name, options) ->
             followedChannels.addChannel(followedChannels.resolveName(name), options));
 
-    Authenticator authenticator =
-        new DeviceAuthenticator(identity, scheduler, runtime.getCryptoExecutor());
+    authenticator = new DeviceAuthenticator(identity, scheduler, runtime.getCryptoExecutor());
     authorNames = new AuthorNames(identity, authenticator);
-    RevocationFile revocations = new RevocationFile(settings.dataDirectory);
+    privateChannels = new PrivateChannels(this, identity.getMemberId(), settings.dataDirectory);
+    revocations = new RevocationFile(settings.dataDirectory);
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
     EventDispatcher events =
         new EventDispatcher(identity.getMemberId(), settings.listeners, followedChannels, this);
     protocol =
         eventLoop
-            .submit(() -> new ProtocolNode(membershipConfig, ports, revocations, events, events))
+            .submit(
+                () -> {
+                  ProtocolNode node =
+                      new ProtocolNode(membershipConfig, ports, revocations, events, events);
+                  node.getMessaging().setPrivacyPolicy(privateChannels);
+                  return node;
+                })
             .syncUninterruptibly()
             .getNow();
-    posts = new PostTracker(this, scheduler);
-    messageFactory = new MessageFactory(revocations::isRevoked, authorNames);
+    posts = new PostTracker(this);
+    messageFactory = new MessageFactory(revocations::isRevoked, authorNames, privateChannels);
     releases = new Releases(protocol.getMessaging(), calls);
     deviceStream =
         new DeviceStream(
             storeDirectory.resolve("device-stream"),
-            new StoreStreams(store, followedChannels, releases),
+            new StoreStreams(store, followedChannels, releases, privateChannels),
             followedChannels,
             messageFactory,
             random);
@@ -195,6 +204,7 @@ final class NodeEngine {
   void applyChannel(String name) {
     followedChannels.applyChannel(name, protocol.getMessaging());
     attachChannel(name);
+    privateChannels.runIfPrivate(name, PrivateChannel::invalidateState);
   }
 
   /**
@@ -206,6 +216,7 @@ final class NodeEngine {
     StatementSet statements = protocol.getMessaging().getStatements(channel);
     if (attachedStatements.add(statements)) {
       authorNames.attachChannel(channel, statements);
+      privateChannels.attachChannel(name, statements);
     }
   }
 

@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  * store can find an earlier post with the same key. Release 0.1.0 used the key's hash as the id.
  *
  * @param keyHash null without an idempotency key
+ * @param crypto blinds the id of a keyed post in a private channel, and is otherwise null
  */
-record PostRequest(Post post, @Nullable Long keyHash) {
+record PostRequest(Post post, @Nullable Long keyHash, @Nullable ChannelCrypto crypto) {
   /** The bits of an id that depend on the payload. */
   static final long PAYLOAD_MASK = (1L << 40) - 1;
 
   static PostRequest fromId(byte[] payload, long postId) {
-    return new PostRequest(new Post(postId, ByteBuffer.wrap(payload.clone())), null);
+    return new PostRequest(new Post(postId, ByteBuffer.wrap(payload.clone())), null, null);
   }
 
   static PostRequest fromKey(byte[] payload, String idempotencyKey) {
@@ -33,7 +34,19 @@ record PostRequest(Post post, @Nullable Long keyHash) {
     }
     long keyHash = Identifiers.hashToLong(idempotencyKey.getBytes(StandardCharsets.UTF_8));
     ByteBuffer copy = ByteBuffer.wrap(payload.clone());
-    return new PostRequest(new Post(derivePostId(keyHash, copy), copy), keyHash);
+    return new PostRequest(new Post(derivePostId(keyHash, copy, null), copy), keyHash, null);
+  }
+
+  /** Returns the request for a private channel, whose id reveals nothing about the payload. */
+  PostRequest blindKey(ChannelCrypto crypto) {
+    if (keyHash == null) {
+      return this;
+    }
+    long secretHash = crypto.blindHash(keyHash);
+    return new PostRequest(
+        new Post(derivePostId(secretHash, post.payload(), crypto), post.payload()),
+        secretHash,
+        crypto);
   }
 
   /** Returns whether {@code earlier} was posted with this request's id or idempotency key. */
@@ -41,12 +54,15 @@ record PostRequest(Post post, @Nullable Long keyHash) {
     return earlier.id() == post.id()
         || (keyHash != null
             && (earlier.id() == keyHash
-                || earlier.id() == derivePostId(keyHash, earlier.payload())));
+                || earlier.id() == derivePostId(keyHash, earlier.payload(), crypto)));
   }
 
-  private static long derivePostId(long keyHash, ByteBuffer payload) {
+  private static long derivePostId(
+      long keyHash, ByteBuffer payload, @Nullable ChannelCrypto crypto) {
     byte[] input = new byte[Long.BYTES + payload.remaining()];
     ByteBuffer.wrap(input).putLong(keyHash).put(payload.duplicate());
-    return (keyHash & ~PAYLOAD_MASK) | (Identifiers.hashToLong(input) & PAYLOAD_MASK);
+    long hash = Identifiers.hashToLong(input);
+    long payloadHash = crypto == null ? hash : crypto.blindHash(hash);
+    return (keyHash & ~PAYLOAD_MASK) | (payloadHash & PAYLOAD_MASK);
   }
 }

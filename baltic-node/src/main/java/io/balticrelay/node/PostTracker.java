@@ -12,6 +12,7 @@ import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.store.DiskStore;
+import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,12 +53,12 @@ final class PostTracker {
   private final Map<ChannelId, Long> savedCounts = new HashMap<>();
   private long lastProgressMillis;
 
-  PostTracker(NodeEngine engine, EventLoopScheduler scheduler) {
+  PostTracker(NodeEngine engine) {
     this.engine = engine;
     this.self = engine.identity.getMemberId();
     this.messaging = engine.protocol.getMessaging();
     this.membership = engine.protocol.getMembership();
-    this.scheduler = scheduler;
+    this.scheduler = engine.scheduler;
     this.store = engine.store;
     this.calls = engine.calls;
     this.followedChannels = engine.followedChannels;
@@ -65,7 +66,8 @@ final class PostTracker {
 
   /** Stores {@code requests} in order, and stops at the first that is refused. */
   BatchReceipt submitPosts(String name, List<PostRequest> requests) {
-    Submission submission = new Submission(followedChannels.resolveName(name), requests);
+    String channelName = followedChannels.resolveName(name);
+    Submission submission = new Submission(channelName, blindKeys(channelName, requests));
     int byteCount = countBatchBytes(requests);
     CompletableFuture<Void> stored =
         unstoredBytes.tryAcquire(byteCount)
@@ -85,6 +87,16 @@ final class PostTracker {
             stored.thenApply(Function.identity()),
             awaitSavedAfter(stored, submission.channel, lastId),
             lastId));
+  }
+
+  private List<PostRequest> blindKeys(String channelName, List<PostRequest> requests) {
+    if (!PrivateChannelNames.isPrivate(channelName)) {
+      return requests;
+    }
+    ChannelCrypto crypto = new ChannelCrypto(engine.identity, channelName);
+    List<PostRequest> blinded = new ArrayList<>(requests);
+    blinded.replaceAll(request -> request.blindKey(crypto));
+    return blinded;
   }
 
   private static int countBatchBytes(List<PostRequest> requests) {
@@ -151,7 +163,7 @@ final class PostTracker {
    *
    * @throws BalticException if that post has another payload
    */
-  private long resolvePostId(ChannelId channel, PostRequest request) {
+  private long resolvePostId(String channelName, ChannelId channel, PostRequest request) {
     long postId = request.post().id();
     List<Long> candidateIds =
         request.keyHash() == null
@@ -163,7 +175,8 @@ final class PostTracker {
       return postId;
     }
     for (Long candidateId : candidateIds) {
-      Post earlier = findPost(channel, candidateId);
+      Post stored = findPost(channel, candidateId);
+      Post earlier = stored == null ? null : openOwnPost(channelName, stored);
       if (earlier != null
           && request.hasSameKey(earlier)
           && !earlier.payload().equals(request.post().payload())) {
@@ -178,6 +191,18 @@ final class PostTracker {
       }
     }
     return postId;
+  }
+
+  private Post openOwnPost(String channelName, Post stored) {
+    ByteBuffer payload = engine.privateChannels.openPost(channelName, self, stored, 0).payload();
+    if (payload == null) {
+      throw new BalticException(
+          Reason.KEY_UNAVAILABLE,
+          "the key of the earlier message "
+              + new MessageId(self, stored.id())
+              + " has not arrived yet; retry later");
+    }
+    return new Post(stored.id(), payload);
   }
 
   /** Returns an own post, or null if the store does not have it. */
@@ -217,12 +242,19 @@ final class PostTracker {
   private StoredPost describePost(UnsavedPost unsaved) {
     String name = followedChannels.findName(unsaved.channel());
     MessageHeader header = unsaved.post().header();
+    ByteBuffer payload = unsaved.post().payload();
+    if (engine.privateChannels.isPrivate(unsaved.channel())) {
+      payload =
+          name == null
+              ? null
+              : engine.privateChannels.openPost(name, self, unsaved.post(), 0).payload();
+    }
     return new StoredPost(
         name == null ? unsaved.channel().toString() : name,
         new MessageId(self, unsaved.post().id()),
         header == null ? null : header.timestampMillis(),
         unsaved.holderCount(),
-        unsaved.post().payload().asReadOnlyBuffer());
+        (payload == null ? ByteBuffer.allocate(0) : payload).asReadOnlyBuffer());
   }
 
   private <T> void completeAfterSync(ProtocolCalls.Promise<T> promise, T result) {
@@ -338,10 +370,11 @@ final class PostTracker {
 
     /** Returns false if the outbox has refused the post. Its callback then follows. */
     private boolean storePost(int index, ProtocolCalls.Promise<Void> promise) {
-      postIds[index] = resolvePostId(channel, requests.get(index));
+      postIds[index] = resolvePostId(channelName, channel, requests.get(index));
       messaging.postMessage(
           channel,
-          new Post(postIds[index], requests.get(index).post().payload()),
+          engine.privateChannels.sealPost(
+              channelName, new Post(postIds[index], requests.get(index).post().payload())),
           failure -> {
             if (failure != null) {
               promise.setFailure(classifyFailure(failure));

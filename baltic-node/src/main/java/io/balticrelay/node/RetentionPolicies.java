@@ -5,11 +5,6 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.retention.RetentionPolicy;
-import io.balticrelay.protocol.wire.MalformedDataException;
-import io.balticrelay.protocol.wire.WireReader;
-import io.balticrelay.protocol.wire.WireWriter;
-import java.nio.ByteBuffer;
-import java.util.Base64;
 
 /** The text form of a retention policy, in which an operator passes it to any follower. */
 public final class RetentionPolicies {
@@ -28,16 +23,7 @@ public final class RetentionPolicies {
             .signStatement(
                 ChannelId.fromName(channel),
                 subject -> authority.signStatement(Statement.SIGNATURE_KIND, subject));
-    return Base64.getUrlEncoder().encodeToString(WireWriter.encodeValue(policy::writeTo));
-  }
-
-  static Statement parsePolicy(String text) {
-    try {
-      return WireReader.decodeValue(
-          ByteBuffer.wrap(Base64.getUrlDecoder().decode(text)), Statement::readFrom);
-    } catch (IllegalArgumentException | MalformedDataException e) {
-      throw new IllegalArgumentException("malformed retention policy: " + e.getMessage(), e);
-    }
+    return StatementText.formatStatement(policy);
   }
 
   /** Runs on the protocol thread. */

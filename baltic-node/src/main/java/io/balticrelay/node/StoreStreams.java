@@ -12,6 +12,7 @@ import io.balticrelay.store.StoredMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The store's channel streams, as the input of the device stream. Thread-safe. */
@@ -19,9 +20,16 @@ final class StoreStreams implements ChannelStreams {
   private final DiskStore store;
   private final FollowedChannels followedChannels;
   private final Releases releases;
+  private final PrivateChannels privateChannels;
+  private final Set<ChannelId> channelsAwaitingKey = ConcurrentHashMap.newKeySet();
   private final Map<ChannelId, Long> versions = new ConcurrentHashMap<>();
 
-  StoreStreams(DiskStore store, FollowedChannels followedChannels, Releases releases) {
+  StoreStreams(
+      DiskStore store,
+      FollowedChannels followedChannels,
+      Releases releases,
+      PrivateChannels privateChannels) {
+    this.privateChannels = privateChannels;
     this.store = store;
     this.followedChannels = followedChannels;
     this.releases = releases;
@@ -62,18 +70,32 @@ final class StoreStreams implements ChannelStreams {
   @Override
   public List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount) {
     List<StreamEntry> entries = new ArrayList<>();
+    String name = followedChannels.findName(channel);
+    channelsAwaitingKey.remove(channel);
     for (StoredMessage message :
         getReader(channel).read(afterOffset, maxCount, Subscription.MAX_BATCH_BYTES)) {
-      entries.add(
+      if (name != null && privateChannels.isPending(name, message)) {
+        channelsAwaitingKey.add(channel);
+        break;
+      }
+      StreamEntry entry =
           StreamEntry.fromPost(
               channel,
               message.offset(),
               message.author(),
               message.sequence(),
               message.toPost(),
-              message.prefixHash()));
+              message.prefixHash());
+      entries.add(
+          entry.withDependencies(
+              privateChannels.resolveAliases(entry.author(), entry.dependencies())));
     }
     return entries;
+  }
+
+  @Override
+  public boolean isAwaitingKey(ChannelId channel) {
+    return channelsAwaitingKey.contains(channel);
   }
 
   @Override
@@ -83,6 +105,10 @@ final class StoreStreams implements ChannelStreams {
 
   @Override
   public long findDependency(MemberId author, Dependency dependency) {
+    String name = followedChannels.findName(dependency.channel());
+    if (name != null && privateChannels.isExcluded(name)) {
+      return NOT_AWAITED;
+    }
     ChannelReader reader = getReader(dependency.channel());
     long offset = reader.findOffset(author, dependency.sequence(), dependency.tag());
     long releaseSequence =
@@ -90,7 +116,6 @@ final class StoreStreams implements ChannelStreams {
     if (releaseSequence != Releases.NONE) {
       offset = releaseSequence == 0 ? NOT_AWAITED : reader.findOffset(author, releaseSequence);
     }
-    String name = followedChannels.findName(dependency.channel());
     boolean isFetched = name != null && followedChannels.getPriority(name) != FetchPriority.PAUSED;
     if (offset == ABSENT && isFetched) {
       releases.requestFloor(author, dependency);

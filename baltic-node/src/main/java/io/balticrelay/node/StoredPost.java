@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param channel the name, or the id if the channel is no longer followed
  * @param timestampMillis the time of posting, or null if release 0.1.0 stored the post
  * @param holderCount the other members that have acknowledged it so far
- * @param payload a read-only view
+ * @param payload a read-only view; empty in a private channel that is no longer followed
  */
 public record StoredPost(
     String channel,

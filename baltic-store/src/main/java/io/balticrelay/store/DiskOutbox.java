@@ -135,7 +135,7 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
     ChannelId channel = ChannelId.readFrom(reader);
     long postId = reader.readLong();
     if (type == ADDED || type == ADDED_WITH_HEADER) {
-      byte[] payload = reader.readBytes(reader.readCount(Post.MAX_PAYLOAD_BYTES));
+      byte[] payload = reader.readBytes(reader.readCount(Post.MAX_STORED_PAYLOAD_BYTES));
       MessageHeader header = type == ADDED ? null : MessageHeader.readFrom(reader);
       return () -> applyAdded(channel, new Post(postId, header, ByteBuffer.wrap(payload)));
     }

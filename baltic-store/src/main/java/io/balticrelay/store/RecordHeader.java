@@ -138,7 +138,7 @@ record RecordHeader(
     for (int index = 0; index < count; index++) {
       header.postIds[index] = reader.readLong();
       header.shortHashes[index] = reader.readInt();
-      header.payloadSizes[index] = reader.readCount(Post.MAX_PAYLOAD_BYTES);
+      header.payloadSizes[index] = reader.readCount(Post.MAX_STORED_PAYLOAD_BYTES);
       header.payloadChecksums[index] = reader.readInt();
       if (format == 3) {
         header.placements[index] = reader.readCount(Placement.MAX_VALUE);

@@ -4,59 +4,151 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
-import io.balticrelay.node.Cursor;
+import io.balticrelay.node.ChannelNames;
+import io.balticrelay.node.History;
+import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
+import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
+import io.balticrelay.node.StoredPost;
 import io.balticrelay.node.Subscription;
+import io.balticrelay.protocol.identity.MemberId;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Prints a channel's history and new messages, and posts each line of standard input. */
+/**
+ * Prints a channel's newest 50 messages and the new ones, and posts each line of standard input.
+ * {@code /older} prints the previous page; {@code /add ID} and {@code /remove ID} change the members
+ * of a private channel.
+ */
 public final class Chat {
-  private Chat() {}
+  private static final HistoryQuery PAGE = HistoryQuery.NEWEST.withLimit(50);
+
+  private final BalticNode node;
+  private final String channel;
+  private final Set<MessageId> printedIds = ConcurrentHashMap.newKeySet();
+
+  /** Null after the oldest page. */
+  private HistoryQuery nextPage = PAGE;
+
+  private Chat(BalticNode node, String channel) {
+    this.node = node;
+    this.channel = channel;
+  }
 
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 3) {
-      System.err.println("usage: Chat DATA_DIR CONTACT_HOST:PORT CHANNEL");
+    boolean isCreating = arguments.length == 4 && arguments[3].equals("--create-private");
+    if (arguments.length != 3 && !isCreating) {
+      System.err.println("usage: Chat DATA_DIR CONTACT_HOST:PORT CHANNEL [--create-private]");
       System.exit(2);
     }
-    String channel = arguments[2];
     try (BalticNode node =
-            BalticNode.builder(Path.of(arguments[0]))
-                .addContact(Addresses.parse(arguments[1]))
-                .addChannel(channel)
-                .start();
-        Subscription subscription = node.subscribe(channel, Cursor.START)) {
-      printMessages(subscription);
+        BalticNode.builder(Path.of(arguments[0]))
+            .addContact(Addresses.parse(arguments[1]))
+            .start()) {
+      String channel = isCreating ? node.createPrivateChannel(arguments[2]).join() : arguments[2];
+      node.followChannel(channel).join();
+      System.out.println("member " + node.getId() + " in channel " + channel);
+      Chat chat = new Chat(node, ChannelNames.normalizeName(channel));
+      chat.openConversation();
       BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
       for (String line = input.readLine(); line != null; line = input.readLine()) {
-        PostReceipt receipt = node.postMessage(channel, line.getBytes(UTF_8));
-        // From here on, the post survives a crash and the node retries until it is saved.
-        receipt.stored().join();
-        receipt.saved().thenAccept(holders -> System.out.println("(saved by " + holders + ")"));
+        try {
+          chat.handleLine(line);
+        } catch (CompletionException | IllegalArgumentException e) {
+          System.err.println((e.getCause() == null ? e : e.getCause()).getMessage());
+        }
       }
     }
   }
 
+  private void openConversation() {
+    // The offset is taken before the page is read, so that no message falls between the two.
+    long lastOffset = node.getStatus().join().channels().get(channel).messageCount();
+    printNextPage();
+    for (StoredPost post : node.getStoredPosts().join()) {
+      if (post.channel().equals(channel)) {
+        trackPost(post.id(), post.copyPayload());
+      }
+    }
+    printNewMessages(node.subscribe(channel, lastOffset));
+  }
+
+  private void handleLine(String line) {
+    String argument = line.substring(line.indexOf(' ') + 1);
+    if (line.equals("/older")) {
+      printNextPage();
+    } else if (line.startsWith("/add ")) {
+      node.addChannelMember(channel, MemberId.parse(argument)).join();
+    } else if (line.startsWith("/remove ")) {
+      node.removeChannelMember(channel, MemberId.parse(argument)).join();
+    } else {
+      byte[] payload = line.getBytes(UTF_8);
+      PostReceipt receipt = node.postMessage(channel, payload);
+      // From here on, the post survives a crash and the node retries until it is saved.
+      receipt.stored().join();
+      trackPost(receipt.id(), payload);
+    }
+  }
+
+  private void trackPost(MessageId id, byte[] payload) {
+    System.out.println("(stored) " + formatPayload(payload));
+    node.awaitSaved(channel, id)
+        .thenAccept(
+            holders -> System.out.println("(saved by " + holders + ") " + formatPayload(payload)));
+  }
+
+  private void printNextPage() {
+    if (nextPage == null) {
+      System.out.println("(no older messages)");
+      return;
+    }
+    History page = node.readHistory(channel, nextPage).join();
+    for (int index = page.messages().size() - 1; index >= 0; index--) {
+      printMessage(page.messages().get(index));
+    }
+    nextPage = page.next() == null ? null : PAGE.withBefore(page.next());
+  }
+
   /** Requests the next batch only after printing this one, which is all the backpressure needed. */
-  private static void printMessages(Subscription subscription) {
+  private void printNewMessages(Subscription subscription) {
     subscription
         .readNext()
         .thenAcceptAsync(
             messages -> {
-              for (Message message : messages) {
-                // Another member's bytes must not reach the terminal as control characters.
-                String text = new String(message.copyPayload(), UTF_8).replaceAll("\\p{Cc}", "?");
-                System.out.println(message.id().author() + ": " + text);
-              }
-              printMessages(subscription);
+              messages.forEach(this::printMessage);
+              printNewMessages(subscription);
             })
         .exceptionally(
             failure -> {
               System.err.println("reading has ended: " + failure.getCause().getMessage());
               return null;
             });
+  }
+
+  private void printMessage(Message message) {
+    if (printedIds.add(message.id())) {
+      MemberId author = message.id().author();
+      String name = message.authorName() == null ? author.toString() : message.authorName();
+      String state = author.equals(node.getId()) && isSaved(message.id()) ? " (saved)" : "";
+      System.out.println(name + ": " + formatPayload(message.copyPayload()) + state);
+    }
+  }
+
+  /** A device that has lost its store has no record of its earlier posts. */
+  private boolean isSaved(MessageId id) {
+    return node.getPostStatus(channel, id)
+        .handle((status, failure) -> failure == null && status.isSaved())
+        .join();
+  }
+
+  /** Another member's bytes must not reach the terminal as control characters. */
+  private static String formatPayload(byte[] payload) {
+    return new String(payload, UTF_8).replaceAll("\\p{Cc}", "?");
   }
 }

@@ -1,10 +1,180 @@
 package io.balticrelay.cli.device;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.cli.http.Json;
+import io.balticrelay.node.Appointments;
+import io.balticrelay.node.ChannelMembers;
+import io.balticrelay.node.ChannelNames;
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.MemberId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code baltic channel}. */
 @Command(
     name = "channel",
-    description = "Administer a channel.",
+    description = "Create, list and administer channels.",
     subcommands = SetRetentionCommand.class)
-public final class ChannelCommand {}
+public final class ChannelCommand {
+  @Command(
+      name = "create",
+      description = {
+        "Follow a new channel, and print the name that every other command takes.",
+        "Repeating it on the same device gives the same channel."
+      },
+      footer = {"", "Example:", "  baltic channel create --data laptop1 hr --private"})
+  void createChannel(
+      @Mixin DataOption data,
+      @Parameters(paramLabel = "NAME", description = "The name, or a private channel's label.")
+          String label,
+      @Option(
+              names = "--private",
+              description = "Encrypt it for the members that this device adds.")
+          boolean isPrivate,
+      @Mixin JsonOption json)
+      throws IOException {
+    String name = ChannelNames.normalizeName(label);
+    ApiClient client = ApiClient.forDataDirectory(data.directory);
+    if (isPrivate) {
+      String path = "/v1/private-channels/" + ApiClient.encodeComponent(name);
+      name = client.sendRequest("PUT", path).path("channel").asText();
+    } else {
+      client.sendRequest("PUT", ApiClient.getChannelPath(name));
+    }
+    json.printResult(name, Json.createObject("channel", name));
+  }
+
+  @Command(
+      name = "add-member",
+      description = "Add a member to a private channel. It gets the history once it follows.",
+      footer = {
+        "",
+        "Example:",
+        "  baltic channel add-member --data laptop1 CHANNEL 5f0c6a1e9b3d2c47"
+      })
+  void addMember(@Mixin DataOption data, @Mixin MemberArguments target, @Mixin JsonOption json)
+      throws IOException {
+    String path = target.getMemberPath();
+    ApiClient.forDataDirectory(data.directory).sendRequest("PUT", path);
+    json.printResult("added member " + target.memberId, target.describeArguments());
+  }
+
+  @Command(
+      name = "remove-member",
+      description =
+          "Remove a member from a private channel. Each author that learns of it uses a new key.",
+      footer = {
+        "",
+        "Example:",
+        "  baltic channel remove-member --data laptop1 CHANNEL 5f0c6a1e9b3d2c47"
+      })
+  void removeMember(@Mixin DataOption data, @Mixin MemberArguments target, @Mixin JsonOption json)
+      throws IOException {
+    String path = target.getMemberPath();
+    ApiClient.forDataDirectory(data.directory).sendRequest("DELETE", path);
+    json.printResult("removed member " + target.memberId, target.describeArguments());
+  }
+
+  @Command(
+      name = "set-administrator",
+      description = {
+        "Replace a private channel's administrator, with the authority's key.",
+        "The members that the node on DATA_DIR knows remain, so use one that is caught up."
+      },
+      footer = {
+        "",
+        "Example:",
+        "  baltic channel set-administrator --deployment authority --data laptop2 CHANNEL 5f0c6a1e9b3d2c47"
+      })
+  void setAdministrator(
+      @Mixin DeviceCommand.DeploymentOption deployment,
+      @Mixin DataOption data,
+      @Mixin MemberArguments target,
+      @Mixin JsonOption json)
+      throws IOException {
+    MemberId administrator = MemberId.parse(target.memberId);
+    Authority authority = Authority.loadKey(deployment.directory);
+    ApiClient client = ApiClient.forDataDirectory(data.directory);
+    ChannelMembers roster = fetchRoster(client, target.channel);
+    client.postText(
+        ApiClient.getChannelPath(target.channel) + "/administrator",
+        Appointments.signAppointment(authority, target.channel, administrator, roster));
+    json.printResult(
+        "the administrator is member " + administrator + "; members kept: " + roster.members(),
+        target.describeArguments());
+  }
+
+  @Command(
+      name = "list",
+      description = "Print the followed channels, and the members of the private ones.",
+      footer = {"", "Example:", "  baltic channel list --data laptop1"})
+  void listChannels(@Mixin DataOption data, @Mixin JsonOption json) throws IOException {
+    ApiClient client = ApiClient.forDataDirectory(data.directory);
+    for (Map.Entry<String, JsonNode> channel : client.getStatus().path("channels").properties()) {
+      String name = channel.getKey();
+      if (!ChannelNames.isPrivate(name)) {
+        json.printResult(name + "  open", Json.createObject("channel", name, "private", false));
+        continue;
+      }
+      ChannelMembers roster = fetchRoster(client, name);
+      MemberId administrator = roster.administrator();
+      List<MemberId> members = roster.members();
+      int missingKeyCount = roster.missingKeyCount();
+      json.printResult(
+          name
+              + "  administrator "
+              + administrator
+              + ", members "
+              + members
+              + ", missing keys "
+              + missingKeyCount,
+          Json.createObject(
+              "channel", name,
+              "private", true,
+              "administrator", administrator,
+              "members", members,
+              "missingKeyCount", missingKeyCount));
+    }
+  }
+
+  private static ChannelMembers fetchRoster(ApiClient client, String channel) throws IOException {
+    JsonNode roster = client.sendRequest("GET", ApiClient.getChannelPath(channel) + "/members");
+    return new ChannelMembers(
+        MemberId.parse(roster.path("administrator").asText()),
+        parseIds(roster.path("members")),
+        parseIds(roster.path("formerMembers")),
+        roster.path("version").asLong(),
+        roster.path("missingKeyCount").asInt());
+  }
+
+  private static List<MemberId> parseIds(JsonNode ids) {
+    return ids.valueStream().map(id -> MemberId.parse(id.asText())).toList();
+  }
+
+  static final class MemberArguments {
+    @Parameters(
+        index = "0",
+        paramLabel = "CHANNEL",
+        description = "The name that 'channel create' printed.")
+    String channel = "";
+
+    @Parameters(
+        index = "1",
+        paramLabel = "MEMBER_ID",
+        description = "The id that enroll and status print.")
+    String memberId = "";
+
+    String getMemberPath() {
+      return ApiClient.getChannelPath(channel) + "/members/" + MemberId.parse(memberId);
+    }
+
+    Map<String, Object> describeArguments() {
+      return Json.createObject("channel", channel, "member", memberId);
+    }
+  }
+}

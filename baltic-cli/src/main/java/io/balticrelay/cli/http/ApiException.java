@@ -49,8 +49,9 @@ final class ApiException extends RuntimeException {
 
   private static int getStatus(BalticException.Reason reason) {
     return switch (reason) {
+      case NOT_A_MEMBER, NOT_ADMINISTRATOR -> 403;
       case UNKNOWN_MESSAGE -> 404;
-      case NOT_FOLLOWED, TOO_MANY_CHANNELS, OFFLINE, DIGEST_ATTACHED -> 409;
+      case NOT_FOLLOWED, TOO_MANY_CHANNELS, OFFLINE, DIGEST_ATTACHED, KEY_UNAVAILABLE -> 409;
       case OFFSET_MISMATCH, PRUNED -> 410;
       case KEY_CONFLICT -> 422;
       case OVERLOADED -> 429;

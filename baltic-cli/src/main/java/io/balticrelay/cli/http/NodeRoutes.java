@@ -38,6 +38,7 @@ final class NodeRoutes {
         (exchange, path) ->
             exchange.sendJsonWhenComplete(node.getStatus().thenApply(NodeRoutes::describeStatus)));
     RetentionRoutes.addRoutes(node, router);
+    PrivateChannelRoutes.addRoutes(node, router);
     String channelPath = "/v1/channels/{channel}";
     router.addRoute("PUT", channelPath + "?exact&priority&since", this::followChannel);
     router.addRoute(

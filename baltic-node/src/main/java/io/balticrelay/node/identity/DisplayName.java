@@ -19,7 +19,7 @@ final class DisplayName {
   static ByteString signName(Authority authority, Credential device, String name) {
     if (name.getBytes(StandardCharsets.UTF_8).length > MAX_BYTES
         || !name.matches(NAME_PATTERN)
-        || !name.strip().equals(name)) {
+        || !name.trim().equals(name)) {
       throw new IllegalArgumentException(
           "a display name must have 1 to "
               + MAX_BYTES

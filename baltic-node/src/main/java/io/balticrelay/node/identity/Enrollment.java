@@ -123,7 +123,7 @@ public final class Enrollment {
 
   private static <T> T parseText(
       String description, String prefix, String text, Function<WireReader, T> decoder) {
-    String stripped = text.strip();
+    String stripped = text.trim();
     if (!stripped.startsWith(prefix)) {
       throw new IllegalArgumentException(
           "the " + description + " must start with '" + prefix + "'");

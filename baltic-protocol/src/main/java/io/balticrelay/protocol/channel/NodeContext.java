@@ -26,6 +26,7 @@ public final class NodeContext {
   private final Map<Counter, long[]> counters = new EnumMap<>(Counter.class);
 
   private final Alarm syncAlarm;
+  private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private long lastSyncMillis;
   private boolean isMetered;
   private boolean isSyncRunning;
@@ -68,6 +69,14 @@ public final class NodeContext {
 
   public void setMetered(boolean isMetered) {
     this.isMetered = isMetered;
+  }
+
+  public PrivacyPolicy getPrivacyPolicy() {
+    return privacyPolicy;
+  }
+
+  public void setPrivacyPolicy(PrivacyPolicy privacyPolicy) {
+    this.privacyPolicy = privacyPolicy;
   }
 
   public boolean isLaptop() {

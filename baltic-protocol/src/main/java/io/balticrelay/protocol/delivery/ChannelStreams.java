@@ -21,6 +21,11 @@ public interface ChannelStreams {
   /** Returns consecutive entries, and stops before a damaged message. */
   List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount);
 
+  /** Returns whether the last {@link #readEntries} stopped before a message that lacks its key. */
+  default boolean isAwaitingKey(ChannelId channel) {
+    return false;
+  }
+
   /** Returns the offset of the next unpruned message of {@code author}, or {@link #ABSENT}. */
   long findNextOffset(ChannelId channel, MemberId author, long afterOffset);
 

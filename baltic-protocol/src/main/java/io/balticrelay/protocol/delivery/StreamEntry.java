@@ -38,4 +38,17 @@ public record StreamEntry(
         post.payload().remaining(),
         prefixHash);
   }
+
+  public StreamEntry withDependencies(List<Dependency> newDependencies) {
+    return new StreamEntry(
+        channel,
+        offset,
+        author,
+        sequence,
+        tag,
+        timestampMillis,
+        newDependencies,
+        payloadBytes,
+        prefixHash);
+  }
 }

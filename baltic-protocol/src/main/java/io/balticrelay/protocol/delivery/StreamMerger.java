@@ -203,7 +203,7 @@ public final class StreamMerger {
       if (!entries.isEmpty()) {
         return true;
       }
-      hasDamage = true;
+      hasDamage |= !streams.isAwaitingKey(channel);
     }
     return false;
   }
@@ -291,7 +291,7 @@ public final class StreamMerger {
     for (int index = 0; index < runs.size(); index++) {
       HeldRun run = runs.get(index);
       if (run.buffer.isEmpty()) {
-        hasDamage = true;
+        hasDamage |= !streams.isAwaitingKey(run.channel);
         isCycle = false;
         continue;
       }

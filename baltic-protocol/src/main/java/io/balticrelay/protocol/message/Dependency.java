@@ -18,6 +18,10 @@ public record Dependency(ChannelId channel, long sequence, int tag) {
     return new Dependency(ChannelId.readFrom(reader), reader.readVarint(), reader.readInt());
   }
 
+  public Dependency withChannel(ChannelId newChannel) {
+    return new Dependency(newChannel, sequence, tag);
+  }
+
   public void writeTo(WireWriter writer) {
     channel.writeTo(writer);
     writer.writeVarint(sequence);

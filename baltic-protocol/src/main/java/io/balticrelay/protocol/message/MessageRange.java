@@ -60,7 +60,8 @@ public record MessageRange(
     int headerBytes = 0;
     while (posts.size() < postCount) {
       MessageHeader header = headers == null ? null : headers.readHeader(reader);
-      Post post = new Post(reader.readLong(), header, reader.readBuffer(Post.MAX_PAYLOAD_BYTES));
+      Post post =
+          new Post(reader.readLong(), header, reader.readBuffer(Post.MAX_STORED_PAYLOAD_BYTES));
       headerBytes += post.getHeaderBytes();
       posts.add(post);
     }

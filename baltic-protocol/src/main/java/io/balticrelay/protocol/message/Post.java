@@ -17,6 +17,13 @@ import org.jspecify.annotations.Nullable;
 public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) {
   public static final int MAX_PAYLOAD_BYTES = 65_536;
 
+  /** The limit on what encryption adds to a payload in a private channel. */
+  public static final int MAX_ENVELOPE_OVERHEAD_BYTES = 64;
+
+  /** The limit on a payload as it is stored and sent. */
+  public static final int MAX_STORED_PAYLOAD_BYTES =
+      MAX_PAYLOAD_BYTES + MAX_ENVELOPE_OVERHEAD_BYTES;
+
   /** Creates a post without a header. */
   public Post(long id, ByteBuffer payload) {
     this(id, null, payload);
@@ -24,7 +31,7 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
 
   /** Reads what {@link #writeTo} writes. */
   public static Post readFrom(WireReader reader) {
-    return new Post(reader.readLong(), reader.readBuffer(MAX_PAYLOAD_BYTES));
+    return new Post(reader.readLong(), reader.readBuffer(MAX_STORED_PAYLOAD_BYTES));
   }
 
   /** Writes the id and the payload, without the header. */

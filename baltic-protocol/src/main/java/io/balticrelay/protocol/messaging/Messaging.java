@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
@@ -23,6 +24,9 @@ public interface Messaging {
    * and repeats the calls after a restart.
    */
   void followChannel(ChannelId channel);
+
+  /** Sets the policy for private channels. Call it before the first post or connection. */
+  void setPrivacyPolicy(PrivacyPolicy policy);
 
   /** Returns false if {@link #followChannel} would exceed the limit on carried channels. */
   boolean canFollow(ChannelId channel);

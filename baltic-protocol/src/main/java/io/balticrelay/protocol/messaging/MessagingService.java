@@ -8,6 +8,7 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.LeaveFrame;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
@@ -79,6 +80,11 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
+  public void setPrivacyPolicy(PrivacyPolicy policy) {
+    context.setPrivacyPolicy(policy);
+  }
+
+  @Override
   public boolean canFollow(ChannelId channel) {
     return table.canCarry(channel);
   }
@@ -107,12 +113,10 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
 
   @Override
   public void postMessage(ChannelId channel, Post post, MessageStore.SyncCallback onStored) {
-    if (post.payload().remaining() > Post.MAX_PAYLOAD_BYTES) {
+    int maxBytes = Post.MAX_PAYLOAD_BYTES + context.getPrivacyPolicy().getOverheadBytes(channel);
+    if (post.payload().remaining() > maxBytes) {
       throw new IllegalArgumentException(
-          "payload must have at most "
-              + Post.MAX_PAYLOAD_BYTES
-              + " bytes, got "
-              + post.payload().remaining());
+          "payload must have at most " + maxBytes + " bytes, got " + post.payload().remaining());
     }
     shared.publisher().addPost(getFollowedSession(channel).getChannel().getId(), post, onStored);
   }

@@ -343,7 +343,8 @@ public final class DigestExchange {
   private @Nullable ByteString callDigest(Call call) {
     try {
       byte[] body = digest == null ? null : call.computeBody(digest);
-      if (body != null && body.length > Digest.MAX_BYTES) {
+      int overheadBytes = context.getPrivacyPolicy().getOverheadBytes(channel.getId());
+      if (body != null && body.length > Digest.MAX_BYTES + overheadBytes) {
         throw new IllegalStateException(
             "a digest may return at most " + Digest.MAX_BYTES + " bytes, got " + body.length);
       }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireReader;
@@ -45,7 +46,10 @@ public record DigestFrame(
 
   public static DigestFrame readFrom(ChannelId channel, WireReader reader) {
     AntiEntropySchema.DigestStep fields = reader.readProto(AntiEntropySchema.DigestStep.parser());
-    WireReader.requireCount("the size of body", fields.getBody().size(), Digest.MAX_BYTES);
+    WireReader.requireCount(
+        "the size of body",
+        fields.getBody().size(),
+        Digest.MAX_BYTES + Post.MAX_ENVELOPE_OVERHEAD_BYTES);
     WireReader.requireCount(
         "the hop count",
         fields.getPassedMembersCount() + fields.getRemainingMembersCount(),

@@ -97,7 +97,10 @@ public final class ChannelReplication {
   }
 
   public void onAcknowledgement(ChannelPeer peer, Acknowledgement acknowledgement) {
-    writer.getSaves().onAcknowledgement(peer, acknowledgement);
+    // A ciphertext is lost without its key. An ignored acknowledgement is requested again.
+    if (writer.hasKeyStatements(peer)) {
+      writer.getSaves().onAcknowledgement(peer, acknowledgement);
+    }
     acknowledger.relayAcknowledgement(peer, acknowledgement);
   }
 

@@ -44,6 +44,7 @@ final class DependencyAuditor {
   /** The seconds for which a feed must seem complete, so that holders have time to be found. */
   private static final int RELEASE_TICK_COUNT = 60;
 
+  private final NodeContext context;
   private final MemberId self;
   private final Map<ChannelId, Integer> completeTickCounts = new HashMap<>();
   private final StoredValue storedValue;
@@ -55,6 +56,7 @@ final class DependencyAuditor {
   private final Map<ChannelId, Long> firstNewSequences = new HashMap<>();
 
   DependencyAuditor(NodeContext context) {
+    this.context = context;
     this.self = context.getSelf();
     this.storedValue = new StoredValue(context, "unresolved-dependencies", this::writeTo);
     storedValue.readEntries(this::readChannel);
@@ -99,14 +101,14 @@ final class DependencyAuditor {
 
   /** Takes a range that this process has signed. */
   void onRangeSigned(ChannelId channel, MessageRange range) {
-    firstNewSequences.putIfAbsent(channel, range.firstSequence());
+    firstNewSequences.putIfAbsent(getAlias(channel), range.firstSequence());
     storedValue.markDirty();
     resolveDependencies(channel, range);
   }
 
   /** Takes an own range that has been appended, which saves searching the log for its posts. */
   void resolveDependencies(ChannelId channel, MessageRange range) {
-    Map<Integer, Dependency> dependencies = unresolved.get(channel);
+    Map<Integer, Dependency> dependencies = unresolved.get(getAlias(channel));
     for (int index = 0; dependencies != null && index < range.posts().size(); index++) {
       Dependency dependency = dependencies.get(range.posts().get(index).getTag());
       if (dependency != null && dependency.sequence() <= range.firstSequence() + index) {
@@ -119,7 +121,7 @@ final class DependencyAuditor {
   /** Releases the dependencies that the channel's own feed lacks, once that feed is complete. */
   void auditChannel(FeedWriter writer) {
     Channel channel = writer.getChannel();
-    Map<Integer, Dependency> dependencies = unresolved.get(channel.getId());
+    Map<Integer, Dependency> dependencies = unresolved.get(getAlias(channel.getId()));
     if (dependencies == null || !writer.isFeedComplete()) {
       return;
     }
@@ -133,18 +135,18 @@ final class DependencyAuditor {
         .values()
         .removeIf(
             dependency ->
-                releases.findSurvivingSequence(self, dependency) >= 0
+                releases.findSurvivingSequence(self, dependency.withChannel(channel.getId())) >= 0
                     || isStoredOrPruned(channel, dependency));
     storedValue.markDirty();
     if (dependencies.isEmpty()) {
-      unresolved.remove(channel.getId());
+      unresolved.remove(getAlias(channel.getId()));
       return;
     }
     // A message that was posted after the loss may itself wait for a released one.
     long survivingSequence =
         Math.min(
             channel.getFeedLength(self),
-            firstNewSequences.getOrDefault(channel.getId(), Long.MAX_VALUE) - 1);
+            firstNewSequences.getOrDefault(getAlias(channel.getId()), Long.MAX_VALUE) - 1);
     releases.signRelease(dependencies.values(), survivingSequence);
   }
 
@@ -152,6 +154,11 @@ final class DependencyAuditor {
     FeedFloor floor = channel.findHighestFloor(self);
     return (floor != null && dependency.sequence() <= floor.sequence())
         || channel.getLog().findMessage(self, dependency.sequence(), dependency.tag()) != null;
+  }
+
+  /** Returns the key of {@link #unresolved} and {@link #firstNewSequences}: the id in headers. */
+  private ChannelId getAlias(ChannelId channel) {
+    return context.getPrivacyPolicy().getAlias(channel);
   }
 
   void flush() {

@@ -96,6 +96,14 @@ final class FeedWriter {
     return drafts;
   }
 
+  /** Returns false if the channel is private and {@code peer} may lack some of its statements. */
+  boolean hasKeyStatements(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return !context.getPrivacyPolicy().isPrivate(channel.getId())
+        || (status != null
+            && status.statementHash() == host.getStatements().summarizeItems(0, -1).hash());
+  }
+
   boolean hasPendingPosts() {
     return !drafts.isEmpty() || saves.getPostCount() > 0;
   }
@@ -151,6 +159,11 @@ final class FeedWriter {
         || !channel.isWritable()) {
       return;
     }
+    if (!channel.getPeers().isEmpty() && channel.countPeers(this::hasKeyStatements) == 0) {
+      // Readers wait at a message whose key is missing, so the key goes first.
+      sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
+      return;
+    }
     long waitedMillis = context.getTimeMillis() - lastSequencedMillis;
     if (saves.isWindowFull()
         && waitedMillis < (hasQueuedBatch() ? MAX_PACING_MILLIS : COALESCING_MILLIS)) {
@@ -202,7 +215,11 @@ final class FeedWriter {
       FeedPosition position = channel.getLog().findOwnPost(draft.id());
       Post stored = position == null ? null : channel.getLog().readPost(position);
       // An id that is reused after a restore must not pass another payload off as saved.
-      boolean isKnown = stored != null && stored.payload().equals(draft.payload());
+      boolean isKnown =
+          stored != null
+              && context
+                  .getPrivacyPolicy()
+                  .isSamePayload(channel.getId(), stored.payload(), draft.payload());
       payloadBytes += draft.payload().remaining();
       headerBytes += draft.getHeaderBytes();
       if (position != null && stored == null) {
@@ -211,7 +228,7 @@ final class FeedWriter {
         knownPosts.put(position, List.of(draft));
       } else if (!isKnown
           && knownPosts.isEmpty()
-          && payloadBytes <= Post.MAX_PAYLOAD_BYTES
+          && (payloadBytes <= Post.MAX_PAYLOAD_BYTES || newPosts.isEmpty())
           && (headerBytes <= MAX_BATCH_HEADER_BYTES || newPosts.isEmpty())) {
         newPosts.add(draft);
       } else {

@@ -82,7 +82,7 @@ public final class Publisher {
             new MessageHeader(
                 timestampMillis,
                 writer.getDraftClock(timestampMillis),
-                dependencies,
+                applyAliases(dependencies),
                 0,
                 dependencies.stream().anyMatch(this::mayBeUnsaved)
                     ? DependencyAuditor.UNSAVED_DEPENDENCY
@@ -91,6 +91,14 @@ public final class Publisher {
     writer.addDraft(draft);
     order.recordPost(channel, writer.getFrontier());
     auditor.addDependencies(channel, List.of(draft));
+  }
+
+  private List<Dependency> applyAliases(List<Dependency> dependencies) {
+    List<Dependency> aliased = new ArrayList<>(dependencies);
+    aliased.replaceAll(
+        dependency ->
+            dependency.withChannel(context.getPrivacyPolicy().getAlias(dependency.channel())));
+    return aliased;
   }
 
   private boolean mayBeUnsaved(Dependency dependency) {

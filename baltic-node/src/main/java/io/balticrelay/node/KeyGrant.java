@@ -1,0 +1,43 @@
+package io.balticrelay.node;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.util.List;
+
+/** The key of an epoch, encrypted for one member. A statement holds a list of grants. */
+record KeyGrant(ByteString epochId, MemberId recipient, ByteString wrappedKey) {
+  static final String KIND = "private grants 1";
+  static final int ENCODED_BYTES = KeyEpoch.ID_BYTES + Long.BYTES + KeyWrapper.WRAPPED_KEY_BYTES;
+  static final int MAX_COUNT_PER_STATEMENT = 128;
+
+  /** Returns no grant if {@code statement} is malformed. */
+  static List<KeyGrant> parseStatement(Statement statement) {
+    try {
+      return WireReader.decodeField(
+          statement.body(), reader -> reader.readList(MAX_COUNT_PER_STATEMENT, KeyGrant::readFrom));
+    } catch (MalformedDataException e) {
+      return List.of();
+    }
+  }
+
+  static ByteString encodeBody(List<KeyGrant> grants) {
+    return WireWriter.encodeField(writer -> writer.writeList(grants, KeyGrant::writeTo));
+  }
+
+  private static KeyGrant readFrom(WireReader reader) {
+    return new KeyGrant(
+        ByteString.copyFrom(reader.readBytes(KeyEpoch.ID_BYTES)),
+        MemberId.readFrom(reader),
+        ByteString.copyFrom(reader.readBytes(KeyWrapper.WRAPPED_KEY_BYTES)));
+  }
+
+  private void writeTo(WireWriter writer) {
+    writer.writeBytes(epochId.toByteArray());
+    recipient.writeTo(writer);
+    writer.writeBytes(wrappedKey.toByteArray());
+  }
+}

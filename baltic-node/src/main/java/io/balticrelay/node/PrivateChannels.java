@@ -1,0 +1,164 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.channel.PrivacyPolicy;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.sync.Digest;
+import io.balticrelay.store.StoredMessage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * A node's private channels. Only its name decides whether a channel is private, so no missing
+ * state can let a plaintext out. Any thread may read; changes run on the protocol thread.
+ */
+final class PrivateChannels implements PrivacyPolicy {
+  private static final int MAX_CACHED_ALIAS_COUNT = 16_384;
+
+  /** Fully constructed before the first channel is attached. */
+  private final NodeEngine engine;
+
+  private final MemberId self;
+  private final RosterFiles rosterFiles;
+  private final Map<String, PrivateChannel> channelsByName = new ConcurrentHashMap<>();
+
+  /** Includes unfollowed channels, on whose messages later posts still depend. */
+  private final Map<ChannelId, ChannelId> ownAliases = new ConcurrentHashMap<>();
+
+  /** Replaced when it is full, and when a channel is attached. */
+  private volatile Map<Alias, ChannelId> resolvedAliases = new ConcurrentHashMap<>();
+
+  private record Alias(MemberId author, ChannelId id) {}
+
+  PrivateChannels(NodeEngine engine, MemberId self, Path dataDirectory) throws IOException {
+    this.engine = engine;
+    this.self = self;
+    rosterFiles = new RosterFiles(dataDirectory);
+    rosterFiles.readNames().forEach(this::addOwnAlias);
+  }
+
+  private void addOwnAlias(String name) {
+    ownAliases.put(ChannelId.fromName(name), PrivateChannelNames.computeAlias(name, self));
+  }
+
+  void attachChannel(String name, StatementSet statements) {
+    if (PrivateChannelNames.isPrivate(name)) {
+      addOwnAlias(name);
+      channelsByName.put(name, new PrivateChannel(engine, name, statements, rosterFiles));
+      resolvedAliases = new ConcurrentHashMap<>();
+    }
+  }
+
+  /** Does nothing unless {@code name} is an attached private channel. */
+  void runIfPrivate(String name, Consumer<PrivateChannel> action) {
+    PrivateChannel channel = channelsByName.get(name);
+    if (channel != null) {
+      action.accept(channel);
+    }
+  }
+
+  void releaseAuthor(MemberId author) {
+    channelsByName.values().forEach(channel -> channel.releaseAuthor(author));
+  }
+
+  void onMemberRevoked() {
+    channelsByName.values().forEach(PrivateChannel::invalidateState);
+  }
+
+  /** Runs on the protocol thread. Throws unless the channel is private and followed. */
+  PrivateChannel getChannel(String channelName) {
+    String name = engine.followedChannels.resolveName(channelName);
+    if (!PrivateChannelNames.isPrivate(name)) {
+      throw new IllegalArgumentException(
+          "channel '"
+              + name
+              + "' is open; use the full name that its creation returned for a private channel");
+    }
+    engine.followedChannels.checkFollowed(name);
+    engine.attachChannel(name);
+    return Objects.requireNonNull(channelsByName.get(name));
+  }
+
+  Post sealPost(String name, Post post) {
+    return PrivateChannelNames.isPrivate(name) ? getChannel(name).sealPost(post) : post;
+  }
+
+  Digest sealDigest(String name, Digest digest) {
+    return PrivateChannelNames.isPrivate(name) ? getChannel(name).sealDigest(digest) : digest;
+  }
+
+  /** Returns a copy of the payload, which is decrypted if the channel is private. */
+  Plaintext openPost(String name, MemberId author, Post post, long offset) {
+    if (!PrivateChannelNames.isPrivate(name)) {
+      return Plaintext.fromBytes(Message.copyBytes(post.payload()));
+    }
+    PrivateChannel channel = channelsByName.get(name);
+    return channel == null ? Plaintext.PENDING : channel.openPost(author, post, offset);
+  }
+
+  Plaintext openMessage(String name, StoredMessage message) {
+    return openPost(name, message.author(), message.toPost(), message.offset());
+  }
+
+  boolean isPending(String name, StoredMessage message) {
+    return PrivateChannelNames.isPrivate(name) && openMessage(name, message).isPending();
+  }
+
+  /** Returns whether {@code name} is a private channel of which this device is not a member. */
+  boolean isExcluded(String name) {
+    PrivateChannel channel = channelsByName.get(name);
+    return channel != null && channel.isExcluded();
+  }
+
+  /** Returns {@code dependencies} with the ids of the known private channels for their aliases. */
+  List<Dependency> resolveAliases(MemberId author, List<Dependency> dependencies) {
+    if (channelsByName.isEmpty()) {
+      return dependencies;
+    }
+    if (resolvedAliases.size() > MAX_CACHED_ALIAS_COUNT) {
+      resolvedAliases = new ConcurrentHashMap<>();
+    }
+    List<Dependency> resolved = new ArrayList<>(dependencies.size());
+    for (Dependency dependency : dependencies) {
+      ChannelId channel =
+          resolvedAliases.computeIfAbsent(
+              new Alias(author, dependency.channel()), this::resolveAlias);
+      resolved.add(dependency.withChannel(channel));
+    }
+    return resolved;
+  }
+
+  private ChannelId resolveAlias(Alias alias) {
+    for (String name : channelsByName.keySet()) {
+      if (PrivateChannelNames.computeAlias(name, alias.author()).equals(alias.id())) {
+        return ChannelId.fromName(name);
+      }
+    }
+    return alias.id();
+  }
+
+  @Override
+  public ChannelId getAlias(ChannelId channel) {
+    return ownAliases.getOrDefault(channel, channel);
+  }
+
+  @Override
+  public boolean isPrivate(ChannelId channel) {
+    return ownAliases.containsKey(channel);
+  }
+
+  @Override
+  public boolean isSamePayload(ChannelId channel, ByteBuffer first, ByteBuffer second) {
+    return isPrivate(channel) ? ChannelCrypto.hasSameNonce(first, second) : first.equals(second);
+  }
+}
