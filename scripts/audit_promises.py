@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Audits the promises from outside, on 14 real node processes under seeded faults.
 
-A run takes about five minutes, in network and mount namespaces of its own. It needs root,
+A run takes about six minutes, in network and mount namespaces of its own. It needs root,
 iproute2 and nftables. It writes record.jsonl and the nodes' logs to the output directory.
 
 Exit codes: 0 no violation, 1 a violation (for `mutate`: an undetected mutation), 2 invalid usage.

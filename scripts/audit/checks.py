@@ -4,7 +4,9 @@ from __future__ import annotations
 
 from collections import defaultdict
 
+from .caught_up_checks import CaughtUpChecker
 from .delivery_checks import DeliveryTimes, check_deliveries, check_holder_disks, count_survivor_posts
+from .device_stream_checks import check_device_streams
 from .findings import Findings
 from .link_checks import check_brokers, check_half_done_links, check_isolation
 from .posts import Posts
@@ -56,7 +58,10 @@ def check_record(events: list[Event]) -> Findings:
     timeline = Timeline(events)
     posts = Posts(events, timeline, findings)
     check_processes(events, timeline, findings)
-    check_deliveries(timeline, posts, check_streams(events, timeline, posts, findings), findings)
+    delivery_times = check_streams(events, timeline, posts, findings)
+    check_deliveries(timeline, posts, delivery_times, findings)
+    check_device_streams(events, timeline, posts, delivery_times, findings)
+    CaughtUpChecker(timeline, posts, delivery_times, findings).check_events(events)
     check_holder_disks(events, posts, findings)
     count_survivor_posts(events, timeline, posts, findings)
     check_progress(events, timeline, findings)

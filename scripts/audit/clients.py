@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import contextlib
 import hashlib
 import http.client
 import io
@@ -212,6 +213,26 @@ class ChannelClient:
                 if line.endswith(b"\n") and line.strip():
                     self._last_message = parse_message(line)
                     self._add_event("delivery", generation=generation, **self._last_message)
+
+
+def follow_device_stream(node: Node, stop_event: threading.Event) -> None:
+    """Reads all followed channels as one stream, and resumes from its cursor after each fault."""
+    cursor_query = ""
+    while not stop_event.wait(RETRY_DELAY_S):
+        with (
+            contextlib.suppress(*REQUEST_ERRORS),
+            node.open_request("GET", f"/v1/messages?follow=true{cursor_query}", timeout_s=60) as (response, generation),
+        ):
+            node.recorder.add_event("device_resume", node=node.index, status=response.status, generation=generation)
+            if response.status == 410:
+                cursor_query = ""
+            if response.status != 200:
+                continue
+            for line in response:
+                if line.endswith(b"\n") and line.strip():
+                    message = parse_message(line)
+                    cursor_query = f"&cursor={message['cursor']}"
+                    node.recorder.add_event("device_delivery", node=node.index, generation=generation, **message)
 
 
 def sample_status(node: Node, stop_event: threading.Event) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .checks import check_record
-from .directed_faults import BACKLOG_CHANNEL, OWN_LOG_CHANNEL
+from .directed_faults import BACKLOG_CHANNEL, OWN_LOG_CHANNEL, WARM_UP_S
 from .link_checks import PENDING_HANDSHAKE_LIMIT_S
 from .record import Event, select_events
 from .timeline import MAX_STATUS_AGE_S
@@ -220,6 +220,40 @@ def name_peer_as_broker(events: list[Event]) -> None:
     link["broker"] = link["peer"]
 
 
+def delay_channel_in_device_stream(events: list[Event]) -> None:
+    """Each channel keeps its own order."""
+    for delivery in select_matches(events, "device_delivery", node=NODE, channel=CHANNEL):
+        delivery["time"] = max(delivery["time"], events[0]["time"] + WARM_UP_S)
+    events.sort(key=lambda event: event["time"])
+
+
+def repeat_device_message(events: list[Event]) -> None:
+    delivery = select_matches(events, "device_delivery", node=NODE)[0]
+    events.insert(events.index(delivery), delivery)
+
+
+def stall_device_stream(events: list[Event]) -> None:
+    for delivery in select_matches(events, "device_delivery", node=NODE):
+        delivery["kind"] = "dropped"
+
+
+def refuse_device_cursor(events: list[Event]) -> None:
+    delivery = select_matches(events, "device_delivery", node=NODE)[0]
+    events.insert(events.index(delivery), delivery | {"kind": "device_resume", "status": 410})
+
+
+def report_caught_up_with_empty_log(events: list[Event]) -> None:
+    checkpoint_time = select_events(events, "checkpoint")[0]["time"]
+    fault = select_matches(events, "fault", fault="remove_backlog_sources")[0]
+    for sample in select_matches(events, "status", fault["time"], node=fault["node"]):
+        if sample["time"] < checkpoint_time:
+            sample["body"]["channels"][BACKLOG_CHANNEL]["messageCount"] = 0
+
+
+def remove_links_while_caught_up(events: list[Event]) -> None:
+    select_final_statuses(events, 10)[-1]["links"] = []
+
+
 MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (drop_survivor_messages, "lost"),
     (delay_catch_up, "late"),
@@ -250,6 +284,12 @@ MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (add_one_sided_link, "one_sided_link"),
     (keep_handshake_pending, "pending_handshake"),
     (name_peer_as_broker, "impossible_broker"),
+    (delay_channel_in_device_stream, "device_order"),
+    (repeat_device_message, "device_duplicate"),
+    (stall_device_stream, "device_message_missing"),
+    (refuse_device_cursor, "device_unstable_cursor"),
+    (report_caught_up_with_empty_log, "false_caught_up"),
+    (remove_links_while_caught_up, "caught_up_without_link"),
 ]
 
 

@@ -1,4 +1,4 @@
-"""Network faults, as nftables rules for UDP. The caller is in a private network namespace."""
+"""Network faults, as nftables rules for the UDP and TCP between nodes. The caller is in a private network namespace."""
 
 from __future__ import annotations
 
@@ -13,12 +13,12 @@ from .record import Recorder
 
 @contextlib.contextmanager
 def drop_packets(table_name: str, conditions: list[str]) -> Iterator[None]:
-    """Drops each UDP packet that meets one of the nftables conditions."""
+    """Drops each packet that meets one of the nftables conditions, except those of the HTTP API on 127.0.0.1."""
     commands = [
         f"add table ip {table_name}",
         f"add chain ip {table_name} input {{ type filter hook input priority 0; }}",
     ]
-    commands += [f"add rule ip {table_name} input meta l4proto udp {condition} drop" for condition in conditions]
+    commands += [f"add rule ip {table_name} input ip daddr != 127.0.0.1 {condition} drop" for condition in conditions]
     subprocess.run(["nft", "-f", "-"], input="\n".join(commands), text=True, check=True)
     try:
         yield
@@ -28,7 +28,7 @@ def drop_packets(table_name: str, conditions: list[str]) -> Iterator[None]:
 
 @contextlib.contextmanager
 def partition_network(side: list[int], recorder: Recorder) -> Iterator[None]:
-    """Drops all UDP between the nodes whose indexes are in side and the other nodes."""
+    """Drops all packets between the nodes whose indexes are in side and the other nodes."""
     addresses = "{" + ", ".join(CONFIGS[index].address for index in side) + "}"
     conditions = [f"ip saddr {addresses} ip daddr != {addresses}", f"ip daddr {addresses} ip saddr != {addresses}"]
     with drop_packets("audit_partition", conditions):
@@ -58,13 +58,13 @@ def disable_segmentation_offload() -> Iterator[None]:
 
 @contextlib.contextmanager
 def shape_downlink(node_index: int, rate_kib_s: int) -> Iterator[None]:
-    """Unlike limit_downlink, queues the node's UDP for up to 100 ms before it drops any."""
+    """Unlike limit_downlink, queues the node's packets for up to 100 ms before it drops any."""
     address = CONFIGS[node_index].address
     commands = [
         "qdisc add dev lo root handle 1: htb",
         "class add dev lo parent 1: classid 1:1 htb rate 10gbit quantum 65536",
         f"qdisc add dev lo parent 1:1 tbf rate {rate_kib_s * 1024}bps burst 16kb latency 100ms",
-        f"filter add dev lo parent 1: protocol ip u32 match ip dst {address} match ip protocol 17 0xff flowid 1:1",
+        f"filter add dev lo parent 1: protocol ip u32 match ip dst {address} flowid 1:1",
     ]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
     try:

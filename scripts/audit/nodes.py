@@ -195,9 +195,15 @@ class Node:
         shutil.copytree(self._backup_directory, self._store_directory)
 
     def corrupt_store(self, generator: random.Random) -> None:
-        """Overwrites, truncates or deletes up to three files."""
+        """Overwrites, truncates or deletes up to three segments, indexes, outboxes or states, and two other files."""
         paths = sorted(path for path in self._store_directory.rglob("*") if path.is_file() and path.stat().st_size)
-        for path in generator.sample(paths, min(3, len(paths))):
+        primary_paths = [p for p in paths if p.suffix in (".segment", ".index") or p.parent == self._store_directory]
+        self.corrupt_files(primary_paths, 3, generator)
+        self.corrupt_files([path for path in paths if path not in primary_paths], 2, generator)
+        self.update_state(generation=self.state.generation + 1)
+
+    def corrupt_files(self, paths: list[Path], max_count: int, generator: random.Random) -> None:
+        for path in generator.sample(paths, min(max_count, len(paths))):
             content = bytearray(path.read_bytes())
             position = generator.randrange(len(content))
             damage = generator.choice(["overwrite", "overwrite", "truncate", "delete"])
@@ -210,7 +216,6 @@ class Node:
                 content[position : position + length] = generator.randbytes(length)
                 path.write_bytes(content)
             self._record_damage(path, damage, position)
-        self.update_state(generation=self.state.generation + 1)
 
     def truncate_log(self, channel_id: str, generator: random.Random) -> None:
         """Cuts the channel's segments and indexes within their first half, and keeps the outbox and the state."""

@@ -13,7 +13,7 @@ from dataclasses import asdict, dataclass
 from functools import partial
 from pathlib import Path
 
-from .clients import ChannelClient, read_snapshot, sample_load, sample_status, send_request
+from .clients import ChannelClient, follow_device_stream, read_snapshot, sample_load, sample_status, send_request
 from .directed_faults import damage_own_log, remove_backlog_sources
 from .network import drop_random_packets, partition_network
 from .nodes import CONFIGS, CONTACTS, Node
@@ -40,7 +40,7 @@ NODE_FAULT_KINDS = [
     "unfollow",
 ]
 FAULT_COUNT_PER_KIND = 3
-# Applies to all UDP during the random faults, if the seed is divisible by 3.
+# Applies to all packets between nodes during the random faults, if the seed is divisible by 3.
 LOSS_PERCENT = 3
 
 
@@ -221,6 +221,7 @@ class Scenario:
     def _start_clients(self) -> None:
         tasks: list[Callable[[], None]] = [partial(sample_load, self._recorder, self._stop_event)]
         tasks += [partial(sample_status, node, self._stop_event) for node in self._nodes]
+        tasks += [partial(follow_device_stream, node, self._stop_event) for node in self._nodes]
         for client in self._clients.values():
             tasks += [client.post_messages, client.poll_unsaved_posts, client.read_messages]
         for task in tasks:

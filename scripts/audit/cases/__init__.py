@@ -8,14 +8,14 @@ import traceback
 from collections.abc import Callable
 from pathlib import Path
 
-from . import api_cases, delivery_cases, membership_cases, overload_cases, storage_cases
+from . import api_cases, delivery_cases, membership_cases, overload_cases, storage_cases, stream_cases
 from .fleet import Fleet
 
 CASE_PREFIX = "check_"
 # A case raises an exception on a violation, and otherwise returns its measurements.
 CASES: dict[str, Callable[[Fleet], str]] = {
     name.removeprefix(CASE_PREFIX): function
-    for module in (storage_cases, delivery_cases, membership_cases, overload_cases, api_cases)
+    for module in (storage_cases, delivery_cases, stream_cases, membership_cases, overload_cases, api_cases)
     for name, function in vars(module).items()
     if name.startswith(CASE_PREFIX)
 }

@@ -149,6 +149,38 @@ def check_only_holder_with_full_disk(fleet: Fleet) -> str:
         return f"complete in {fleet.wait_until_complete([author]):.1f} s"
 
 
+def run_partial_holder(fleet: Fleet, get_query: Callable[[], str]) -> str:
+    """A follower that excludes history is listed as a holder only if its disk alone supplies the author's feed."""
+    contact, author, _, absent_node = fleet.add_laptops(4)
+    fleet.save_posts(author, 200)
+    absent_node.kill_process()
+    time.sleep(1)
+    follower = fleet.add_node(follows=False)
+    result = follower.send_request("PUT", f"/v1/channels/{CHANNEL}?{get_query()}")
+    require_condition(result["status"] == 200, f"the follow failed: {result}")
+    time.sleep(2)
+    require_condition(follower.get_channel_status()["messageCount"] < 200, "the follower has excluded no history")
+    message_id = fleet.store_post(author)
+    time.sleep(UNSAVED_OBSERVATION_S)
+    if author.get_post_state(message_id) == "stored":
+        absent_node.restart_process()
+        return f"it was no holder; saved {fleet.wait_until_saved(author, message_id):.1f} s after another returned"
+    for node in fleet.nodes:
+        node.kill_process()
+    contact.delete_store()
+    for node in (contact, follower):
+        node.restart_process()
+    return f"it was a holder, and supplied an empty disk in {fleet.wait_until_complete([contact]):.1f} s"
+
+
+def check_holder_with_since(fleet: Fleet) -> str:
+    return run_partial_holder(fleet, lambda: f"since={int(time.time() * 1000)}")
+
+
+def check_paused_holder(fleet: Fleet) -> str:
+    return run_partial_holder(fleet, lambda: "priority=paused")
+
+
 def check_unfollow_with_unsaved_posts(fleet: Fleet) -> str:
     """Posts made offline are still saved after an unfollow and a kill, or after an edit of identity/channels."""
     nodes = fleet.add_laptops(4)

@@ -5,7 +5,9 @@ from __future__ import annotations
 import itertools
 import time
 
-from .fleet import LINK_LIMIT_S, CaseNode, Fleet, require_condition, wait_until
+from ..delivery_checks import CATCH_UP_LIMIT_S
+from ..network import drop_packets
+from .fleet import LINK_LIMIT_S, MESSAGES_PATH, CaseNode, Fleet, require_condition, wait_until
 
 # Longer than several rounds of dials and handshakes.
 UNLINKED_OBSERVATION_S = 12
@@ -81,6 +83,32 @@ def check_revocation(fleet: Fleet) -> str:
     return f"the links ended in {elapsed_s:.1f} s"
 
 
+def check_revoked_holder(fleet: Fleet) -> str:
+    """A revoked holder is replaced by one whose disk alone supplies the post. Its own messages stay, and are marked."""
+    contact, author, other_holder, revoked_node = fleet.add_laptops(4)
+    fleet.save_posts(revoked_node, 1)
+    message_id = fleet.store_post(author)
+    fleet.wait_until_saved(author, message_id)
+    new_holder = fleet.add_node(follows=False)
+    arguments = ["--deployment", str(fleet.output_directory / "authority"), "--data", str(contact.data_directory)]
+    fleet.run_command("device", "revoke", *arguments, revoked_node.member_id)
+
+    def is_replaced() -> bool:
+        holders = author.send_request("GET", f"{MESSAGES_PATH}/{message_id}")["body"]["holders"]
+        return set(holders) == {node.member_id for node in (contact, other_holder, new_holder)}
+
+    elapsed_s = wait_until(is_replaced, CATCH_UP_LIMIT_S, "the revoked holder is replaced")
+    marks = [message["authorRevoked"] for message in author.read_messages()]
+    require_condition(marks == [True, False], f"authorRevoked is {marks}")
+    for node in fleet.nodes:
+        node.kill_process()
+    contact.delete_store()
+    for node in (contact, new_holder):
+        node.restart_process()
+    wait_until(lambda: message_id in contact.read_ids(), CATCH_UP_LIMIT_S, "the new holder supplies the post")
+    return f"replaced in {elapsed_s:.1f} s"
+
+
 def check_learned_contacts(fleet: Fleet) -> str:
     """A device joins through a contact that it has only learned, also after that contact's change of address."""
     nodes = fleet.add_laptops(3)
@@ -99,3 +127,17 @@ def check_learned_contacts(fleet: Fleet) -> str:
     fleet.save_posts(phone, 1)
     fleet.wait_until_complete([phone, new_contact, *nodes[1:]])
     return f"joined in {elapsed_s:.1f} s"
+
+
+def check_udp_blocked(fleet: Fleet) -> str:
+    """A linked phone whose UDP becomes blocked saves a post over TCP within the limit of promise 4, and receives."""
+    nodes = fleet.add_laptops(4)
+    phone = fleet.add_node("phone")
+    fleet.save_posts(phone, 1)
+    conditions = [f"meta l4proto udp ip {field} {phone.config.address}" for field in ("saddr", "daddr")]
+    with drop_packets("audit_udp", conditions):
+        fleet.store_post(nodes[1])
+        elapsed_s = fleet.wait_until_saved(phone, fleet.store_post(phone))
+        require_condition(elapsed_s <= LINK_LIMIT_S, f"the post was saved after {elapsed_s:.1f} s")
+        fleet.wait_until_complete(fleet.nodes)
+    return f"saved in {elapsed_s:.1f} s"

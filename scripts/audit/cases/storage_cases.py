@@ -17,6 +17,8 @@ POWER_LOSS_COUNT = 6
 MAX_PAYLOAD_SIZE = 65536
 # Fills more than one segment of 32 MiB.
 LARGE_LOG_POST_COUNT = 560
+# In batches of 1,000 posts. Fills the memtable twice.
+CHECKPOINTED_LOG_BATCH_COUNT = 150
 # Longer than the 2 s in which a crash can hide the loss of a saved message from its author.
 SAVE_RECORD_DELAY_S = 3
 
@@ -133,6 +135,30 @@ def check_header_damage_in_both_files(fleet: Fleet) -> str:
             refusal_count += not is_valid
     require_condition(refusal_count, "no offset has changed, so the case has tested nothing")
     return f"{refusal_count} of 60 resumptions correctly got 410"
+
+
+def check_derived_file_damage(fleet: Fleet) -> str:
+    """Damage to the checkpoint or a run changes no message, offset or cursor, and needs no peer."""
+    author, node, *_ = fleet.add_laptops(4)
+    lines = b"\n".join(b"line %d" % index for index in range(1000))
+    for _ in range(CHECKPOINTED_LOG_BATCH_COUNT):
+        result = author.send_request("POST", f"/v1/channels/{CHANNEL}/lines", lines)
+        require_condition(result["status"] == 200, f"a batch got the status {result['status']}")
+    fleet.save_posts(author, 1)
+    fleet.wait_until_complete([node])
+    expected_messages = node.read_messages()
+    log_directory = node.get_log_directory()
+    wait_until((log_directory / "checkpoint").exists, CATCH_UP_LIMIT_S, "the log has a checkpoint")
+    node.stop_process()
+    backup_directory = shutil.copytree(log_directory, fleet.output_directory / "backup")
+    for pattern in ["*.run", "*.run", "checkpoint"] * 3:
+        node.kill_process()
+        shutil.rmtree(log_directory)
+        shutil.copytree(backup_directory, log_directory)
+        node.corrupt_files(sorted(log_directory.glob(pattern)), 1, fleet.generator)
+        node.restart_process(offline=True)
+        require_condition(node.read_messages() == expected_messages, f"damage to a {pattern} has changed the stream")
+    return f"{len(expected_messages)} messages unchanged"
 
 
 def check_backup_of_running_node(fleet: Fleet) -> str:
