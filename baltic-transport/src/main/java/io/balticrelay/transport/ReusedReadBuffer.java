@@ -14,8 +14,9 @@ import java.util.List;
  */
 final class ReusedReadBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final int EPOLL_READS_PER_TURN = 64;
-  private static final int NIO_READS_PER_TURN = 16;
+
+  /** Must exceed the batch size below which a UDP socket pauses its reads. */
+  private static final int MAX_READS_PER_TURN = 64;
 
   private final int maxBufferCount;
   private final FastThreadLocal<List<ByteBuf>> threadBuffers =
@@ -33,8 +34,8 @@ final class ReusedReadBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
 
   /** Epoll delivers each packet before the next read; NIO delivers none until the turn's end. */
   ReusedReadBuffer(boolean isEpoll) {
-    super(isEpoll ? EPOLL_READS_PER_TURN : NIO_READS_PER_TURN);
-    maxBufferCount = isEpoll ? 1 : NIO_READS_PER_TURN;
+    super(MAX_READS_PER_TURN);
+    maxBufferCount = isEpoll ? 1 : MAX_READS_PER_TURN;
   }
 
   @Override
