@@ -31,8 +31,7 @@ class DeviceStreamChecker:
         self._findings = findings
         # The channel and id of each message since the reader last started without a cursor.
         self._keys: set[tuple[str, str | None]] = set()
-        self._last_resume: Event | None = None
-        self._cursor_time = 0.0
+        self._last_delivery: Event | None = None
 
     def check_events(self, events: list[Event], delivery_times: DeliveryTimes) -> None:
         for event in events:
@@ -54,15 +53,15 @@ class DeviceStreamChecker:
 
     def _check_resume(self, event: Event) -> None:
         self._findings.counts[f"device_resume_status_{event['status']}"] += 1
-        if event["status"] == 200:
-            self._last_resume = event
-        elif event["status"] == 410 and self._last_resume:
-            is_intact = event["generation"] == self._last_resume["generation"]
-            if is_intact and not self._list_unfollowed_channels(self._cursor_time - MAX_READER_LAG_S, event["time"]):
+        if event["status"] == 410 and (delivery := self._last_delivery):
+            is_intact = event["generation"] == delivery["generation"]
+            if is_intact and not self._list_unfollowed_channels(delivery["time"] - MAX_READER_LAG_S, event["time"]):
                 self._report_violation("device_unstable_cursor", event, "410 on an intact disk, without an unfollow")
             self._keys.clear()
-        else:
-            self._report_violation("unexpected_response", event, f"status {event['status']} for a read")
+        elif event["status"] != 200:
+            states = self._timeline.get_states(self._node, event["time"] - 1, event["time"])
+            if event["status"] != 507 or not any(state["disk_full"] for state in states):
+                self._report_violation("unexpected_response", event, f"status {event['status']} for a read")
 
     def _check_delivery(self, event: Event) -> None:
         self._findings.counts["device_deliveries"] += 1
@@ -75,7 +74,7 @@ class DeviceStreamChecker:
             for channel in self._channels:
                 self._check_predecessor(event, post, channel)
         self._keys.add(key)
-        self._cursor_time = event["time"]
+        self._last_delivery = event
 
     def _check_predecessor(self, event: Event, post: Post, channel: str) -> None:
         """The predecessor is the last post in channel that the same disk had stored before the request for post."""

@@ -239,7 +239,7 @@ def stall_device_stream(events: list[Event]) -> None:
 
 def refuse_device_cursor(events: list[Event]) -> None:
     delivery = select_matches(events, "device_delivery", node=NODE)[0]
-    events.insert(events.index(delivery), delivery | {"kind": "device_resume", "status": 410})
+    events.insert(events.index(delivery) + 1, delivery | {"kind": "device_resume", "status": 410})
 
 
 def report_caught_up_with_empty_log(events: list[Event]) -> None:

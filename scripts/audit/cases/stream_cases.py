@@ -9,6 +9,7 @@ from ..clients import parse_body
 from ..delivery_checks import CATCH_UP_LIMIT_S
 from ..network import disable_segmentation_offload, partition_network, shape_downlink
 from .fleet import CHANNEL, LINK_LIMIT_S, CaseNode, Fleet, require_condition, wait_until
+from .storage_cases import SAVE_RECORD_DELAY_S
 
 OTHER_CHANNEL = "jobs"
 PAIR_COUNT = 300
@@ -175,3 +176,24 @@ def check_fork_order(fleet: Fleet) -> str:
             require_condition(sorted(ids) == sorted(expected_history), f"the streams of node {node.index} differ")
             require_condition(branch_ids <= set(ids[: ids.index(merge_id)]), f"node {node.index} has {merge_id} early")
     return f"{len(expected_history)} messages on {len(fleet.nodes)} nodes"
+
+
+def check_retry_after_store_loss(fleet: Fleet) -> str:
+    """A retry of a saved post after a store loss does not hold back the author's next post in another channel."""
+    reader_node, author, *_ = fleet.add_laptops(4)
+    for node in fleet.nodes:
+        node.send_request("PUT", f"/v1/channels/{OTHER_CHANNEL}")
+    message_id = fleet.store_post(author, size=0, key="retried")
+    fleet.wait_until_saved(author, message_id)
+    author.kill_process()
+    author.delete_store()
+    author.restart_process(offline=True)
+    fleet.store_post(author, size=0, key="retried")
+    expected_keys = [(CHANNEL, message_id), *store_pairs(fleet, author, 1)]
+    author.send_request("POST", "/v1/connect")
+    wait_until(lambda: is_synchronized(author), CATCH_UP_LIMIT_S, "all posts are saved")
+    time.sleep(SAVE_RECORD_DELAY_S)
+    author.kill_process()
+    reader = DeviceReader(reader_node)
+    elapsed_s = wait_until(lambda: reader.read_keys() == expected_keys, CATCH_UP_LIMIT_S, "no saved post is held")
+    return f"complete in {elapsed_s:.1f} s"
