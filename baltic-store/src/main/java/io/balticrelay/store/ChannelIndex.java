@@ -34,6 +34,11 @@ final class ChannelIndex {
   private volatile IndexView view;
   private long availableCount;
 
+  /** Whether floors or damage have left some feed with an available message above all its heads. */
+  private boolean hasMessageAboveHeads;
+
+  private volatile boolean mayHaveFloors;
+
   /** Continues from {@code checkpoint}. The vector is empty until {@link #buildVector}. */
   ChannelIndex(
       StoreContext context,
@@ -63,6 +68,21 @@ final class ChannelIndex {
 
   List<FeedPosition> getHeads(MemberId author) {
     return heads.getItems(author.value(), author.value());
+  }
+
+  /** Returns false if the vector proves, without a read, that {@code position} is not available. */
+  boolean mayContain(FeedPosition position) {
+    for (FeedPosition head : getHeads(position.author())) {
+      if (head.sequence() >= position.sequence()) {
+        return true;
+      }
+    }
+    return hasMessageAboveHeads;
+  }
+
+  /** Returns false if no feed has had a floor since the log was opened. Thread-safe. */
+  boolean mayHaveFloors() {
+    return mayHaveFloors;
   }
 
   LogPrefix getEnd() {
@@ -333,6 +353,7 @@ final class ChannelIndex {
   /** Reads from the disk only for a head below a lost message. */
   private void addToVector(Feed feed) throws IOException {
     availableCount += feed.countAvailableMessages();
+    long maxHeadSequence = 0;
     for (Branch branch : feed.findHeadBranches()) {
       long sequence = branch.getLastIntactSequence();
       Hash hash =
@@ -342,6 +363,14 @@ final class ChannelIndex {
       // If that record is damaged too, the check of its segment sets a lower head.
       if (hash != null) {
         heads.addItem(new FeedPosition(feed.getAuthor(), sequence, hash));
+        maxHeadSequence = Math.max(maxHeadSequence, sequence);
+      }
+    }
+    for (Branch branch : feed.getBranches()) {
+      long sequence = branch.getLastIntactSequence();
+      hasMessageAboveHeads |= sequence > maxHeadSequence && branch.isAvailable(sequence);
+      if (branch.hasFloor()) {
+        mayHaveFloors = true;
       }
     }
   }

@@ -103,10 +103,11 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   @Override
   public boolean contains(FeedPosition position) {
     return getHeads(position.author()).contains(position)
-        || tryReadFeed(
-                position.author(),
-                (feed, records) -> new FeedMatcher(feed, records).findAvailableBranch(position))
-            != null;
+        || (log.getIndex().mayContain(position)
+            && tryReadFeed(
+                    position.author(),
+                    (feed, records) -> new FeedMatcher(feed, records).findAvailableBranch(position))
+                != null);
   }
 
   @Override
@@ -201,6 +202,9 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
 
   @Override
   public List<FeedFloor> getFloors(MemberId author) {
+    if (!log.getIndex().mayHaveFloors()) {
+      return List.of();
+    }
     List<FeedFloor> floors = tryReadFeed(author, (feed, records) -> feed.getFloors());
     return floors == null ? List.of() : floors;
   }

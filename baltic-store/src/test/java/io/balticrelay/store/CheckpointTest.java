@@ -70,6 +70,28 @@ class CheckpointTest {
   }
 
   @Test
+  void rejectsPositionAboveHeadWithoutReading() throws IOException {
+    List<TestMessage> feed = TestMessage.createTimedFeed(ALICE, 2);
+    store.appendSingly(feed.subList(0, 1));
+    store.store.getLog(CHANNEL).getOpenLog().writeCheckpointNow();
+    store.restartStore();
+    ChannelLog log = store.getLog();
+    store.disk.readBytes = 0;
+
+    assertThat(log.contains(feed.get(1).getPosition())).isFalse();
+    assertThat(store.disk.readBytes).isZero();
+  }
+
+  @Test
+  void listsAndClosesLogThatOnlyReaderHasOpened() {
+    store.getReader();
+    assertThat(store.store.listOpenLogs()).containsExactly(CHANNEL);
+    store.store.closeLog(CHANNEL);
+    store.runTasks();
+    assertThat(store.store.listOpenLogs()).isEmpty();
+  }
+
+  @Test
   void reopensClosedLogForItsReader() {
     List<TestMessage> feed = TestMessage.createTimedFeed(ALICE, 2);
     ChannelReader reader = store.getReader();

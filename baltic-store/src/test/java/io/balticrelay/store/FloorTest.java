@@ -84,6 +84,17 @@ class FloorTest {
   }
 
   @Test
+  void containsMessageOfBranchThatFloorHasRemovedFromVector() throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    store.getLog().addFloor(feed.get(9).toFloor());
+    for (int round = 0; round < 2; round++) {
+      assertThat(store.getLog().getHeads()).isEmpty();
+      assertThat(store.getLog().contains(feed.get(2).getPosition())).isTrue();
+      store.restartStore();
+    }
+  }
+
+  @Test
   void extendsFeedDownwardsUntilItMeetsItsFloor() throws IOException {
     assertThat(store.getLog().addFloor(feed.get(9).toFloor())).isTrue();
     store.restartStore();

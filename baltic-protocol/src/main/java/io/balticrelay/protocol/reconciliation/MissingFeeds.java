@@ -134,8 +134,8 @@ final class MissingFeeds {
   private boolean isAcceptable(FeedPosition position) {
     ChannelLog log = channel.getLog();
     return (!log.isBelowFloor(position) || filter.getStartSequence(position) > 0)
-        && (log.canAddBranch(position.author())
-            || position.sequence() > channel.getFeedLength(position.author()));
+        && (position.sequence() > channel.getFeedLength(position.author())
+            || log.canAddBranch(position.author()));
   }
 
   /**

@@ -99,7 +99,7 @@ public final class LogPruner {
   }
 
   /**
-   * The device stream opens the log of every channel that a dependency or an old record names,
+   * To prune its index, the device stream opens the log of every channel that an old record names,
    * whether it is followed or not. A later read opens it again.
    */
   private void closeUnusedLogs() {
