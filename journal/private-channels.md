@@ -26,11 +26,12 @@ signer that exceeds its quota can keep hashes different, which delays saving in 
 
 ## Review
 
-A second model read the key handling. It found no fault in the use of HPKE, the nonces or the rotation, and these five:
+A second model read the key handling. It found no fault in the use of HPKE, the nonces or the rotation, and these six:
 
 | Finding | Outcome |
 | --- | --- |
 | A replaced administrator could still remove members and force rotations. | The appointment now holds the whole roster. |
+| An administrator could sign a version that overflowed its successor's. | Versions are bounded within a term. |
 | A false grant stopped a stream permanently. | Partly fixed: a grant to the reader itself no longer counts, a creator trusts only its own grants, and `releaseHeldMessages(author)` skips. A timeout was refused, because it would skip real messages while their key holders are offline. |
 | The payload bits of a keyed post id were protected by only 40 secret bits. | They are an HMAC now. |
 | A restored whole data directory forgets removals. | Documented. |

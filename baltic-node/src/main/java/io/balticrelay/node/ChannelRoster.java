@@ -26,6 +26,9 @@ final class ChannelRoster {
 
   static final ByteString ADDITION = ByteString.copyFrom(new byte[] {1});
 
+  /** 557 years of milliseconds. Keeps an administrator from exhausting its successor's versions. */
+  private static final long MAX_VERSIONS_PER_TERM = 1L << 44;
+
   private final Predicate<MemberId> isRevoked;
   private final SortedMap<MemberId, Entry> entries = new TreeMap<>();
   private final List<Statement> statements = new ArrayList<>();
@@ -52,7 +55,9 @@ final class ChannelRoster {
       }
     }
     for (Statement change : source.getStatements(MEMBER_KIND)) {
-      if (administrator.equals(change.getSignerId()) && change.version() > term) {
+      if (administrator.equals(change.getSignerId())
+          && change.version() > term
+          && change.version() - term <= MAX_VERSIONS_PER_TERM) {
         statements.add(change);
         entries.put(
             new MemberId(change.key()),

@@ -201,6 +201,10 @@ final class PrivateChannel {
     long version = Math.max(roster.getVersion() + 1, engine.scheduler.getWallTimeMillis());
     publisher.publishMember(member, version, isMember);
     publishChanges();
+    if (keyRing.getRoster().isMember(member) != isMember) {
+      throw new IllegalStateException(
+          "the roster has refused version " + version + "; check this device's wall clock");
+    }
   }
 
   void applyAppointment(Statement appointment) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
@@ -142,6 +143,32 @@ final class KeyDistributionTest {
 
     assertThat(creator.privateChannels.openPost(channel, authorId, sealed, 1))
         .isEqualTo(Plaintext.INVALID);
+  }
+
+  @Test
+  void administratorCannotExhaustItsSuccessorsVersions() throws IOException {
+    NodeEngine successor = startMember("successor");
+    BalticNode node = new BalticNode(successor);
+    addStatements(
+        successor,
+        List.of(
+            Statement.sign(
+                creator.authenticator,
+                ChannelId.fromName(channel),
+                ChannelRoster.MEMBER_KIND,
+                1,
+                Long.MAX_VALUE - 1,
+                ByteString.EMPTY)));
+    ChannelMembers roster = awaitResult(node.getChannelMembers(channel));
+
+    awaitResult(
+        node.applyAppointment(
+            channel,
+            Appointments.signAppointment(Authority.fromSeed(1), channel, node.getId(), roster)));
+    awaitResult(node.removeChannelMember(channel, creator.identity.getMemberId()));
+
+    assertThat(awaitResult(node.getChannelMembers(channel)).members())
+        .containsExactly(node.getId());
   }
 
   @Test
