@@ -98,7 +98,7 @@ final class CatchUpState {
     verifiedUntilMillis = context.getTimeMillis() + Announcer.PROGRESS_TIMEOUT_MILLIS;
   }
 
-  /** Records that the only peer that offered a part of the backlog is gone. */
+  /** Records that the only peer that offered a part of the backlog is gone. The offer was not verified, so it delays the claim only if no peer is current. */
   void recordLostBacklog() {
     lostBacklogUntilMillis = context.getTimeMillis() + Announcer.PROGRESS_TIMEOUT_MILLIS;
   }
@@ -171,7 +171,6 @@ final class CatchUpState {
     return !missingFeeds.hasBacklog()
         && missingFeeds.getDueCount() <= (canFetch() ? MAX_IN_FLIGHT_COUNT / 4 : 0)
         && !isVerifiablyBehind()
-        && context.getTimeMillis() >= lostBacklogUntilMillis
         && !hasWithheldOffers.getAsBoolean()
         && !hasResumed()
         && hasComparedEnough()
@@ -220,7 +219,7 @@ final class CatchUpState {
       return false;
     }
     settledSinceMillis = settledSinceMillis < 0 ? nowMillis : settledSinceMillis;
-    return (isConfirmed || nowMillis - settledSinceMillis >= SETTLE_MILLIS)
+    return (isConfirmed || nowMillis >= Math.max(settledSinceMillis + SETTLE_MILLIS, lostBacklogUntilMillis))
         && channel.countPeers(peer -> mayRevealMore(peer, isConfirmed)) == 0;
   }
 

@@ -67,13 +67,13 @@ final class PathUpgrader implements SessionTable.Listener {
     transport = self.getPorts().transport();
   }
 
-  /** Returns whether a birthday punch can stand in for the relay of an answered ticket. */
+  /** Returns whether a birthday punch can stand in for the relay of an answered ticket. An optional link leaves the reserve of mappings to members that lack a link. */
   boolean canPunch(Handshake handshake) {
     return self.getDescriptor().isSymmetric()
             != Objects.requireNonNull(handshake.peer).isSymmetric()
         && !paths.isUdpBlocked()
         && findNatAddress(Objects.requireNonNull(handshake.remote)) != null
-        && transport.canPunch(true);
+        && transport.canPunch(handshake.offer.purpose() != Offer.Purpose.LOW_PRIORITY);
   }
 
   /**

@@ -144,4 +144,9 @@ class PeerInputFuzzTest {
         .map(line -> HexFormat.of().parseHex(line.split(" ", 2)[1]))
         .toList();
   }
+
+  @Test
+  void decodesEachSeedFrameAndEncodesTheSameBytes() throws IOException {
+    assertThat(readSeedFrames()).isNotEmpty().allSatisfy(bytes -> assertThat(LinkedPair.encodeFrame(FrameCodec.decodeFrame(ByteBuffer.wrap(bytes)))).isEqualTo(bytes));
+  }
 }
