@@ -51,7 +51,10 @@ class DashboardIT {
       Files.write(Path.of("target/dashboard.png"), browser.getScreenshotAs(OutputType.BYTES));
 
       assertThat(browser.findElements(By.tagName("img"))).isEmpty();
-      assertThat(browser.findElements(By.cssSelector("#tree line.eager"))).isNotEmpty();
+      browser.findElement(By.cssSelector("[data-key=crew] button")).click();
+      waitUntil(
+          "an eager link",
+          () -> !browser.findElements(By.cssSelector("#tree line.eager")).isEmpty());
       assertThat(browser.getCurrentUrl() + browser.getPageSource()).doesNotContain(token);
       assertThat(contact.client().awaitMessages(CHANNEL, 2).get(1).path("payload").binaryValue())
           .asString(StandardCharsets.UTF_8)

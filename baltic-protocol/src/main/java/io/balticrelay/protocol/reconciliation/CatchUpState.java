@@ -98,7 +98,10 @@ final class CatchUpState {
     verifiedUntilMillis = context.getTimeMillis() + Announcer.PROGRESS_TIMEOUT_MILLIS;
   }
 
-  /** Records that the only peer that offered a part of the backlog is gone. The offer was not verified, so it delays the claim only if no peer is current. */
+  /**
+   * Records that the only peer that offered a part of the backlog is gone. The offer was not
+   * verified, so it delays the claim only if no peer is current.
+   */
   void recordLostBacklog() {
     lostBacklogUntilMillis = context.getTimeMillis() + Announcer.PROGRESS_TIMEOUT_MILLIS;
   }
@@ -219,7 +222,8 @@ final class CatchUpState {
       return false;
     }
     settledSinceMillis = settledSinceMillis < 0 ? nowMillis : settledSinceMillis;
-    return (isConfirmed || nowMillis >= Math.max(settledSinceMillis + SETTLE_MILLIS, lostBacklogUntilMillis))
+    return (isConfirmed
+            || nowMillis >= Math.max(settledSinceMillis + SETTLE_MILLIS, lostBacklogUntilMillis))
         && channel.countPeers(peer -> mayRevealMore(peer, isConfirmed)) == 0;
   }
 

@@ -15,6 +15,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,6 +55,9 @@ final class DependencyAuditor {
 
   /** The first sequence number used since the start, or since the unresolved dependencies arose. */
   private final Map<ChannelId, Long> firstNewSequences = new HashMap<>();
+
+  /** The sequence numbers of the messages that have replaced drafts, by the draft's tag. */
+  private final Map<Integer, Long> replacingSequences = new LinkedHashMap<>();
 
   DependencyAuditor(NodeContext context) {
     this.context = context;
@@ -118,8 +122,39 @@ final class DependencyAuditor {
     }
   }
 
+  /**
+   * Records that a retry after the loss of the outbox has turned out to be the message at {@code
+   * sequence}. Later posts may already name the draft, whose timestamp and tag differ.
+   */
+  void recordReplacedDraft(Post draft, long sequence) {
+    replacingSequences.put(draft.getTag(), sequence);
+    if (replacingSequences.size() > MAX_UNRESOLVED_COUNT) {
+      replacingSequences.remove(replacingSequences.keySet().iterator().next());
+    }
+  }
+
+  /** Lets readers take the replacing messages for the drafts that own messages have named. */
+  void releaseReplacedDrafts(FeedWriter writer) {
+    ChannelId channel = writer.getChannel().getId();
+    Map<Integer, Dependency> dependencies = unresolved.get(getAlias(channel));
+    if (dependencies == null || replacingSequences.isEmpty()) {
+      return;
+    }
+    List<Dependency> replaced = new ArrayList<>();
+    for (int tag : new ArrayList<>(dependencies.keySet())) {
+      Long sequence = replacingSequences.remove(tag);
+      if (sequence != null) {
+        replaced.add(new Dependency(channel, sequence + 1, tag));
+      }
+    }
+    if (!replaced.isEmpty()) {
+      writer.getReleases().signRelease(replaced, writer.getChannel().getFeedLength(self));
+    }
+  }
+
   /** Releases the dependencies that the channel's own feed lacks, once that feed is complete. */
   void auditChannel(FeedWriter writer) {
+    releaseReplacedDrafts(writer);
     Channel channel = writer.getChannel();
     Map<Integer, Dependency> dependencies = unresolved.get(getAlias(channel.getId()));
     if (dependencies == null || !writer.isFeedComplete()) {

@@ -22,6 +22,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a channel's own posts from the outbox into the log, in order, and on to their holders. */
@@ -173,6 +174,7 @@ final class FeedWriter {
     Map<FeedPosition, List<Post>> batches = new LinkedHashMap<>();
     List<Post> newPosts = new ArrayList<>();
     context.tryStoreOperation(() -> selectDrafts(batches, newPosts));
+    publisher.getAuditor().releaseReplacedDrafts(this);
     int postCount = batches.size() + newPosts.size();
     List<ChannelPeer> holders = saves.selectHolders();
     VerifiedRange range =
@@ -226,6 +228,11 @@ final class FeedWriter {
         return;
       } else if (isKnown && newPosts.isEmpty()) {
         knownPosts.put(position, List.of(draft));
+        if (Objects.requireNonNull(stored).getTag() != draft.getTag()) {
+          publisher
+              .getAuditor()
+              .recordReplacedDraft(draft, Objects.requireNonNull(position).sequence());
+        }
       } else if (!isKnown
           && knownPosts.isEmpty()
           && (payloadBytes <= Post.MAX_PAYLOAD_BYTES || newPosts.isEmpty())

@@ -188,4 +188,8 @@ public final class Publisher {
       order.updateFrontier(writer.getChannel().getId(), writer.getFrontier());
     }
   }
+
+  DependencyAuditor getAuditor() {
+    return auditor;
+  }
 }

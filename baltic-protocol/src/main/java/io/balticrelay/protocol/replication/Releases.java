@@ -22,7 +22,7 @@ public final class Releases {
 
   private final Channel channel;
   private final StatementSet statements;
-  private final Map<MemberId, Map<Dependency, Long>> survivingSequences = new TreeMap<>();
+  private final Map<MemberId, Map<Integer, Long>> survivingSequences = new TreeMap<>();
 
   /** Takes the {@code listener} that receives the author of each new release. */
   Releases(Channel channel, StatementSet statements, Consumer<MemberId> listener) {
@@ -48,7 +48,7 @@ public final class Releases {
    * {@code author}; 0 if none did; or -1 if it has not been released.
    */
   public long findSurvivingSequence(MemberId author, Dependency dependency) {
-    return survivingSequences.getOrDefault(author, Map.of()).getOrDefault(dependency, -1L);
+    return survivingSequences.getOrDefault(author, Map.of()).getOrDefault(dependency.tag(), -1L);
   }
 
   /** Releases own dependencies, which no message above {@code survivingSequence} preceded. */
@@ -73,13 +73,11 @@ public final class Releases {
         || release.getSequencesCount() != release.getTagsCount()) {
       return;
     }
-    Map<Dependency, Long> sequences =
+    Map<Integer, Long> sequences =
         survivingSequences.computeIfAbsent(author, unused -> new HashMap<>());
     for (int index = 0; index < release.getTagsCount(); index++) {
-      Dependency lost =
-          new Dependency(channel.getId(), release.getSequences(index), release.getTags(index));
-      long sequence = Math.min(release.getSurvivingSequence(), lost.sequence() - 1);
-      sequences.merge(lost, Math.max(0, sequence), Math::min);
+      long sequence = Math.min(release.getSurvivingSequence(), release.getSequences(index) - 1);
+      sequences.merge(release.getTags(index), Math.max(0, sequence), Math::min);
     }
   }
 }

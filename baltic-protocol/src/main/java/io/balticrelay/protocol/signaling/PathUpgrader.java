@@ -67,7 +67,10 @@ final class PathUpgrader implements SessionTable.Listener {
     transport = self.getPorts().transport();
   }
 
-  /** Returns whether a birthday punch can stand in for the relay of an answered ticket. An optional link leaves the reserve of mappings to members that lack a link. */
+  /**
+   * Returns whether a birthday punch can stand in for the relay of an answered ticket. An optional
+   * link leaves the reserve of mappings to members that lack a link.
+   */
   boolean canPunch(Handshake handshake) {
     return self.getDescriptor().isSymmetric()
             != Objects.requireNonNull(handshake.peer).isSymmetric()

@@ -147,6 +147,11 @@ class PeerInputFuzzTest {
 
   @Test
   void decodesEachSeedFrameAndEncodesTheSameBytes() throws IOException {
-    assertThat(readSeedFrames()).isNotEmpty().allSatisfy(bytes -> assertThat(LinkedPair.encodeFrame(FrameCodec.decodeFrame(ByteBuffer.wrap(bytes)))).isEqualTo(bytes));
+    assertThat(readSeedFrames())
+        .isNotEmpty()
+        .allSatisfy(
+            bytes ->
+                assertThat(LinkedPair.encodeFrame(FrameCodec.decodeFrame(ByteBuffer.wrap(bytes))))
+                    .isEqualTo(bytes));
   }
 }

@@ -237,4 +237,22 @@ class PostOrderTest {
     FeedPosition position = log.findOwnPost(postId);
     return new Dependency(channel, position.sequence(), log.readPost(position).getTag());
   }
+
+  @Test
+  void retryAfterStoreLossMakesLaterPostsFollowTheOriginal() {
+    linkToAllHolders();
+    Post post = fleet.createPost(10);
+    author.service.postMessage(JOBS, post, failure -> {});
+    fleet.advanceTime(1_000);
+    author.restartWithEmptyDisk();
+    followChannels();
+
+    author.service.postMessage(JOBS, post, failure -> {});
+    long chatId = postMessage(CHAT);
+    linkToAllHolders();
+    fleet.advanceTime(3_000);
+
+    Dependency retry = readHeader(CHAT, chatId).dependencies().get(0);
+    assertThat(jobHolders.get(0).service.findRelease(author.id, retry)).isEqualTo(1);
+  }
 }

@@ -59,6 +59,9 @@ class RandomFaultRunTest {
     "168, a link that carried frames after a rebind counted as half done",
     "338, the faulty member counted as a possible holder",
     "499, a member with a damaged log counted as complete",
+    "641, a faulty member's offers kept caughtUp false each time that its link closed",
+    "960, a damaged post that was signed again was delivered twice",
+    "1432, optional links used up the punches while no relay was online",
     "2065, only a root that a partial partition had cut off from the contacts probed them",
     "4837, only a faulty root probed the contacts"
   })
