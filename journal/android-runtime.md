@@ -1,0 +1,44 @@
+# Running on Android 10
+
+## Problem
+
+Only the protocol and the store were checked, and against API 34. A node started on Android 10's runtime (ART) only with
+five APIs added to the boot class path.
+
+## The signature
+
+Neither `gummy-bears-api-29`, `gummy-bears-api-28` nor `android-api-level-29` resolved from our Maven mirror.
+`gummy-bears-api-26` did. It also rejects `String.strip`, `String.repeat` and `Optional.isEmpty`; replacing those few calls
+was cheaper than maintaining a signature of our own. `trim` does not remove non-ASCII white space, as `strip` did.
+`java.lang.Record` is exempt because D8 converts records, and `CRC32C` in the store because it has a fallback.
+
+Wrong guess: that Conscrypt 2.9.0 has an Android build. The newest that resolves is 2.7.0, so `scripts/check_android.py` runs
+ART with the Linux build of 2.7.0. R8's `TraceReferences --check` finds no reference of the four modules missing from the
+Android archives of Conscrypt and zstd-jni.
+
+## Read buffers
+
+The first run without added APIs was correct, but a catch-up on 36,000 messages cost 18 s of CPU, against 3 s on the JVM. The
+garbage collector's thread took over 6 s. The most frequent stack sample of the protocol thread was the allocation of a 64 KiB
+read buffer. `ReusedReadBuffer` kept one buffer, which suits epoll. Netty's NIO channel reads all packets of a turn before it
+delivers any, so every read but the first found the buffer in use.
+
+Real processes on loopback, on 32 shared cores with a load of 26 to 69. Each pooled variant alternated with the single buffer.
+
+| Variant | Time, s | CPU, s | Peak RSS, MiB |
+| --- | --- | --- | --- |
+| One buffer, 64 reads in a turn | 10.7, 10.4, 9.1 | 15.5, 15.4, 16.7 | 71 to 76 |
+| The same with `-XX:HeapMinFree=8m -XX:HeapMaxFree=32m`, which an app cannot set | 7.2 | 11.8 | 85 |
+| 16 buffers, 16 reads (commit 1a9a64f) | 18.0, 17.4, 19.8 | 12.0, 11.8, 12.3 | 68 to 72 |
+| **64 buffers, 64 reads** | 5.8, 5.2, 4.8 | 7.8, 7.2, 7.9 | 80 to 84 |
+
+Sixteen buffers were meant to bound the pool at 1 MiB, and doubled the time: `UdpSocket` pauses for 2 ms after a turn of
+fewer than 32 packets, so it paused after every turn. The chosen pool grows on demand to 4 MiB for each event loop. Epoll still
+has one buffer. macOS and Windows use NIO too, and were not measured.
+
+The table-driven CRC-32C was the next largest cost in our own code in the samples. It was left as it is.
+
+## mDNS
+
+In one run outside the script, a node on ART and one on the JVM, without contacts, found each other by mDNS in a private
+network namespace. The ART node had read the other's ten messages 8.5 s after its launch.
