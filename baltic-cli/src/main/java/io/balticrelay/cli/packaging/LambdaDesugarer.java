@@ -17,7 +17,7 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * A build step that replaces the lambdas in a jar with ordinary classes, as Android's compiler
  * does. A node would otherwise link about 400 call sites through method handles at each start, even
- * with a class archive. See journal/process-start.md.
+ * with a class archive. See journal/process-start.md. It also applies {@link RecordDesugarer}.
  */
 public final class LambdaDesugarer {
   private LambdaDesugarer() {}
@@ -58,7 +58,7 @@ public final class LambdaDesugarer {
         }
       }
     }
-    if (lambdaCount > 0) {
+    if (RecordDesugarer.desugarMethods(host) || lambdaCount > 0) {
       writeClass(host, file);
     }
   }
