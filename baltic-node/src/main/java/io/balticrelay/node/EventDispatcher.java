@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.port.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -12,9 +13,16 @@ import org.slf4j.LoggerFactory;
  * Passes the protocol's events to the application, whose exceptions must not reach the protocol.
  */
 final class EventDispatcher implements Membership.Listener, Messaging.Listener {
+  /**
+   * A preview arrives as dozens of ranges, and an application reads a page of history for each
+   * event. See journal/real-catch-up.md.
+   */
+  private static final int PREVIEW_DELAY_MILLIS = 20;
+
   private final MemberId self;
   private final List<NodeListener> listeners;
   private final FollowedChannels followedChannels;
+  private final EventCoalescer previewEvents;
 
   /** Fully constructed before the first event of a channel. */
   private final NodeEngine engine;
@@ -23,11 +31,13 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
       MemberId self,
       List<NodeListener> listeners,
       FollowedChannels followedChannels,
+      Scheduler scheduler,
       NodeEngine engine) {
     this.self = self;
     this.listeners = List.copyOf(listeners);
     this.followedChannels = followedChannels;
     this.engine = engine;
+    previewEvents = new EventCoalescer(scheduler, PREVIEW_DELAY_MILLIS, this::dispatchPreview);
   }
 
   @Override
@@ -72,6 +82,10 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
 
   @Override
   public void onPreviewChanged(ChannelId channel) {
+    previewEvents.addEvent(channel);
+  }
+
+  private void dispatchPreview(ChannelId channel) {
     String name = followedChannels.findName(channel);
     if (name != null) {
       dispatchEvent(listener -> listener.onPreviewChanged(name));

@@ -153,7 +153,8 @@ final class NodeEngine {
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
     EventDispatcher events =
-        new EventDispatcher(identity.getMemberId(), settings.listeners, followedChannels, this);
+        new EventDispatcher(
+            identity.getMemberId(), settings.listeners, followedChannels, scheduler, this);
     protocol =
         eventLoop
             .submit(
