@@ -143,6 +143,10 @@ public final class ChannelCatchUp {
             peer, heads, isFromComparison, pushTimeout.getOfferMillis(peer, isFromComparison));
     if (channel.isCaughtUp() && !missingFeeds.isEmpty()) {
       listener.onProgress();
+    } else if (!hadBacklog && download.getDueBytes() > Download.SMALL_BACKLOG_BYTES) {
+      // The evidence precedes the first ranges, because the sources may be lost at any time.
+      hadBacklog = true;
+      requestEvidence();
     }
     return isComplete;
   }
@@ -277,9 +281,13 @@ public final class ChannelCatchUp {
           && !download.hasLanSource()) {
         preview.requestPreview();
       }
-      if (!evidence.hasMissingPosition()) {
-        preview.requestEvidence();
-      }
+      requestEvidence();
+    }
+  }
+
+  private void requestEvidence() {
+    if (!evidence.hasMissingPosition()) {
+      preview.requestEvidence();
     }
   }
 

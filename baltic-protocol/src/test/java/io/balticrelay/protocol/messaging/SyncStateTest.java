@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The state is never current while a backlog is missing, and no false head keeps it from it. */
 class SyncStateTest {
@@ -75,6 +76,22 @@ class SyncStateTest {
     fleet.linkToAll(phone, laptops);
     fleet.advanceTime(5_000);
     assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 350, 700})
+  void staysBehindIfItLosesItsSourcesWithinTheFirstSecond(int startMillis) {
+    fleet.advanceTime(startMillis);
+    FakeFleet.storeRanges(laptops, fleet.createFeed(5_000, 1024));
+    fleet.linkToAll(phone, laptops);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 500);
+    fleet.advanceTime(300);
+
+    laptops.forEach(laptop -> laptop.findLink(phone).close());
+    fleet.linkDevices(phone, fleet.addFollower(DeviceClass.PHONE));
+
+    assertCurrentOnlyWith(5_000, phone, 60_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
   }
 
   @Test
