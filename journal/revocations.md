@@ -20,6 +20,9 @@ There is no push of new revocations: a changed descriptor starts a comparison. W
 set from every neighbor and pass it on to each. `RevocationTest` bounds one missing revocation of 5,000 at 6 KB, and a new
 device's download at 1.1 times the set.
 
+Two real nodes in one process and a network namespace; IP bytes of both directions in the 5 s after a reconnect, three times each:
+7.6 to 7.7 KB with equal sets of 5,000, and 11.0 to 11.5 KB with one missing. Receiving all 4,999 took 385 KB and wrote 659 KB, against 1 GB.
+
 A test found that a channel could settle while its only link still waited for the comparison. Such a link now delays discovery.
 
 ## One identity on two devices (N12)

@@ -63,6 +63,23 @@ S6 is not improved: a sync writes whole pages, so only fewer syncs can help.
 - Coalescing a source's reads was not built. With 1,200 interleaved Zipf authors, about one read in eight has a neighbor
   within 8 KB (calculated). An evicted page cache adds only 0.06 s to the catch-up on this disk.
 
+## 12,000 missing messages among 200,000 feeds
+
+The target is 1.5 times the same among 12,000 feeds, on one core. Three batches of three alternating runs had ratios of medians of 1.14,
+1.13 and 1.41 before any change, and five runs of the final build 1.28, with single pairs from 1.00 to 1.64. The load was 22 to 77, so
+whole runs cannot show a gain of a few percent; the figures below are CPU samples. The receiver's gap is about 0.3 s in
+`FeedTable.findFeed`, whose pages miss the cache, and 0.3 s of collections: the heads survive five full ones. Reconciliation adds under 0.1 s.
+
+| Change, three alternating runs each | `findFeed` before, after | Outcome |
+| --- | --- | --- |
+| Decode a leaf only up to the key, and do not cache it | 0.60, 0.62 of the verification time | Dropped |
+| `contains` answers from the vector | 662, 722 ms | The read moved to `getFloors` |
+| Also, `getFloors` knows that the log has no floor | 664, 678 ms | It moved to `canAddBranch` |
+| Also, a longer feed is accepted before `canAddBranch` is asked | 650, 534 ms | The last three are kept: about 2% of a run |
+
+A log with floors gains nothing from them. The remaining read is the author's credential, which verification needs. Heads in primitive arrays
+would shorten the collections; that was not built.
+
 ## Compression of old segments
 
 A 32 MiB segment of 1 KB messages of English prose. A random read of a plain segment took 19 to 33 µs.
