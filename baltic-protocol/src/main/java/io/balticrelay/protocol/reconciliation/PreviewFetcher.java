@@ -135,6 +135,10 @@ final class PreviewFetcher {
     }
   }
 
+  boolean hasOpenRequest() {
+    return !requests.isEmpty();
+  }
+
   private boolean canRequest(ChannelPeer peer, boolean isEvidence) {
     for (OpenRequest request : requests) {
       if (request.peer == peer && (request.frame.head() != null) == isEvidence) {
