@@ -131,8 +131,12 @@ class DashboardStateIT {
         "stored",
         CHANNEL);
     waitForText(browser, "messages", longText);
-    findElement("post-text").sendKeys("one", Keys.chord(Keys.SHIFT, Keys.ENTER), "two", Keys.ENTER);
+    findElement("post-text").sendKeys("one", Keys.chord(Keys.SHIFT, Keys.ENTER));
+    findElement("post-text").sendKeys("two", Keys.ENTER);
     waitForText(browser, "messages", "one\ntwo");
+    // Posts that have yet to enter the history are listed in addition to its newest page.
+    contact.client().awaitMessages(CHANNEL, 232);
+    waitUntil("only the newest page", () -> countElements("#messages li") == 50);
 
     for (int pageCount = 1; pageCount < 5; pageCount++) {
       int itemCount = countElements("#messages li");
