@@ -34,3 +34,10 @@ A sole peer whose disk fails answers exactly like a sole peer that lies. Promise
 - On a link of 0.1 to 0.5 Mbit/s with 20 KB/s of live messages (simulated, four such devices), correct peers were expired
   17,164 times, and 659 requests were overdue. A 5% budget for hedges alone gave 19,188 and 481. Longer deadlines and a
   window for repairs during congestion, on top of that, gave 1,232 and 341.
+
+## Evidence before the first ranges
+
+The audit on real processes cut a device off less than 0.5 s into its catch-up. It later reported `current` with 250 of 2,025
+messages, because evidence was requested only on the one-second tick. The checker allows that, since the rest was out of reach,
+so no seed had shown it. The request now leaves with the first large set of offers, unless a preview is under way. Our first
+test for it passed without the fix, because a tick happened to fall into its 300 ms; it now runs at three phases.

@@ -58,3 +58,21 @@ advertises a route and forwards nothing. Its cost: copies in `steady` at 600 dev
 With equal delays, everybody chose the same few parents. Each child now pays 3 ms for every child before it. A cost for
 the parent's whole fan-out would have made all children leave at once. In the same scenario, p95 on seeds 1 and 2 was 585 and
 659 ms at 3 ms, 573 and 468 at 8 ms, and 704 and 528 at 16 ms: no clear gain, so the smallest stayed.
+
+## With paced batches
+
+The 7.6 s above precede the author's pacing of its batches. With it, the seeds that we had looked
+at gave 0.3 to 1.4 s, and we believed the target met. Five seeds that nothing was tuned on (21 to 25, simulated, 3e8046a) gave
+5.5, 0.70, 6.5, 0.71 and 0.76 s. The result is bimodal: in the bad runs the *median* is 3 to 5 s, and most messages are
+fetched instead of pushed, which suggests a gap near the author that never closes. We did not confirm that.
+
+The bad runs also violate `caught_up_overdue`, because two definitions of "in flight" disagree. The node withdraws its claim
+above 128 missing messages, and the checker calls a member complete while its delay is under 10 s. At 250 messages/s, a delay
+of 3 s for 30 s satisfies both. We changed neither: the checker may not be weakened, and a larger count would hide a real
+backlog after a partition. The node should judge by the age of its oldest missing offer instead.
+
+## A slowed hub
+
+`hubs` lost 5 messages at a hub whose link is slowed. Its neighbors kept sending it announcements, among them 20 KB/s of
+repeated heads, which left no room for the messages. Deferring announcements to a congested peer, and letting it release surplus
+links, took the count from 5 to 0 in three steps. Control traffic needs a congestion response as much as payload does.

@@ -143,7 +143,9 @@ public final class ChannelCatchUp {
             peer, heads, isFromComparison, pushTimeout.getOfferMillis(peer, isFromComparison));
     if (channel.isCaughtUp() && !missingFeeds.isEmpty()) {
       listener.onProgress();
-    } else if (!hadBacklog && !preview.hasOpenRequest() && download.getDueBytes() > Download.SMALL_BACKLOG_BYTES) {
+    } else if (!hadBacklog
+        && !preview.hasOpenRequest()
+        && download.getDueBytes() > Download.SMALL_BACKLOG_BYTES) {
       // The evidence precedes the first ranges, because the sources may be lost at any time.
       hadBacklog = true;
       requestEvidence();
