@@ -31,6 +31,8 @@ class DeviceStreamChecker:
         self._findings = findings
         # The channel and id of each message since the reader last started without a cursor.
         self._keys: set[tuple[str, str | None]] = set()
+        # The lost posts that their authors have released.
+        self._released_keys: set[tuple[str, str | None]] = set()
         self._last_delivery: Event | None = None
 
     def check_events(self, events: list[Event], delivery_times: DeliveryTimes) -> None:
@@ -58,6 +60,7 @@ class DeviceStreamChecker:
             if is_intact and not self._list_unfollowed_channels(delivery["time"] - MAX_READER_LAG_S, event["time"]):
                 self._report_violation("device_unstable_cursor", event, "410 on an intact disk, without an unfollow")
             self._keys.clear()
+            self._released_keys.clear()
         elif event["status"] != 200:
             states = self._timeline.get_states(self._node, event["time"] - 1, event["time"])
             if event["status"] != 507 or not any(state["disk_full"] for state in states):
@@ -83,14 +86,16 @@ class DeviceStreamChecker:
         if index == 0 or len(post.attempt_generations | feed[index - 1].attempt_generations) != 1:
             return
         predecessor = feed[index - 1]
-        if (channel, predecessor.id) in self._keys:
+        key = channel, predecessor.id
+        if key in self._keys:
             self._findings.counts["device_cross_channel_pairs_in_order"] += channel != post.channel
             return
         author_generation = self._timeline.get_states(post.node, event["time"], event["time"])[0]["generation"]
         is_releasable = predecessor.saved_time > post.start_time and author_generation not in post.attempt_generations
         if channel != post.channel and channel in self._list_unfollowed_channels(predecessor.start_time, event["time"]):
             self._findings.counts["device_gaps_exempt_unfollowed_channel"] += 1
-        elif is_releasable and (channel != post.channel or not predecessor.is_received):
+        elif key in self._released_keys or (is_releasable and (channel != post.channel or not predecessor.is_received)):
+            self._released_keys.add(key)
             self._findings.counts["device_gaps_exempt_unsaved_post_of_lost_disk"] += 1
         else:
             self._report_violation("device_order", event, f"{post} arrived without {predecessor}")

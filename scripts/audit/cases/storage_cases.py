@@ -11,6 +11,7 @@ from pathlib import Path
 
 from ..clients import parse_message, read_stream
 from ..delivery_checks import CATCH_UP_LIMIT_S
+from ..network import partition_network
 from .fleet import CHANNEL, MESSAGES_PATH, Fleet, require_condition, wait_until
 
 POWER_LOSS_COUNT = 6
@@ -219,3 +220,24 @@ def check_own_messages_lost_everywhere(fleet: Fleet) -> str:
     ids = [message["id"] for message in author.read_messages("after=20")]
     require_condition(ids == [message_id], f"after the lost messages, the author's stream has {ids}")
     return f"saved {elapsed_s:.1f} s after the procedure"
+
+
+def check_unsaved_posts_in_damaged_log(fleet: Fleet) -> str:
+    """A post that was signed while not caught up, and that only the outbox still has, becomes readable again."""
+    nodes = fleet.add_laptops(4)
+    *others, author = nodes
+    fleet.save_posts(author, 1)
+    fleet.wait_until_complete(nodes)
+    log_directory = author.get_log_directory()
+    with partition_network([author.index], author.recorder):
+        wait_until(lambda: not author.get_channel_status()["caughtUp"], CATCH_UP_LIMIT_S, "caughtUp is withdrawn")
+        message_id = fleet.store_post(author)
+        wait_until(lambda: message_id in author.read_ids(), SAVE_RECORD_DELAY_S, "the post is in the author's log")
+        author.kill_process()
+    for path in log_directory.glob("*.segment"):
+        path.unlink()
+    fleet.store_post(others[0])
+    author.restart_process()
+    fleet.wait_until_saved(author, message_id)
+    wait_until(lambda: read_stream(author, CHANNEL)["complete"], CATCH_UP_LIMIT_S, "the author's stream is readable")
+    return f"complete in {fleet.wait_until_complete(nodes):.1f} s"
