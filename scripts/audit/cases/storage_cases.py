@@ -11,7 +11,6 @@ from pathlib import Path
 
 from ..clients import parse_message, read_stream
 from ..delivery_checks import CATCH_UP_LIMIT_S
-from ..network import partition_network
 from .fleet import CHANNEL, MESSAGES_PATH, Fleet, require_condition, wait_until
 
 POWER_LOSS_COUNT = 6
@@ -223,20 +222,27 @@ def check_own_messages_lost_everywhere(fleet: Fleet) -> str:
 
 
 def check_unsaved_posts_in_damaged_log(fleet: Fleet) -> str:
-    """A post that was signed while not caught up, and that only the outbox still has, becomes readable again."""
+    """A post that was made offline and then signed, and that only the outbox still has, becomes readable again."""
     nodes = fleet.add_laptops(4)
     *others, author = nodes
     fleet.save_posts(author, 1)
     fleet.wait_until_complete(nodes)
     log_directory = author.get_log_directory()
-    with partition_network([author.index], author.recorder):
-        wait_until(lambda: not author.get_channel_status()["caughtUp"], CATCH_UP_LIMIT_S, "caughtUp is withdrawn")
-        message_id = fleet.store_post(author)
-        wait_until(lambda: message_id in author.read_ids(), SAVE_RECORD_DELAY_S, "the post is in the author's log")
-        author.kill_process()
+    for node in others[1:]:
+        node.kill_process()
+    author.restart_process(offline=True)
+    message_id = fleet.store_post(author)
+    author.send_request("POST", "/v1/connect")
+    wait_until(lambda: message_id in author.read_ids(), CATCH_UP_LIMIT_S, "the post is in the author's log")
+    for node in nodes:
+        node.kill_process()
+    others[0].delete_store()
+    for node in others:
+        node.restart_process()
     for path in log_directory.glob("*.segment"):
         path.unlink()
-    fleet.store_post(others[0])
+    newer_id = fleet.store_post(others[1])
+    wait_until(lambda: all(newer_id in node.read_ids() for node in others), CATCH_UP_LIMIT_S, "a newer post has spread")
     author.restart_process()
     fleet.wait_until_saved(author, message_id)
     wait_until(lambda: read_stream(author, CHANNEL)["complete"], CATCH_UP_LIMIT_S, "the author's stream is readable")
