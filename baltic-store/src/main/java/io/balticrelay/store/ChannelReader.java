@@ -55,7 +55,7 @@ public final class ChannelReader {
         (log, end, records) -> {
           requireUnprunedOffset(records.getView(), afterOffset);
           long count = Math.min(maxCount, end.lastOffset() - afterOffset);
-          return readMessages(records, afterOffset, count, maxPayloadBytes);
+          return readMessages(log, records, afterOffset, count, maxPayloadBytes);
         });
   }
 
@@ -223,7 +223,7 @@ public final class ChannelReader {
   }
 
   private static List<StoredMessage> readMessages(
-      RecordReader records, long afterOffset, long count, int maxPayloadBytes) throws IOException {
+      OpenLog log, RecordReader records, long afterOffset, long count, int maxPayloadBytes) throws IOException {
     List<StoredMessage> messages = new ArrayList<>();
     RowCursor rows = records.getView().scanOffsets(afterOffset + 1);
     long payloadBytes = 0;
@@ -241,6 +241,9 @@ public final class ChannelReader {
       for (; offset <= extent.getLastOffset() && messages.size() < count; offset++) {
         long sequence = extent.getSequence(offset);
         RecordReader.Message message = records.readMessage(extent, sequence);
+        if (message == null) {
+          message = new HistoryReader(log, records).findRepeat(extent, sequence);
+        }
         if (message == null) {
           return messages;
         }

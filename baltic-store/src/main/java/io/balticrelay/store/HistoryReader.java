@@ -1,4 +1,5 @@
 package io.balticrelay.store;
+import io.balticrelay.protocol.identity.MemberId;
 
 import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -86,14 +87,44 @@ final class HistoryReader {
     Message message = records.readMessage(extent, sequence);
     if (message != null) {
       Post post = message.getPost();
-      for (PostRow row : view.findPosts(extent.getAuthor(), post.id(), post.id())) {
+      List<PostRow> rows = view.findPosts(extent.getAuthor(), post.id(), post.id());
+      for (PostRow row : rows) {
         Extent other = view.getExtent(row.author(), row.branch(), row.sequence());
-        if (other.isDelivered() && readCopy(row, post) != null) {
+        if (other.isDelivered()
+            && (records.readMessage(row) == null
+                ? hasDigest(rows, extent, sequence, row.payloadDigest())
+                : readCopy(row, post) != null)) {
           return other.getOffset(row.sequence());
         }
       }
     }
     return 0;
+  }
+
+  private static boolean hasDigest(List<PostRow> rows, Extent extent, long sequence, long payloadDigest) {
+    return rows.stream().anyMatch(row -> row.branch() == extent.getBranch() && row.sequence() == sequence && row.payloadDigest() == payloadDigest);
+  }
+
+  /**
+   * Returns the repeat of a damaged message on another branch, or null. No peer has the original if
+   * its author lost it unsaved and signed the post again with another clock.
+   */
+  @Nullable Message findRepeat(Extent damaged, long sequence) throws IOException {
+    long author = damaged.getAuthor();
+    int tag = view.getExtent(author, damaged.getBranch(), sequence).getTag(sequence);
+    for (Branch branch : index.copyFeed(new MemberId(author)).getBranches()) {
+      long candidate =
+          branch.getIndex() == damaged.getBranch()
+              ? 0
+              : view.findTag(author, branch.getIndex(), branch.getFirstHeldSequence(), branch.getLastSequence(), tag);
+      Extent extent = candidate == 0 ? null : view.getExtent(author, branch.getIndex(), candidate);
+      if (extent != null
+          && extent.getPosition() < endPosition
+          && findDeliveredOffset(extent, candidate) == damaged.getOffset(sequence)) {
+        return records.readMessage(extent, candidate);
+      }
+    }
+    return null;
   }
 
   private boolean hasEarlierCopy(Message message, ConversationPosition position)

@@ -15,6 +15,7 @@ import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,5 +126,27 @@ class ForkTest {
         .containsExactly(2L, 3L, 1L);
     assertThat(reader.findOffset(BOB, 1, early.post().getTag())).isEqualTo(1);
     assertThat(reader.findNextOffset(BOB, 1)).isEqualTo(3);
+  }
+
+  @Test
+  void readsDamagedOffsetFromItsRepeatOnAnotherBranch() throws IOException {
+    List<TestMessage> lost = TestMessage.createTimedFeed(BOB, 2);
+    store.appendSingly(lost);
+    store.close();
+    for (Path segment : TestStore.listFiles(directory, ".*\\.segment")) {
+      Files.delete(segment);
+    }
+    store.openStore();
+    assertThat(store.getReader().read(0, 9, 1000)).isEmpty();
+    Post repeat = lost.get(1).post().withHeader(new MessageHeader(2, 50, List.of()));
+
+    store.appendSingly(List.of(lost.get(0), TestMessage.create(BOB, lost.get(0), repeat)));
+
+    assertThat(store.getReader().read(0, 9, 1000))
+        .extracting(StoredMessage::header)
+        .containsExactly(lost.get(0).post().header(), repeat.header());
+    assertThat(store.getReader().readHistory(null, 9, 1000).messages())
+        .extracting(StoredMessage::offset)
+        .containsExactly(2L, 1L);
   }
 }
