@@ -90,3 +90,18 @@ meets a documented wait of 5 minutes, which the 80 quiet seconds do not cover. I
 | 321660 | A failed sync took four unsaved posts from the author's log. Its only peer announced them and then no longer had them, probably after its own failed sync. The author waits for them before it posts again. It could sign them again from its outbox; that is not built. |
 
 On 4f486ae, seeds 1 to 2,000 and 400,001 to 415,000 pass, and these two still fail.
+
+## Extended seed 503991: damage to the last correct copy
+
+On 3e8046a, d5 lacked messages 2 to 10 of d8 in c2 until 148.8 s. Two devices held that history: its author d8 and the
+faulty member d14, which refuses every request until 130 s. At 54 s the injector damaged d8's log, because it counted d14's
+copy as the other one. The checker counts d14 as no holder, but still counted d8, whose log now ended at message 1.
+
+| Option | Result |
+| --- | --- |
+| Change the protocol | No correct member had the messages, so no change can meet the deadline. |
+| Let the checker discount a damaged holder | Not built. Damage is recorded for a whole log, so it would also excuse intact messages. |
+| Let the injector ignore the faulty member's copy | Too broad: seed 499 lost the damage that it is a regression test for. |
+| Ignore that copy only under `EndlessRefusals` | Chosen. The checker is unchanged. Random runs no longer damage a history whose only other holder refuses every request. |
+
+d5 reported `caughtUp` throughout, although its neighbor d8 reported `behind`. That is unchanged.

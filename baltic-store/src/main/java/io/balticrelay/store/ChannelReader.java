@@ -223,7 +223,8 @@ public final class ChannelReader {
   }
 
   private static List<StoredMessage> readMessages(
-      OpenLog log, RecordReader records, long afterOffset, long count, int maxPayloadBytes) throws IOException {
+      OpenLog log, RecordReader records, long afterOffset, long count, int maxPayloadBytes)
+      throws IOException {
     List<StoredMessage> messages = new ArrayList<>();
     RowCursor rows = records.getView().scanOffsets(afterOffset + 1);
     long payloadBytes = 0;

@@ -1,6 +1,6 @@
 package io.balticrelay.store;
-import io.balticrelay.protocol.identity.MemberId;
 
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
@@ -101,8 +101,14 @@ final class HistoryReader {
     return 0;
   }
 
-  private static boolean hasDigest(List<PostRow> rows, Extent extent, long sequence, long payloadDigest) {
-    return rows.stream().anyMatch(row -> row.branch() == extent.getBranch() && row.sequence() == sequence && row.payloadDigest() == payloadDigest);
+  private static boolean hasDigest(
+      List<PostRow> rows, Extent extent, long sequence, long payloadDigest) {
+    return rows.stream()
+        .anyMatch(
+            row ->
+                row.branch() == extent.getBranch()
+                    && row.sequence() == sequence
+                    && row.payloadDigest() == payloadDigest);
   }
 
   /**
@@ -116,7 +122,12 @@ final class HistoryReader {
       long candidate =
           branch.getIndex() == damaged.getBranch()
               ? 0
-              : view.findTag(author, branch.getIndex(), branch.getFirstHeldSequence(), branch.getLastSequence(), tag);
+              : view.findTag(
+                  author,
+                  branch.getIndex(),
+                  branch.getFirstHeldSequence(),
+                  branch.getLastSequence(),
+                  tag);
       Extent extent = candidate == 0 ? null : view.getExtent(author, branch.getIndex(), candidate);
       if (extent != null
           && extent.getPosition() < endPosition

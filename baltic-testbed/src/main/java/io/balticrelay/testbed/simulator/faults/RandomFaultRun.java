@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -62,19 +63,21 @@ public final class RandomFaultRun {
   public List<String> findProblems(List<Integer> tracedDevices, Consumer<String> output) {
     try (Simulation simulation = new Simulation(workload, OPTIONS)) {
       simulation.startTrace(tracedDevices, output);
+      Set<Integer> refusingDevices = Set.of();
       if (faultSet == FaultSet.EXTENDED) {
         int device = workload.getDevices().size() - 1;
-        output.accept(
-            "d"
-                + device
-                + " has the faults "
-                + FaultyMember.injectFaults(
-                    simulation,
-                    device,
-                    FAULTY_MEMBER_END_MICROS,
-                    new Random(new SplittableRandom(seed).split().nextLong())));
+        List<String> faultNames =
+            FaultyMember.injectFaults(
+                simulation,
+                device,
+                FAULTY_MEMBER_END_MICROS,
+                new Random(new SplittableRandom(seed).split().nextLong()));
+        output.accept("d" + device + " has the faults " + faultNames);
+        if (faultNames.contains(EndlessRefusals.class.getSimpleName())) {
+          refusingDevices = Set.of(device);
+        }
       }
-      injectDiskFaults(simulation, output);
+      injectDiskFaults(simulation, refusingDevices, output);
       simulation.runUntil(workload.getDurationMicros() - IDLE_SECONDS * Micros.SECOND);
       long earlierFrameCount = simulation.getFrameStatistics().countFrames(Frame.class);
       List<String> problems = new ArrayList<>(Problems.describeViolations(simulation.finishRun()));
@@ -94,7 +97,8 @@ public final class RandomFaultRun {
   }
 
   /** Workload files cannot express disk faults, so the checker grants no exemption for them. */
-  private void injectDiskFaults(Simulation simulation, Consumer<String> output) {
+  private void injectDiskFaults(
+      Simulation simulation, Set<Integer> refusingDevices, Consumer<String> output) {
     Random random = new Random(new SplittableRandom(~seed).nextLong());
     double meanGapSeconds = random.nextBoolean() ? 10 : 100;
     for (double seconds = random.nextDouble(2 * meanGapSeconds);
@@ -118,7 +122,7 @@ public final class RandomFaultRun {
       } else if (device.isRunning() && !workload.getChannelNames().isEmpty()) {
         int channel = random.nextInt(workload.getChannelNames().size());
         Random damageRandom = new Random(random.nextLong());
-        if (hasOtherHistoryCopy(simulation, index, channel)) {
+        if (hasOtherHistoryCopy(simulation, index, channel, refusingDevices)) {
           output.accept(prefix + "is damaged in " + workload.getChannelNames().get(channel));
           device.damageLog(channel, damageRandom);
         }
@@ -129,13 +133,15 @@ public final class RandomFaultRun {
   /**
    * Returns whether the history of {@code channel} is on a disk that is not that of {@code device}
    * and that the workload does not replace later. A workload declares its history saved however few
-   * devices hold it, and no protocol survives the loss of every copy.
+   * devices hold it, and no protocol survives the loss of every copy. A copy on one of {@code
+   * refusingDevices} does not count, because no member can fetch it.
    */
-  private boolean hasOtherHistoryCopy(Simulation simulation, int device, int channel) {
+  private boolean hasOtherHistoryCopy(
+      Simulation simulation, int device, int channel, Set<Integer> refusingDevices) {
     ChannelId channelId = simulation.getDirectory().getChannelId(channel);
     int historyCount = workload.getMessages(channel).getHistoryCount();
     return IntStream.range(0, workload.getDevices().size())
-        .filter(other -> other != device)
+        .filter(other -> other != device && !refusingDevices.contains(other))
         .filter(
             other ->
                 workload.getTimeline(other).findDiskLossTime(simulation.getTimeMicros())

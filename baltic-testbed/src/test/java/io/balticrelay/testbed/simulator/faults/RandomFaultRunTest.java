@@ -63,7 +63,8 @@ class RandomFaultRunTest {
     "960, a damaged post that was signed again was delivered twice",
     "1432, optional links used up the punches while no relay was online",
     "2065, only a root that a partial partition had cut off from the contacts probed them",
-    "4837, only a faulty root probed the contacts"
+    "4837, only a faulty root probed the contacts",
+    "503991, injected damage left the only copy of a history on the faulty member"
   })
   void passesTheExtendedSeedsThatOnceFailed(long seed, String formerFailure) {
     assertThat(new RandomFaultRun(seed, FaultSet.EXTENDED).findProblems())
