@@ -44,6 +44,13 @@ No variant had a violation.
 Random-fault seed 39075 then showed a member with a broker and no relay, isolated for 31 s. A pending ticket that gets no
 relay now starts the birthday punch itself.
 
+That punch at first lacked the agreement. In `faults --devices 2000` all contacts stop at 200 s, and two symmetric members
+had no link in one channel for 30.5 s. The traced one started three punches at once, got one link outside that channel, and
+had no mappings for another until they expired after 31 s. Meanwhile cone laptops spent theirs on probes that it could not
+answer. Each end now starts only on the other's PUNCH_OFFER, which costs up to one round trip through the broker. In the first
+240 s (seed 1, 3e8046a with this change alone) the longest isolation fell from 30.5 to 10.5 s. Mappings are still not
+reserved for a channel without a link, so agreed punches for other channels can exhaust them.
+
 A NAT with few mappings cannot be detected from inside. There the first punch fills the table for 30 s.
 
 ## Handshakes that stayed pending

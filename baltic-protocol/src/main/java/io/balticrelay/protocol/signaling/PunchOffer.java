@@ -7,8 +7,8 @@ import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
 
 /**
- * Says that the sender has found no relay for a pending ticket, and has started its half of a
- * birthday punch. It passes through the ticket's broker.
+ * Says that the sender has the NAT mappings for a birthday punch of a pending ticket that lacks a
+ * relay. Each end starts its half on receiving the other's. It passes through the ticket's broker.
  *
  * @param target the other end of the ticket
  */

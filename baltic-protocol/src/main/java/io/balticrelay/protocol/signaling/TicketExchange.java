@@ -404,15 +404,13 @@ public final class TicketExchange implements SessionTable.Listener {
     boolean isRelayExpected = paths.requestRelay();
     boolean isOverdue =
         self.getTimeMillis() - handshake.startMillis > getExpectedMillis(brokerSession);
-    if (lacksRelay(handshake)
-        && (isOverdue || !isRelayExpected)
-        && !handshake.isPunching
-        && upgrader.startPunch(handshake)) {
-      brokerSession.sendFrame(new PunchOffer(nonce, handshake.getPeerId()));
+    boolean canPunch = handshake.isPunching || upgrader.canPunch(handshake);
+    if (lacksRelay(handshake) && (isOverdue || !isRelayExpected) && canPunch) {
+      sendPunchOffer(brokerSession, handshake);
     }
     if (isRelayExpected) {
       setRelayTimer(handshake, RETRANSMISSION_MILLIS / 4);
-    } else if (lacksRelay(handshake) && !handshake.isPunching && !paths.mayBypassNat(remote)) {
+    } else if (lacksRelay(handshake) && !canPunch && !paths.mayBypassNat(remote)) {
       // The other end would keep its slot until the timeout.
       Refusal refusal = paths.createRelayRefusal(nonce, handshake.getPeerId());
       brokerSession.sendFrame(refusal);
@@ -420,12 +418,25 @@ public final class TicketExchange implements SessionTable.Listener {
     }
   }
 
+  /**
+   * Agrees to a birthday punch, once. Each end starts only on the other's {@link PunchOffer}: a
+   * one-sided punch cannot succeed, and occupies its NAT mappings for about 30 s.
+   */
+  private static void sendPunchOffer(Session brokerSession, Handshake handshake) {
+    if (!handshake.hasOfferedPunch) {
+      handshake.hasOfferedPunch = true;
+      brokerSession.sendFrame(new PunchOffer(handshake.offer.nonce(), handshake.getPeerId()));
+    }
+  }
+
   private void onPunchOffer(Session source, PunchOffer offer) {
     Handshake handshake = findHandshake(offer.nonce());
     if (!offer.target().equals(self.getId())) {
       broker.forwardFrame(source, offer.target(), offer);
-    } else if (handshake != null && source.equals(handshake.broker)) {
-      upgrader.startPunch(handshake);
+    } else if (handshake != null
+        && source.equals(handshake.broker)
+        && upgrader.startPunch(handshake)) {
+      sendPunchOffer(source, handshake);
     }
   }
 

@@ -149,6 +149,24 @@ class PathSelectionTest {
     assertThat(laptop.transport.probedHosts).containsExactly(phone.address.getAddress());
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, 1", "true, false, 0", "false, true, 0"})
+  void punchesForAPendingTicketOnlyIfBothEndsHaveCapacity(
+      boolean hasConeCapacity, boolean hasSymmetricCapacity, int expectedPunchCount) {
+    network.allowsPortProbes = true;
+    network.addMembers(2, PUBLIC, LAPTOP).forEach(contact -> contact.transport.isRelayFull = true);
+    TestMember laptop = network.addMember(CONE, LAPTOP, "alpha");
+    laptop.transport.hasPunchCapacity = hasConeCapacity;
+    network.runFor(5000);
+    TestMember phone = network.addMember(SYMMETRIC, PHONE, "alpha");
+    phone.transport.hasPunchCapacity = hasSymmetricCapacity;
+
+    network.runFor(2000);
+
+    assertThat(phone.transport.socketPunchCount).isEqualTo(expectedPunchCount);
+    assertThat(laptop.transport.probedHosts).hasSize(expectedPunchCount);
+  }
+
   @Test
   void probesPortsAtABoundedRateHoweverOftenThePeerAsks() {
     network.allowsPortProbes = true;

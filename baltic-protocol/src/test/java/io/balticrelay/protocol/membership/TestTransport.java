@@ -27,6 +27,8 @@ final class TestTransport implements Transport {
   final List<Ticket> openedTickets = new ArrayList<>();
   final List<InetAddress> probedHosts = new ArrayList<>();
   boolean isRelayFull;
+  boolean hasPunchCapacity = true;
+  int socketPunchCount;
   private final Map<Long, TestConnection> awaitedConnections = new HashMap<>();
   private final Set<Long> relayedNonces = new HashSet<>();
   private final TestMember owner;
@@ -120,7 +122,7 @@ final class TestTransport implements Transport {
 
   @Override
   public boolean canPunch(boolean isUrgent) {
-    return network.allowsPortProbes;
+    return network.allowsPortProbes && hasPunchCapacity;
   }
 
   @Override
@@ -172,6 +174,11 @@ final class TestTransport implements Transport {
     @Override
     public void probePorts(InetAddress symmetricPeer) {
       probedHosts.add(symmetricPeer);
+    }
+
+    @Override
+    public void openPunchSockets(InetSocketAddress conePeer) {
+      socketPunchCount++;
     }
 
     TestTransport getTransport() {
