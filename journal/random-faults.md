@@ -105,3 +105,10 @@ copy as the other one. The checker counts d14 as no holder, but still counted d8
 | Ignore that copy only under `EndlessRefusals` | Chosen. The checker is unchanged. Random runs no longer damage a history whose only other holder refuses every request. |
 
 d5 reported `caughtUp` throughout, although its neighbor d8 reported `behind`. That is unchanged.
+
+## Seed 124160 again
+
+It failed by 2 s after the preview was added. The trace showed a member asking five relayed peers for the same 50 messages,
+one every 2 s, because each answer waited 10 s in the one contact's queue. That was half the size of its whole backlog. A retry
+to another peer helps only if the two do not share the bottleneck, so no relayed peer is asked while a preview is open. The
+member now finishes 3 s before its deadline. The margin is still small: it also opens about 20 relayed links in those 30 s.

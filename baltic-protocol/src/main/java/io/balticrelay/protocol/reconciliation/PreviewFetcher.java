@@ -104,7 +104,9 @@ final class PreviewFetcher {
       // The first request does not wait for the peer's status.
       boolean isSuitable =
           peer.isCaughtUp() || (peer.getStatus() == null && nextPreviewMillis == 0);
-      if (isSuitable && sendRequest(peer, null)) {
+      // A slow relay delays all of its links, so a second copy would only add to its queue.
+      boolean isRedundant = peer.getLink().getNeighbor().isRelayed() && hasOpenPreview();
+      if (isSuitable && !isRedundant && sendRequest(peer, null)) {
         nextPreviewMillis = context.getTimeMillis() + RETRY_MILLIS;
         return;
       }
@@ -137,6 +139,10 @@ final class PreviewFetcher {
 
   boolean hasOpenRequest() {
     return !requests.isEmpty();
+  }
+
+  private boolean hasOpenPreview() {
+    return requests.stream().anyMatch(request -> request.frame.head() == null);
   }
 
   private boolean canRequest(ChannelPeer peer, boolean isEvidence) {
