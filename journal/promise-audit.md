@@ -365,3 +365,59 @@ All 22 directed cases passed, with seed 3. `shaped_downlink` took 49.7 s. `polic
 they began in a gap of 2.7 s between two samples. The handshake was therefore pending for 59.0 s, which is no violation. The alteration now
 covers 66 s; the check and its 60 s are unchanged. I repeated only that alteration on the same record, where it is detected. This change has had no
 second reading.
+
+## Fifth round: release 0.2
+
+The checker wrote none of the release's code. All runs used real processes on a shared 32-core machine, at load averages of up to 105.
+
+### Changes to the audit
+
+None has had a second reading. No limit or fault schedule changed; each node has one more reader.
+
+| Change | Reason |
+| --- | --- |
+| Partitions, loss and rate limits apply to TCP too. | Nodes crossed a partition of UDP through the contacts' TCP relays. |
+| `corrupt_disk` damages up to three of the old kinds of file, and two of the new. | One draw from all files would hit segments less often than before. |
+| New checks of the device stream and of each `caughtUp`, 6 mutations and 11 cases | The new promises. |
+| The new check accepts 507 on a full disk. | The device stream does not advance there. |
+| It accepts a late 410 if nothing was delivered since the damage. | With a damaged segment, a following read gets 200 before its cursor can be checked. |
+| A released post stays exempt for its later successors. | Only the first successor names it. |
+
+`mutate` detected all 35 alterations in the record of seed 201. The four of the device stream were repeated after the last three changes.
+
+### Runs
+
+| Commit | Seed | Saved posts | Deliveries | Longest isolation | Exempt: no copy within reach | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| d24ff83 | 201 | 16,086 | 204,173 | 8.8 s | 12,067 | Failed (script: partitions of UDP only) |
+| d24ff83 | 202 | 14,832 | 178,031 | 7.5 s | 12,790 | The same |
+| 63b6658 | 201 | 15,881 | 207,896 | 9.2 s | 0 | Passed |
+| 63b6658 | 202 | 14,677 | 173,784 | 9.5 s | 13,043 | Passed |
+| 3e2553e | 203 | 15,433 | 204,919 | 1.8 s | 11,253 | Failed (script: 507, late 410); the record passes the corrected check |
+| 3e2553e | 204 | 13,923 | 176,697 | 9.2 s | 3,354 | **Finding A**: 960 `device_message_missing`; a late 410 |
+| 3e2553e | 205 | 15,212 | 195,100 | 9.2 s | 0 | **Finding B**: 8 `premature_caught_up` |
+| 3e2553e | 206 | 15,901 | 197,405 | 11.8 s | 8,037 | As seed 203 |
+| 3e2553e | 207 | 16,694 | 214,122 | 9.8 s | 8,441 | **Finding C**: 1 `unreadable_stream`, 3,371 `device_message_missing`; late 410s |
+| 3e2553e | 208 | 16,004 | 184,261 | 9.8 s | 17,579 | Failed (script: a released post); the record passes the corrected check |
+| 250bc2d | 205 | 15,371 | 188,002 | 12.2 s | 8,500 | Passed |
+| 250bc2d | 207 | 16,577 | 221,502 | 10.5 s | 0 | Passed without the fix of C, so a repeated seed proves no fix |
+| c2f4494 | 204 | 15,230 | 181,802 | 9.8 s | 12,438 | **Finding D**: 1 `device_order` |
+| c2f4494 | 207 | 16,545 | 211,091 | 8.8 s | 8,400 | Passed |
+| c2f4494 | 209 | 14,892 | 179,936 | 9.0 s | 24,171 | Passed |
+
+Two runs on d2b3ee8 were stopped within a minute, when the fix of C landed. The 22 earlier cases passed on d24ff83, and all 33 on c2f4494,
+with seed 201. There `policed_downlink` took 50.2 s, with 36 MB on loopback for 23 MB.
+
+### Findings
+
+| | Observation | Cause | State at c2f4494 |
+| --- | --- | --- | --- |
+| A | After a store loss and a retry, device streams held the author's later posts for 131 s, and longer if it left. | The retry had a new tag, which the next post named, but it was saved as the old message. | Fixed in 3e8046a. `retry_after_store_loss` failed before and passes. |
+| B | A node was `behind` by 1,787 messages, lost its sources, and reported `current` 16 s later. | The partition came before the first request for evidence, so none was stored. | 250bc2d requests it first. That narrows the window; no audit case reproduces it. |
+| C | After a lost segment, an author's own streams stopped at one offset while it reported `current`. | It signed an unsaved post again with another clock. The copy got no offset, and nobody had the original. | Fixed in c26ac15. `unsaved_posts_in_damaged_log` failed before and passes. |
+| D | After a restore, an author's posts were held for 80 s, and one then preceded its predecessor in another channel. | Inferred, not reproduced: `FeedWriter.getFrontier` counts a retried draft twice once its original is fetched. The dependency's lower bound is then too high, and it is released. | Open. |
+
+After the erasure of all disks but one, device streams held up to 21,467 deliveries behind saved posts that no longer exist. That is
+documented, and needs `baltic release`.
+
+Not checked: retention, private channels, previews, LAN discovery, real NATs, faulty members, wall clock jumps and the upgrade from 0.1.0.
