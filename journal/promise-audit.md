@@ -415,7 +415,7 @@ with seed 201. There `policed_downlink` took 50.2 s, with 36 MB on loopback for 
 | A | After a store loss and a retry, device streams held the author's later posts for 131 s, and longer if it left. | The retry had a new tag, which the next post named, but it was saved as the old message. | Fixed in 3e8046a. `retry_after_store_loss` failed before and passes. |
 | B | A node was `behind` by 1,787 messages, lost its sources, and reported `current` 16 s later. | The partition came before the first request for evidence, so none was stored. | 250bc2d requests it first. That narrows the window; no audit case reproduces it. |
 | C | After a lost segment, an author's own streams stopped at one offset while it reported `current`. | It signed an unsaved post again with another clock. The copy got no offset, and nobody had the original. | Fixed in c26ac15. `unsaved_posts_in_damaged_log` failed before and passes. |
-| D | After a restore, an author's posts were held for 80 s, and one then preceded its predecessor in another channel. | Inferred, not reproduced: `FeedWriter.getFrontier` counts a retried draft twice once its original is fetched. The dependency's lower bound is then too high, and it is released. | Open. |
+| D | After a restore, an author's posts were held for 80 s, and one then preceded its predecessor in another channel. | Inferred, not reproduced: `FeedWriter.getFrontier` counts a retried draft twice once its original is fetched. The dependency's lower bound is then too high, and it is released. | The double count is fixed: `PostOrderTest` showed a bound of 47 for message 41. That it caused this finding remains an inference. |
 
 After the erasure of all disks but one, device streams held up to 21,467 deliveries behind saved posts that no longer exist. That is
 documented, and needs `baltic release`.

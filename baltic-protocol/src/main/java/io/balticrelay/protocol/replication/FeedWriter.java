@@ -18,11 +18,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a channel's own posts from the outbox into the log, in order, and on to their holders. */
@@ -280,6 +282,13 @@ final class FeedWriter {
   /** Takes a range of the own feed that a peer has supplied, after a restore or damage. */
   void onOwnRangeFetched(MessageRange range) {
     guard.onOwnMessagesFetched();
+    // A draft that retries one of these posts needs no further position.
+    Set<Long> postIds = new HashSet<>();
+    range.posts().forEach(post -> postIds.add(post.id()));
+    for (Post draft : drafts) {
+      recoveredCount += postIds.contains(draft.id()) ? 1 : 0;
+    }
+    recoveredCount = Math.min(recoveredCount, drafts.size());
     publisher.invalidateFrontier(this);
     publisher.onOwnRangeFetched(channel.getId(), range);
   }

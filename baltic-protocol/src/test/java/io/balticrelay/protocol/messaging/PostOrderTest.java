@@ -11,6 +11,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,28 @@ class PostOrderTest {
       assertThat(readHeader(index % 2 == 0 ? JOBS : CHAT, ids.get(index)).dependencies())
           .containsExactly(getDependency(index % 2 == 0 ? CHAT : JOBS, ids.get(index - 1)));
     }
+  }
+
+  @Test
+  void countsRetriedDraftOnceAfterFetchingItsOriginal() {
+    linkToAllHolders();
+    List<Post> posts = Stream.generate(() -> fleet.createPost(20_000)).limit(40).toList();
+    posts.forEach(post -> author.service.postMessage(JOBS, post, failure -> {}));
+    fleet.advanceTime(3_000);
+    author.restartWithEmptyDisk();
+    followChannels();
+    posts.forEach(post -> author.service.postMessage(JOBS, post, failure -> {}));
+    long jobId = postMessage(JOBS);
+    fleet.linkToAll(author, jobHolders);
+    jobHolders.forEach(holder -> holder.findLink(author).bulkBytesPerMilli = 200);
+    fleet.advanceTime(700);
+    assertThat(author.store.openLog(JOBS).getPostIds()).isNotEmpty().doesNotContain(jobId);
+
+    long chatId = postMessage(CHAT);
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(10_000);
+
+    assertThat(readHeader(CHAT, chatId).dependencies()).containsExactly(getDependency(JOBS, jobId));
   }
 
   @Test
