@@ -112,3 +112,15 @@ It failed by 2 s after the preview was added. The trace showed a member asking f
 one every 2 s, because each answer waited 10 s in the one contact's queue. That was half the size of its whole backlog. A retry
 to another peer helps only if the two do not share the bottleneck, so no relayed peer is asked while a preview is open. The
 member now finishes 3 s before its deadline. The margin is still small: it also opens about 20 relayed links in those 30 s.
+
+## Seed 4019 (extended), unsolved
+
+The only contact pauses for 35 s, just as a symmetric phone follows a channel. Its cone peers refuse its offers for 13 s for lack
+of mappings. Only urgent offers may use the reserve, and the phone's were of low priority, because pending attempts count in its
+degree. Giving high priority to every request of a scope that stays without a link changed the isolation from 36 to 33.75 s, and
+was dropped: the first punch still came at 77.9 s and missed, and a second connected but closed after 4 s. One cone-side punch can
+use a device's whole budget for 31 s, so a reserve that is checked only at the start reserves nothing. An optional punch should
+probably stop at its share.
+
+Seeds 1 to 5,000 had all passed a few commits earlier. Any change reshuffles them, and about one fresh seed in 3,000 fails, so a
+clean range shows less than it seems to.
