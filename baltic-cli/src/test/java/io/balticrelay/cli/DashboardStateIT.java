@@ -136,13 +136,16 @@ class DashboardStateIT {
     waitForText(browser, "messages", "one\ntwo");
     // Posts that have yet to enter the history are listed in addition to its newest page.
     contact.client().awaitMessages(CHANNEL, 232);
+    browser.navigate().refresh();
     waitUntil("only the newest page", () -> countElements("#messages li") == 50);
 
-    for (int pageCount = 1; pageCount < 5; pageCount++) {
-      int itemCount = countElements("#messages li");
-      findElement("older-button").click();
-      waitUntil("a further page", () -> countElements("#messages li") > itemCount);
-    }
+    // The button has no effect while the previous page's request is under way.
+    waitUntil(
+        "all pages",
+        () -> {
+          browser.executeScript("arguments[0].click()", findElement("older-button"));
+          return countElements("#messages li") == 232;
+        });
 
     assertThat(findElement("messages").getText())
         .containsSubsequence("line-0-", "line-115-", "line-229-");
