@@ -160,6 +160,7 @@ public final class ChannelCatchUp {
 
   public void onFloorAdded(MemberId author) {
     missingFeeds.refreshFeed(author);
+    verifier.drainReorderBuffer(author);
   }
 
   /** Returns whether {@code peer} has failed to deliver what it offered. */

@@ -156,8 +156,12 @@ final class RangeVerifier {
   }
 
   private void appendRanges(IncomingRange incoming, MissingFeed.@Nullable Claim claim) {
-    MemberId author = incoming.getRange().author();
     appendRange(incoming, claim);
+    drainReorderBuffer(incoming.getRange().author());
+  }
+
+  /** Appends the buffered ranges of {@code author} that an append or a new floor has attached. */
+  void drainReorderBuffer(MemberId author) {
     for (IncomingRange next = missingFeeds.pollBufferedRange(author);
         next != null;
         next = missingFeeds.pollBufferedRange(author)) {

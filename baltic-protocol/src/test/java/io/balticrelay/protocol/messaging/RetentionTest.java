@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.FakeSignatures;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
@@ -129,6 +130,21 @@ class RetentionTest {
     assertThat(phone.getLog().getPostIds()).containsAll(recentIds);
     assertThat(fleet.devices).allMatch(device -> device.getStatus().isCaughtUp());
     assertThat(author.getCounter("fetched_messages")).isEqualTo(fetchedCount);
+  }
+
+  @Test
+  void appendsPreviewedMessagesOnceTheirFloorIsAdded() {
+    FakeDevice phone = addLinkedPhone();
+    postMessages(3);
+    phone.disconnect();
+    List<Long> recentIds = createPrunedHistory();
+
+    phone.service.setPriority(CHANNEL, FetchPriority.HIGH);
+    fleet.linkToAll(phone, laptops.subList(1, 4));
+    fleet.advanceTime(5_000);
+
+    assertThat(phone.getLog().getPostIds()).containsAll(recentIds);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 
   @Test
