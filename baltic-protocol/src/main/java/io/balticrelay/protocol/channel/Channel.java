@@ -19,6 +19,7 @@ public final class Channel {
   private final NodeContext context;
   private final ChannelId id;
   private final ChannelLog log;
+  private final ConversationClock clock;
   private final List<ChannelPeer> peers = new ArrayList<>();
   private Role role;
   private SyncState syncState = SyncState.UNKNOWN;
@@ -44,6 +45,8 @@ public final class Channel {
     this.id = id;
     this.log = context.getStore().openLog(id);
     this.role = role;
+    this.clock = new ConversationClock(context);
+    clock.observeHeader(log.getNewestHeader());
   }
 
   public NodeContext getContext() {
@@ -56,6 +59,10 @@ public final class Channel {
 
   public ChannelLog getLog() {
     return log;
+  }
+
+  public ConversationClock getClock() {
+    return clock;
   }
 
   public long getMeanPayloadBytes() {
@@ -168,6 +175,7 @@ public final class Channel {
       long previousCount = log.getMessageCount();
       ChannelLog.AppendResult result = log.appendRange(range);
       context.addToCounter(Counter.STORED_MESSAGES, log.getMessageCount() - previousCount);
+      clock.observeHeader(log.getNewestHeader());
       hasWriteFailed &= result != ChannelLog.AppendResult.APPENDED;
       return result;
     } catch (StoreException e) {

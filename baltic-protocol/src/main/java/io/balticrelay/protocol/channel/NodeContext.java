@@ -25,6 +25,7 @@ public final class NodeContext {
   private final Map<Neighbor, Link> links = new LinkedHashMap<>();
   private final Map<Counter, long[]> counters = new EnumMap<>(Counter.class);
 
+  private final NetworkClock networkClock;
   private final Alarm syncAlarm;
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private long lastSyncMillis;
@@ -35,6 +36,7 @@ public final class NodeContext {
   public NodeContext(Ports ports, Overlay overlay) {
     this.ports = ports;
     this.overlay = overlay;
+    this.networkClock = new NetworkClock(ports.scheduler());
     this.syncAlarm = createAlarm(this::requestSync);
   }
 
@@ -89,6 +91,10 @@ public final class NodeContext {
 
   public long getWallTimeMillis() {
     return ports.scheduler().getWallTimeMillis();
+  }
+
+  public NetworkClock getNetworkClock() {
+    return networkClock;
   }
 
   public Alarm createAlarm(Runnable task) {

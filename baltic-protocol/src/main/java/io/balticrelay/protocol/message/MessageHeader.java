@@ -5,7 +5,6 @@ import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The signed header of message format 2.
@@ -28,9 +27,6 @@ public record MessageHeader(
   /** The limit on timestamps, clocks and the sequence numbers of dependencies. */
   public static final long MAX_CLOCK = (1L << 53) - 1;
 
-  /** A clock further than this ahead of the wall clock has been advanced by a wrong wall clock. */
-  private static final long MAX_SKEW_MILLIS = 86_400_000;
-
   private static final int MAX_FIXED_BYTES = 32;
   private static final int MAX_DEPENDENCY_BYTES = 22;
 
@@ -42,22 +38,6 @@ public record MessageHeader(
   /** Returns the nearest value to {@code wallTimeMillis} that a header can hold. */
   public static long clampTimestamp(long wallTimeMillis) {
     return Math.max(0, Math.min(MAX_CLOCK, wallTimeMillis));
-  }
-
-  /**
-   * Returns the clock of a new message. Where a wrong wall clock has advanced the channel's clock,
-   * it continues to advance with elapsed time, so that concurrent messages stay in time order.
-   *
-   * @param newest the header with the highest clock that the author knows in the channel
-   */
-  public static long computeClock(long timestampMillis, @Nullable MessageHeader newest) {
-    if (newest == null || newest.clock < timestampMillis) {
-      return timestampMillis;
-    }
-    long elapsedMillis = timestampMillis - newest.timestampMillis;
-    boolean isAdvanced = newest.clock - timestampMillis > MAX_SKEW_MILLIS;
-    boolean isPlausible = elapsedMillis > 0 && elapsedMillis <= MAX_SKEW_MILLIS;
-    return Math.min(MAX_CLOCK, newest.clock + (isAdvanced && isPlausible ? elapsedMillis : 1));
   }
 
   public static MessageHeader readFrom(WireReader reader) {

@@ -13,6 +13,7 @@ import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.overlay.Neighbor;
@@ -118,6 +119,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
       throw new IllegalArgumentException(
           "payload must have at most " + maxBytes + " bytes, got " + post.payload().remaining());
     }
+    shared.publisher().takeUnrecordedChannels().forEach(table::openArchive);
     shared.publisher().addPost(getFollowedSession(channel).getChannel().getId(), post, onStored);
   }
 
@@ -211,8 +213,10 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
 
   @Override
   public void onNeighborUp(Neighbor neighbor) {
-
-    table.updateLink(context.addLink(neighbor));
+    Link link = context.addLink(neighbor);
+    table.updateLink(link);
+    link.sendFrame(
+        new ClockFrame(false, MessageHeader.clampTimestamp(context.getWallTimeMillis())));
   }
 
   @Override
@@ -238,6 +242,9 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   public void onFrame(Neighbor neighbor, Frame frame) {
     Link link = context.findLink(neighbor);
     if (link != null && frame instanceof ClockFrame clock) {
+      if (!clock.isRequest()) {
+        context.getNetworkClock().addSample(link.getId(), clock.wallTimeMillis());
+      }
       pruner.onClock(link, clock);
     }
     if (link == null || !(frame instanceof ChannelFrame channelFrame)) {
@@ -320,6 +327,8 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
 
   @Override
   public void onResumed() {
+    context.getNetworkClock().clearSamples();
+    context.getLinks().forEach(link -> link.sendFrame(new ClockFrame(true, 0)));
     sessions.values().forEach(ChannelSession::onResumed);
   }
 

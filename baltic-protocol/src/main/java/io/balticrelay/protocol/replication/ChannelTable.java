@@ -150,6 +150,13 @@ public final class ChannelTable implements LogPruner.Host {
     }
   }
 
+  /** Opens the log of {@code id}, unless it is open, until the next maintenance. */
+  public void openArchive(ChannelId id) {
+    if (!openChannels.containsKey(id)) {
+      trySetRole(id, Channel.Role.ARCHIVE);
+    }
+  }
+
   public void onRecruit(Link link, RecruitFrame recruit) {
     ChannelId id = recruit.channel();
     if (!isCarried(id)) {

@@ -133,7 +133,7 @@ final class FeedWriter {
   /** Returns the clock of a post made now, or 0 if only a comparison with peers can tell it. */
   long getDraftClock(long timestampMillis) {
     return channel.isCaughtUp()
-        ? MessageHeader.computeClock(timestampMillis, findNewestHeader())
+        ? channel.getClock().computeClock(timestampMillis, findNewestHeader())
         : 0;
   }
 

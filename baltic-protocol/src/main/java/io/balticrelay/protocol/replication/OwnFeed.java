@@ -118,7 +118,7 @@ final class OwnFeed {
    * A clock that the draft already has is kept, so that signing it again after a power loss gives
    * the same message. For the same reason a post from the outbox of release 0.1.0 gets no header.
    */
-  private static @Nullable MessageHeader completeHeader(
+  private @Nullable MessageHeader completeHeader(
       @Nullable MessageHeader draft,
       long previousClock,
       @Nullable MessageHeader newest,
@@ -129,7 +129,7 @@ final class OwnFeed {
     long clock =
         draft.clock() > 0
             ? draft.clock()
-            : MessageHeader.computeClock(draft.timestampMillis(), newest);
+            : channel.getClock().computeClock(draft.timestampMillis(), newest);
     List<Dependency> dependencies = new ArrayList<>(branches);
     dependencies.addAll(draft.dependencies());
     return new MessageHeader(

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -22,7 +23,9 @@ import java.util.function.Predicate;
  * post.
  *
  * <p>The stored order may be stale. A frontier that differs from the stored one counts as advanced,
- * so a stale or lost value adds redundant dependencies and omits none.
+ * so a stale or lost value adds redundant dependencies and omits none. That needs the channel's
+ * log, so a channel is stored as <i>unrecorded</i> from its first post until its final frontier is
+ * stored.
  */
 final class PostOrder {
   /** Leaves the rest of a header to the dependencies on the feed's other branches. */
@@ -34,6 +37,8 @@ final class PostOrder {
   /** In ascending order of {@link Entry#advanceIndex}. */
   private final Map<ChannelId, Entry> entries = new LinkedHashMap<>();
 
+  private final Set<ChannelId> unrecordedChannels = new TreeSet<>();
+  private final StoredValue storedUnrecordedChannels;
   private long lastIndex;
 
   /**
@@ -47,6 +52,33 @@ final class PostOrder {
   PostOrder(NodeContext context) {
     storedValue = new StoredValue(context, "post-order", this::writeTo);
     storedValue.readEntries(this::readEntry);
+    storedUnrecordedChannels =
+        new StoredValue(
+            context,
+            "unrecorded-channels",
+            writer -> unrecordedChannels.forEach(id -> id.writeTo(writer)));
+    storedUnrecordedChannels.readEntries(
+        reader -> unrecordedChannels.add(ChannelId.readFrom(reader)));
+  }
+
+  List<ChannelId> getUnrecordedChannels() {
+    return new ArrayList<>(unrecordedChannels);
+  }
+
+  /** Must precede a post in {@code channel}, so that the post's sync covers the mark. */
+  void markUnrecorded(ChannelId channel) {
+    if (unrecordedChannels.add(channel)) {
+      storedUnrecordedChannels.markDirty();
+    }
+    storedUnrecordedChannels.flush();
+  }
+
+  /** Stores the final frontier of {@code channel}, and after it the removal of the mark. */
+  void markRecorded(ChannelId channel) {
+    if (unrecordedChannels.remove(channel)) {
+      storedUnrecordedChannels.markDirty();
+      flush();
+    }
   }
 
   /** Returns the dependencies of a new post in {@code channel}. */
@@ -100,6 +132,7 @@ final class PostOrder {
 
   void flush() {
     storedValue.flush();
+    storedUnrecordedChannels.flush();
   }
 
   private void readEntry(WireReader reader) {

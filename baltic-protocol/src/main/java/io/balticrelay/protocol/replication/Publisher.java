@@ -43,9 +43,12 @@ public final class Publisher {
   /** The writers whose frontier may differ from that in {@link #order}. */
   private final Set<FeedWriter> staleWriters = new LinkedHashSet<>();
 
+  private List<ChannelId> unrecordedChannels;
+
   public Publisher(NodeContext context) {
     this.context = context;
     this.order = new PostOrder(context);
+    this.unrecordedChannels = order.getUnrecordedChannels();
     this.auditor = new DependencyAuditor(context);
   }
 
@@ -87,6 +90,7 @@ public final class Publisher {
                 dependencies.stream().anyMatch(this::mayBeUnsaved)
                     ? DependencyAuditor.UNSAVED_DEPENDENCY
                     : ByteString.EMPTY));
+    order.markUnrecorded(channel);
     context.getStore().getOutbox().addPost(channel, draft);
     writer.addDraft(draft);
     order.recordPost(channel, writer.getFrontier());
@@ -150,6 +154,16 @@ public final class Publisher {
     auditor.flush();
   }
 
+  /**
+   * Returns, once, the channels in which an earlier process may have posted after it last stored
+   * the order. Their logs must be open for the next post.
+   */
+  public List<ChannelId> takeUnrecordedChannels() {
+    List<ChannelId> channels = unrecordedChannels;
+    unrecordedChannels = List.of();
+    return channels;
+  }
+
   RateLimiter getRecruitLimiter() {
     return recruitLimiter;
   }
@@ -166,6 +180,7 @@ public final class Publisher {
     if (staleWriters.remove(writer)) {
       updateFrontier(writer);
     }
+    order.markRecorded(writer.getChannel().getId());
   }
 
   void invalidateFrontier(FeedWriter writer) {

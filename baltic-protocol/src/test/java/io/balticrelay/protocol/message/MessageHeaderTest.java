@@ -15,16 +15,10 @@ import org.junit.jupiter.api.Test;
 
 class MessageHeaderTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
-  private static final long DECADE_MILLIS = 315_360_000_000L;
 
   private static byte[] encodeRange(List<Post> posts) {
     return WireWriter.encodeValue(
         new MessageRange(new MemberId(1), 2, Hash.ZERO, null, posts, new byte[64])::writeTo);
-  }
-
-  private static MessageHeader createReply(long timestampMillis, MessageHeader newest) {
-    return new MessageHeader(
-        timestampMillis, MessageHeader.computeClock(timestampMillis, newest), List.of());
   }
 
   @Test
@@ -78,26 +72,5 @@ class MessageHeaderTest {
     int plainBytes = encodeRange(posts.stream().map(post -> post.withHeader(null)).toList()).length;
 
     assertThat(encodeRange(posts).length - plainBytes).isLessThan(10 * posts.size());
-  }
-
-  @Test
-  void replySortsAfterItsCauseWhateverTheClocks() {
-    MessageHeader newest = createReply(NOW_MILLIS, null);
-    for (long errorMillis : new long[] {-DECADE_MILLIS, 0, 3 * DECADE_MILLIS, 0, -DECADE_MILLIS}) {
-      MessageHeader reply = createReply(NOW_MILLIS + errorMillis, newest);
-      assertThat(reply.clock()).isGreaterThan(newest.clock());
-      newest = reply;
-    }
-  }
-
-  @Test
-  void concurrentMessagesStayInTimeOrderAfterAWrongClock() {
-    MessageHeader common = createReply(NOW_MILLIS, createReply(NOW_MILLIS + DECADE_MILLIS, null));
-
-    MessageHeader earlier =
-        createReply(NOW_MILLIS + 2_000, createReply(NOW_MILLIS + 1_000, common));
-    MessageHeader later = createReply(NOW_MILLIS + 3_000, common);
-
-    assertThat(later.clock()).isGreaterThan(earlier.clock());
   }
 }

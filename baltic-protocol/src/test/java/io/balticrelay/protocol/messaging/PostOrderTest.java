@@ -96,12 +96,13 @@ class PostOrderTest {
     assertThat(readHeader(CHAT, chatId).dependencies()).containsExactly(getDependency(JOBS, jobId));
   }
 
-  @Test
-  void namesChannelThatWasUnfollowedBeforeRestart() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800, 3_000})
+  void namesChannelThatWasUnfollowedBeforeRestart(int delayMillis) {
     linkToAllHolders();
     long jobId = postMessage(JOBS);
     author.service.unfollowChannel(JOBS);
-    fleet.advanceTime(3_000);
+    fleet.advanceTime(100 + delayMillis);
     author.restartProcess();
     author.service.followChannel(CHAT);
     long chatId = postMessage(CHAT);
