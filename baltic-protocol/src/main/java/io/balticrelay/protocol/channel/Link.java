@@ -3,7 +3,6 @@ package io.balticrelay.protocol.channel;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
-import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 
@@ -11,9 +10,6 @@ import io.balticrelay.protocol.wire.Lane;
 public final class Link {
   /** Above this many queued live bytes, messages are announced instead of pushed. */
   private static final int MAX_LIVE_QUEUE_BYTES = 256 * 1024;
-
-  /** The number of samples over which the base round trip follows a lasting increase. */
-  private static final int BASE_DRIFT_SAMPLE_COUNT = 32;
 
   private static final int MAX_PUSH_DELAY_MILLIS = 500;
 
@@ -25,13 +21,11 @@ public final class Link {
   private long markMillis;
 
   private long bytesAfterMark;
-  private int baseRoundTripMillis;
 
   Link(Neighbor neighbor, Overlay overlay) {
     this.overlay = overlay;
     this.neighbor = neighbor;
     this.id = neighbor.getDescriptor().id();
-    this.baseRoundTripMillis = neighbor.getRoundTripMillis();
   }
 
   public Neighbor getNeighbor() {
@@ -51,16 +45,7 @@ public final class Link {
    * few that members behind symmetric NATs can reach, and this device is not one of those.
    */
   public boolean isScarce() {
-    return isSpared(neighbor.getDescriptor(), overlay.getDescriptor());
-  }
-
-  /** Returns whether this device is scarce from the neighbor's point of view. */
-  public boolean isOwnUplinkScarce() {
-    return isSpared(overlay.getDescriptor(), neighbor.getDescriptor());
-  }
-
-  private static boolean isSpared(PeerDescriptor supplier, PeerDescriptor client) {
-    return supplier.isPublic() && !client.isSymmetric();
+    return neighbor.getDescriptor().isPublic() && !overlay.getDescriptor().isSymmetric();
   }
 
   /**
@@ -90,17 +75,6 @@ public final class Link {
 
   /** Returns the round-trip time without queueing delay. */
   public int getBaseRoundTripMillis() {
-    baseRoundTripMillis = Math.min(baseRoundTripMillis, neighbor.getRoundTripMillis());
-    return baseRoundTripMillis;
-  }
-
-  public int getQueueingDelayMillis() {
-    return neighbor.getRoundTripMillis() - getBaseRoundTripMillis();
-  }
-
-  /** Moves the base round trip towards the current one, in case the path has changed. */
-  void sampleRoundTrip() {
-    int delayMillis = getQueueingDelayMillis();
-    baseRoundTripMillis += delayMillis / BASE_DRIFT_SAMPLE_COUNT;
+    return neighbor.getPathStatistics().minRoundTripMillis();
   }
 }

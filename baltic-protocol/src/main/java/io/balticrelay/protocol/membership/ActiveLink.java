@@ -114,9 +114,4 @@ final class ActiveLink implements Neighbor {
   public boolean isOnLan() {
     return session.isOnLan();
   }
-
-  @Override
-  public boolean isHeartbeatDue() {
-    return isHeartbeatDue;
-  }
 }

@@ -458,7 +458,6 @@ public final class MembershipService implements Membership, Overlay {
     publishDescriptor(getNatType(), getDescriptor().channels());
     for (MemberId member : members) {
       listener.onMemberRevoked(member);
-      getDataPlane().onMemberRevoked(member);
     }
     revocationExchange.onSetChanged();
   }

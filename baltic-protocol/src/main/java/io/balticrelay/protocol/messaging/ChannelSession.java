@@ -394,6 +394,10 @@ final class ChannelSession
     catchUp.restartComparisons();
   }
 
+  void onRootChanged() {
+    tree.updateTree();
+  }
+
   void onResumed() {
     digestExchange.restartCatchUp();
     catchUp.restartComparisons();

@@ -310,6 +310,14 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
+  public void onRootChanged(ChannelId channel) {
+    ChannelSession session = sessions.get(channel);
+    if (session != null) {
+      session.onRootChanged();
+    }
+  }
+
+  @Override
   public void onSettled(ChannelId channel) {
     ChannelSession session = sessions.get(channel);
     if (session != null) {

@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.overlay;
 
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
@@ -46,14 +45,6 @@ public interface Neighbor {
     return false;
   }
 
-  /**
-   * Returns whether this link carries a heartbeat in the current {@link Listener#onHeartbeat}. An
-   * idle link skips most of them.
-   */
-  default boolean isHeartbeatDue() {
-    return true;
-  }
-
   /** Receives the active view's events, never from within a call to {@link Overlay}. */
   interface Listener {
     /**
@@ -84,11 +75,8 @@ public interface Neighbor {
     /** Reports that {@link Neighbor#isWritable} has become true. */
     default void onWritable(Neighbor neighbor) {}
 
-    /** Reports a new revocation, after the link to {@code member} has gone down. */
-    default void onMemberRevoked(MemberId member) {}
-
     /** Reports that {@link Overlay#getRoot} has changed. */
-    default void onRootChanged(ChannelId channel) {}
+    void onRootChanged(ChannelId channel);
 
     /** Reports that {@link Overlay#isSettled} has become true. */
     default void onSettled(ChannelId channel) {}

@@ -61,11 +61,6 @@ public final class RangeServer {
       this.lane = lane;
     }
 
-    /** A member behind a symmetric NAT has few direct paths, so it gets the uplink first. */
-    boolean hasFewSources() {
-      return link.getNeighbor().getDescriptor().isSymmetric() && !link.getNeighbor().isRelayed();
-    }
-
     long getQueuedBytes() {
       return link.getNeighbor().getQueuedBytes(lane);
     }
@@ -150,15 +145,13 @@ public final class RangeServer {
   private boolean acquireSlot(Client client) {
     // A client that the uplink keeps up with has no queue, and so uses no slot.
     int usedSlotCount = 0;
-    boolean isReserved = false;
     for (Client other : bulkClients.values()) {
       other.hasSlot = other.hasSlot && (!other.jobs.isEmpty() || other.getQueuedBytes() > 0);
       if (other.hasSlot) {
         usedSlotCount++;
-        isReserved |= other.hasFewSources() && !client.hasFewSources();
       }
     }
-    client.hasSlot = !isReserved && (client.hasSlot || usedSlotCount < getSlotCount());
+    client.hasSlot = client.hasSlot || usedSlotCount < getSlotCount();
     return client.hasSlot;
   }
 

@@ -232,6 +232,9 @@ final class TestMember
   }
 
   @Override
+  public void onRootChanged(ChannelId channel) {}
+
+  @Override
   public void onMemberRevoked(MemberId member) {
     events.add("revoked " + member);
   }

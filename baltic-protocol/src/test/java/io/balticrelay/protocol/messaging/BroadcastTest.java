@@ -132,6 +132,22 @@ class BroadcastTest {
     }
   }
 
+  @Test
+  void advertisesNewRootWithoutWaitingForATick() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    MemberId oldRoot = laptops.get(0).getRoot(FakeFleet.CHANNEL);
+    laptops.stream().filter(device -> device.id.equals(oldRoot)).forEach(FakeDevice::disconnect);
+    laptops.removeIf(device -> device.id.equals(oldRoot));
+    FakeDevice member = laptops.get(0);
+    member.links.get(0).sentFrames.clear();
+
+    member.service.onRootChanged(FakeFleet.CHANNEL);
+
+    assertThat(member.links.get(0).getSentFrames(RouteFrame.class))
+        .extracting(RouteFrame::root)
+        .containsExactly(member.getRoot(FakeFleet.CHANNEL));
+  }
+
   /** Posts 10 kB/s, as the budget counts it. */
   private List<Long> postSteadily(FakeDevice author, int durationSeconds) {
     List<Long> postIds = new ArrayList<>();

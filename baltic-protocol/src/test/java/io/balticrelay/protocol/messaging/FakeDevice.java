@@ -32,6 +32,7 @@ final class FakeDevice implements Overlay {
   final Set<MemberId> revokedMembers = new HashSet<>();
   List<ChannelId> archivedChannels = List.of();
   long wallClockOffsetMillis;
+  NatType natType = NatType.CONE;
   FakeStore store;
   UplinkStatus uplinkStatus = UplinkStatus.IDLE;
   MessagingService service;
@@ -141,7 +142,7 @@ final class FakeDevice implements Overlay {
 
   @Override
   public PeerDescriptor getDescriptor() {
-    return new PeerDescriptor(id, deviceClass, NatType.CONE, channels);
+    return new PeerDescriptor(id, deviceClass, natType, channels);
   }
 
   @Override
