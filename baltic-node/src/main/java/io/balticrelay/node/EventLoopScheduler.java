@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class EventLoopScheduler implements Scheduler, Executor {
   private final EventLoop eventLoop;
   private final LongSupplier monotonicClock;
+  private final NodeEnvironment environment;
   private final long originNanos;
   private volatile boolean isStopped;
 
-  EventLoopScheduler(EventLoop eventLoop, LongSupplier monotonicClock) {
+  EventLoopScheduler(
+      EventLoop eventLoop, LongSupplier monotonicClock, NodeEnvironment environment) {
+    this.environment = environment;
     this.eventLoop = eventLoop;
     this.monotonicClock = monotonicClock;
     this.originNanos = monotonicClock.getAsLong();
@@ -24,7 +27,7 @@ final class EventLoopScheduler implements Scheduler, Executor {
 
   @Override
   public long getWallTimeMillis() {
-    return System.currentTimeMillis();
+    return environment.getWallTimeMillis();
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class NodeBuilder {
   boolean isOffline;
   boolean isMetered;
   LongSupplier monotonicClock = System::nanoTime;
+  NodeEnvironment environment = new NodeEnvironment();
   @Nullable NodeRuntime runtime;
   @Nullable LanDiscovery lanDiscovery;
   SocketSettings.@Nullable EmulatedInterface emulatedInterface;

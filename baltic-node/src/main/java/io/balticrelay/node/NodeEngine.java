@@ -20,7 +20,6 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,7 +59,7 @@ final class NodeEngine {
   final RevocationFile revocations;
   final Releases releases;
   final DeviceStream deviceStream;
-  final Random random = new SecureRandom();
+  final Random random;
 
   private final EventLoop eventLoop;
 
@@ -88,6 +87,7 @@ final class NodeEngine {
 
   private NodeEngine(NodeBuilder settings, Deque<AutoCloseable> resources) throws IOException {
     this.resources = resources;
+    random = settings.environment.createRandom();
     identity = DeviceIdentity.loadIdentity(settings.dataDirectory);
     // Netty has cyclic class initializers, which can deadlock if two threads enter them.
     settings.preloading.join();
@@ -100,7 +100,7 @@ final class NodeEngine {
     }
     runtime.getCryptoExecutor().execute(Crypto::preloadProvider);
     eventLoop = runtime.selectEventLoop();
-    scheduler = new EventLoopScheduler(eventLoop, settings.monotonicClock);
+    scheduler = new EventLoopScheduler(eventLoop, settings.monotonicClock, settings.environment);
     calls = new ProtocolCalls(scheduler, runtime.getCallbackExecutor());
 
     storeMonitor = new StoreMonitor(scheduler);
@@ -108,7 +108,7 @@ final class NodeEngine {
     Path storeDirectory = settings.dataDirectory.resolve("store");
     // The store's lock guards the whole data directory, so nothing is written before it is held.
     store =
-        DiskStore.open(
+        settings.environment.openStore(
             storeDirectory,
             identity.getMemberId(),
             scheduler,
@@ -138,9 +138,9 @@ final class NodeEngine {
                 .filter(contact -> !contact.isUnresolved())
                 .collect(Collectors.toList()));
 
-    SocketTransport socket = bindSocket(settings);
-    resources.push(() -> socket.close().awaitUninterruptibly());
-    transport = settings.transportDecorator.apply(socket);
+    Transport substitute = settings.environment.createSubstituteTransport();
+    transport =
+        settings.transportDecorator.apply(substitute == null ? bindSocket(settings) : substitute);
     followedChannels.addAll(channelNames);
     settings.channels.forEach(
         (name, options) ->
@@ -256,6 +256,7 @@ final class NodeEngine {
     if (!binding.isSuccess()) {
       throw new IOException(binding.cause().getMessage(), binding.cause());
     }
+    resources.push(() -> binding.getNow().close().awaitUninterruptibly());
     return binding.getNow();
   }
 

@@ -53,6 +53,18 @@ public final class NodeRuntime implements AutoCloseable {
             true);
   }
 
+  /** Creates a runtime on the given executors, such as those of a test in virtual time. */
+  NodeRuntime(
+      EventLoopGroup eventLoops,
+      ExecutorService cryptoExecutor,
+      ExecutorService diskExecutor,
+      ExecutorService callbackExecutor) {
+    this.eventLoops = eventLoops;
+    this.cryptoExecutor = cryptoExecutor;
+    this.diskExecutor = diskExecutor;
+    this.callbackExecutor = callbackExecutor;
+  }
+
   EventLoop selectEventLoop() {
     return eventLoops.next();
   }

@@ -20,7 +20,9 @@ class EventCoalescerTest {
   private final List<ChannelId> events = new ArrayList<>();
   private final EventCoalescer coalescer =
       new EventCoalescer(
-          new EventLoopScheduler(loop.eventLoop(), clockNanos::get), DELAY_MILLIS, events::add);
+          new EventLoopScheduler(loop.eventLoop(), clockNanos::get, new NodeEnvironment()),
+          DELAY_MILLIS,
+          events::add);
 
   @Test
   void eachBurstYieldsOneEventForEachChannel() {

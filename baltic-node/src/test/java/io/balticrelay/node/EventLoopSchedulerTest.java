@@ -15,7 +15,8 @@ class EventLoopSchedulerTest {
     try (NodeRuntime runtime = new NodeRuntime(1, 1)) {
       EventLoop eventLoop = runtime.selectEventLoop();
       AtomicLong clockNanos = new AtomicLong();
-      EventLoopScheduler scheduler = new EventLoopScheduler(eventLoop, clockNanos::get);
+      EventLoopScheduler scheduler =
+          new EventLoopScheduler(eventLoop, clockNanos::get, new NodeEnvironment());
       CompletableFuture<Long> fireTime = new CompletableFuture<>();
       eventLoop
           .submit(() -> scheduler.schedule(5, () -> fireTime.complete(scheduler.getTimeMillis())))

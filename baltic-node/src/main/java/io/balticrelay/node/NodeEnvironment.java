@@ -1,0 +1,42 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.store.DiskStore;
+import io.balticrelay.store.MigrationListener;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wall clock, randomness, disk and network of a node. The random histories of docs/testing.md
+ * override these methods to run whole nodes in virtual time, so the node must have no other source
+ * of them, and no thread beside those of its {@link NodeRuntime}.
+ */
+class NodeEnvironment {
+  long getWallTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  Random createRandom() {
+    return new SecureRandom();
+  }
+
+  DiskStore openStore(
+      Path directory,
+      MemberId self,
+      Executor protocolExecutor,
+      Executor diskExecutor,
+      MigrationListener listener)
+      throws IOException {
+    return DiskStore.open(directory, self, protocolExecutor, diskExecutor, listener);
+  }
+
+  /** Returns a transport to use in place of the machine's sockets, or null. */
+  @Nullable Transport createSubstituteTransport() {
+    return null;
+  }
+}
