@@ -22,7 +22,6 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
-import java.io.Reader;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -30,7 +29,6 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,10 +39,9 @@ import org.junit.jupiter.api.io.TempDir;
  * existing devices: never regenerate the fixture.
  */
 class ReleasedFormatTest {
-  private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures/release-0.1.0");
   private static final String DEVICE = "released";
 
-  private final Properties expected = new Properties();
+  private Properties expected;
   private TestDeployment deployment;
   private Path dataDirectory;
 
@@ -52,14 +49,7 @@ class ReleasedFormatTest {
   void copyFixture(@TempDir Path directory) throws IOException {
     deployment = new TestDeployment(directory);
     dataDirectory = deployment.getDataDirectory(DEVICE);
-    try (Stream<Path> paths = Files.walk(FIXTURE_DIRECTORY)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, dataDirectory.resolve(FIXTURE_DIRECTORY.relativize(path)));
-      }
-    }
-    try (Reader reader = Files.newBufferedReader(dataDirectory.resolve("expected.properties"))) {
-      expected.load(reader);
-    }
+    expected = deployment.copyFixture("release-0.1.0", DEVICE);
   }
 
   @AfterEach
@@ -208,7 +198,7 @@ class ReleasedFormatTest {
   }
 
   /** Drops the packets to the addresses in the fixture, whose ports may have other owners now. */
-  private static final class StoredPeerFilter extends ChannelOutboundHandlerAdapter {
+  static final class StoredPeerFilter extends ChannelOutboundHandlerAdapter {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The promise reports the result.
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {

@@ -8,6 +8,7 @@ import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import java.io.IOException;
+import java.io.Reader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -15,10 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Enrolls devices and runs their nodes in this process, on loopback. */
 final class TestDeployment implements AutoCloseable {
@@ -60,6 +63,21 @@ final class TestDeployment implements AutoCloseable {
 
   Path getDataDirectory(String name) {
     return directory.resolve(name);
+  }
+
+  /** Copies a release's data directory to the device {@code name}. Returns its expected values. */
+  Properties copyFixture(String release, String name) throws IOException {
+    Path fixture = Path.of("src/test/fixtures", release);
+    try (Stream<Path> paths = Files.walk(fixture)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, getDataDirectory(name).resolve(fixture.relativize(path)));
+      }
+    }
+    Properties expected = new Properties();
+    try (Reader reader = Files.newBufferedReader(fixture.resolve("expected.properties"))) {
+      expected.load(reader);
+    }
+    return expected;
   }
 
   /** Returns a builder for the device {@code name}, which is enrolled at the first call. */
