@@ -107,7 +107,9 @@ final class Download {
       onPruned.accept(offer.peer, offer.head);
     } else if (status == ResponseFrame.Status.NOT_FOUND || (isExclusive && !advanceSearch(claim))) {
       missingFeeds.dropOffer(offer);
-      missingFeeds.getAnnouncer(offer.peer).recordRetraction(nowMillis);
+      if (!offer.isPresumed) {
+        missingFeeds.getAnnouncer(offer.peer).recordRetraction(nowMillis);
+      }
     } else if (claim.attachedSequence > 0 || claim.detachedSequence > 0) {
       offer.refusedSinceMillis = -1;
 

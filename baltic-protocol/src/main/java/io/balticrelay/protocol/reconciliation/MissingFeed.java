@@ -55,10 +55,14 @@ final class MissingFeed {
   /** A head that a peer has announced. Compared by identity. */
   final class Offer {
     final ChannelPeer peer;
+    final OfferQueue queue;
     FeedPosition head;
 
     /** An expired offer is still requested, but its messages do not count as missing. */
     boolean isExpired;
+
+    /** Whether the peer has not announced the head, and so may lack it without a penalty. */
+    boolean isPresumed;
 
     /** The time of the first refusal since the last verified progress, or -1. */
     long refusedSinceMillis = -1;
@@ -73,8 +77,9 @@ final class MissingFeed {
     float queueWeight;
     long queueId;
 
-    Offer(ChannelPeer peer, FeedPosition head) {
+    Offer(ChannelPeer peer, OfferQueue queue, FeedPosition head) {
       this.peer = peer;
+      this.queue = queue;
       this.head = head;
     }
 
@@ -126,10 +131,10 @@ final class MissingFeed {
     this.orderWeight = orderWeight;
   }
 
-  Offer addOffer(ChannelPeer peer, FeedPosition head) {
+  Offer addOffer(ChannelPeer peer, OfferQueue queue, FeedPosition head) {
     // Most peers offer the same head, so they share one object.
     boolean isShared = !offers.isEmpty() && offers.get(0).head.equals(head);
-    Offer offer = new Offer(peer, isShared ? offers.get(0).head : head);
+    Offer offer = new Offer(peer, queue, isShared ? offers.get(0).head : head);
     offers.add(offer);
     return offer;
   }
@@ -141,6 +146,19 @@ final class MissingFeed {
       sequence = offer.isExpired ? sequence : Math.max(sequence, offer.head.sequence());
     }
     return sequence;
+  }
+
+  boolean isOfferedOnlyByOthers(ChannelPeer peer, FeedPosition head) {
+    boolean isOffered = false;
+    for (Offer offer : offers) {
+      if (offer.head.equals(head)) {
+        if (offer.peer == peer) {
+          return false;
+        }
+        isOffered |= !offer.isExpired;
+      }
+    }
+    return isOffered;
   }
 
   /** Returns whether a peer offers a branch that is no longer than the log's longest. */

@@ -49,6 +49,7 @@ final class MissingFeeds {
   private final Map<MemberId, MissingFeed> feeds = new LinkedHashMap<>();
   private final Set<MissingFeed> waitingFeeds = new LinkedHashSet<>();
   private final Map<ChannelPeer, Announcer> announcers = new HashMap<>();
+  private final Map<ChannelPeer, OfferQueue> queues = new HashMap<>();
   private long missingCount;
   private long dueCount;
   private int backlogFeedCount;
@@ -87,6 +88,10 @@ final class MissingFeeds {
   /** Returns the offers of an open {@code peer}. */
   Announcer getAnnouncer(ChannelPeer peer) {
     return announcers.computeIfAbsent(peer, unused -> new Announcer(context.getTimeMillis()));
+  }
+
+  OfferQueue getQueue(ChannelPeer peer) {
+    return queues.computeIfAbsent(peer, unused -> new OfferQueue());
   }
 
   long getMissingCount() {
@@ -161,6 +166,20 @@ final class MissingFeeds {
     return isComplete;
   }
 
+  /** Presumes that {@code peer} holds those of {@code heads} that other peers offer. */
+  void addPresumedOffers(ChannelPeer peer, List<FeedPosition> heads) {
+    for (FeedPosition head : heads) {
+      MissingFeed feed = feeds.get(head.author());
+      if (feed != null && feed.isOfferedOnlyByOthers(peer, head)) {
+        MissingFeed.Offer offer = findOrAddOffer(feed, peer, head, false);
+        if (offer != null) {
+          offer.isPresumed = true;
+          updateFeed(feed);
+        }
+      }
+    }
+  }
+
   /** Records that {@code peer} has {@code position}, which need not be one of its heads. */
   @Nullable MissingFeed addPosition(ChannelPeer peer, FeedPosition position, int delayMillis) {
     if (peer.isOpen() && isAdmitted(peer, position)) {
@@ -194,6 +213,7 @@ final class MissingFeeds {
       getAnnouncer(peer).recordOverflow();
       return false;
     }
+    offer.isPresumed = false;
     feeds.put(feed.author, feed);
     if (!offer.isExpired && feed.missingCount == 0) {
       feed.isDue = false;
@@ -250,7 +270,7 @@ final class MissingFeeds {
       return null;
     }
     announcer.offerCount++;
-    MissingFeed.Offer offer = feed.addOffer(peer, head);
+    MissingFeed.Offer offer = feed.addOffer(peer, getQueue(peer), head);
     long startSequence = filter.getStartSequence(head);
     if (startSequence > 0) {
       feed.getForkResolver(offer, startSequence - 1);
@@ -313,6 +333,7 @@ final class MissingFeeds {
       }
     }
     announcers.remove(peer);
+    queues.remove(peer);
     return isBacklogLost;
   }
 
@@ -391,19 +412,19 @@ final class MissingFeeds {
    */
   List<MissingFeed.Claim> claimSpans(
       ChannelPeer peer, long maxMessageCount, Predicate<MissingFeed> isEligible) {
-    Announcer announcer = getAnnouncer(peer);
+    OfferQueue queue = getQueue(peer);
     List<MissingFeed.Claim> claims = new ArrayList<>();
     long remainingCount = maxMessageCount;
-    for (MissingFeed.Offer offer = announcer.peekOffer();
+    for (MissingFeed.Offer offer = queue.peekOffer();
         offer != null && remainingCount > 0 && claims.size() < RequestFrame.MAX_SPAN_COUNT;
-        offer = announcer.peekOffer()) {
+        offer = queue.peekOffer()) {
       MissingFeed feed = offer.getFeed();
       // An expired offer must not take a span away from a peer that delivers.
       boolean isUsable =
           feed.isDue && (!offer.isExpired || feed.missingCount == 0) && isEligible.test(feed);
       MissingFeed.Claim claim = isUsable ? feed.findClaim(offer, maxMessageCount) : null;
       if (claim == null) {
-        announcer.dequeueOffer(offer);
+        queue.dequeueOffer(offer);
         continue;
       }
       if (!claims.isEmpty() && claim.span.getMessageCount() > remainingCount) {
@@ -411,7 +432,7 @@ final class MissingFeeds {
       }
       for (MissingFeed.Offer sibling : feed.offers) {
         if (sibling.peer == peer) {
-          announcer.dequeueOffer(sibling);
+          queue.dequeueOffer(sibling);
         }
       }
       // The branches of a forked feed take turns, since each may depend on another.
@@ -482,7 +503,7 @@ final class MissingFeeds {
     } else if (feed.isDue) {
       waitingFeeds.remove(feed);
       for (MissingFeed.Offer offer : feed.offers) {
-        getAnnouncer(offer.peer).enqueueOffer(offer);
+        offer.queue.enqueueOffer(offer);
       }
       requestTimer.accept(0);
     } else {
@@ -511,7 +532,7 @@ final class MissingFeeds {
         Announcer announcer = getAnnouncer(offer.peer);
         feed.offers.remove(index);
         setExpired(offer, false);
-        announcer.dequeueOffer(offer);
+        offer.queue.dequeueOffer(offer);
         memory.releaseOffer(offer.peer.getLink(), --announcer.offerCount);
       }
     }
