@@ -241,7 +241,11 @@ final class NodeEngine {
 
   private SocketTransport bindSocket(NodeBuilder settings) throws IOException {
     DeviceKeys keys =
-        new DeviceKeys(identity.getPrivateKey(), identity.getCredential(), identity::isTrusted);
+        new DeviceKeys(
+            identity.getPrivateKey(),
+            identity.getCredential(),
+            identity.getDeploymentSecret(),
+            identity::isTrusted);
     Future<SocketTransport> binding =
         SocketTransport.bind(
                 eventLoop,

@@ -172,6 +172,7 @@ final class Handshake {
               (int) nowMicros + peerClockOffsetMicros,
               index,
               getFragmentCount(),
+              security.computeFlightTag(ConnectionIds.toPeerId(localId), index, fragment),
               fragment),
           path);
     }

@@ -240,7 +240,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     if (isEstablished() && socket.equals(paths.getCurrent().socket)) {
       failConnection("its TCP connection closed");
     } else if (state == State.CONNECTING && cause != null && paths.usesSocket(socket)) {
-      failure = cause;
+      // A server of another kind at the TCP port says less than an answer over UDP.
+      failure = cause == Failure.INTERCEPTED && failure != null ? failure : cause;
     }
   }
 
@@ -298,6 +299,11 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       failConnection("the peer refused this device's credential");
     }
     if (pending == null || state != State.CONNECTING) {
+      return;
+    }
+    if (packet.step() == HandshakePacket.Step.WRONG_DEPLOYMENT && !ConnectionIds.isLink(localId)) {
+      failure = Failure.UNTRUSTED_PEER;
+      failConnection("the peer is of another deployment");
       return;
     }
     Path path = paths.findOrLearnPath(socket, source);

@@ -31,6 +31,9 @@ public abstract class PacedTransport implements Transport {
   private static final long IDLE_TIMEOUT_MICROS = 60_000_000;
   private static final long COOKIE_PERIOD_MICROS = 30_000_000;
 
+  /** Exceeds the longest backoff with which an earlier release dials a contact. */
+  private static final long MISMATCH_MEMORY_MICROS = 600_000_000;
+
   final Network network;
   final Security security;
   final Function<ByteBuffer, Frame> frameDecoder;
@@ -47,6 +50,8 @@ public abstract class PacedTransport implements Transport {
   private final RecentMap<Route> earlySources = new RecentMap<>(512);
 
   private @Nullable Listener listener;
+  private @Nullable InetSocketAddress incompatibleDialer;
+  private long incompatibleDialMicros;
   private boolean isSweepScheduled;
   private boolean isStopped;
 
@@ -214,16 +219,42 @@ public abstract class PacedTransport implements Transport {
     }
     PacedConnection connection = connections.getById(packet.receiverId());
     if (connection != null) {
-      connection.receivePacket(packet, socket, source);
+      if (!(packet instanceof HandshakePacket flight) || hasValidTag(flight)) {
+        connection.receivePacket(packet, socket, source);
+      }
     } else if (packet instanceof VersionPacket version) {
       if (!version.isRefusal()) {
         sendPacket(
             new VersionPacket(ConnectionIds.toPeerId(packet.receiverId()), true), socket, source);
-        onVersionMismatch(source);
+        recordVersionMismatch(source);
       }
     } else if (!relays.forwardPacket(packet, new Route(socket, source))) {
       receiveUnknownPacket(packet, socket, source);
     }
+  }
+
+  /**
+   * The REPLY shows this device's credential to whoever holds the key in the HELLO, so only a
+   * member's HELLO may be answered. A replay draws a REPLY that its sender cannot decrypt.
+   */
+  private boolean hasValidTag(HandshakePacket packet) {
+    return !packet.hasFlight()
+        || packet.tag()
+            == security.computeFlightTag(
+                packet.receiverId(), packet.fragmentIndex(), packet.fragment());
+  }
+
+  private void recordVersionMismatch(InetSocketAddress source) {
+    incompatibleDialer = source;
+    incompatibleDialMicros = network.getTimeMicros();
+    onVersionMismatch(source);
+  }
+
+  @Override
+  public final @Nullable InetSocketAddress findIncompatibleDialer() {
+    return network.getTimeMicros() - incompatibleDialMicros < MISMATCH_MEMORY_MICROS
+        ? incompatibleDialer
+        : null;
   }
 
   private void receiveUnknownPacket(
@@ -252,6 +283,14 @@ public abstract class PacedTransport implements Transport {
       HandshakePacket hello, Network.Socket socket, InetSocketAddress source) {
     long localId = hello.receiverId();
     long nowMicros = network.getTimeMicros();
+    if (!hasValidTag(hello)) {
+      sendPacket(
+          HandshakePacket.createEmpty(
+              ConnectionIds.toPeerId(localId), HandshakePacket.Step.WRONG_DEPLOYMENT, 0),
+          socket,
+          source);
+      return;
+    }
     if (connections.requiresRetry() && !socket.isTcp()) {
       long cookie = security.computeCookie(source, nowMicros / COOKIE_PERIOD_MICROS);
       if (hello.token() != cookie) {

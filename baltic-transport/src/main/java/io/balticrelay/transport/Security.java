@@ -44,6 +44,9 @@ public interface Security {
 
   KeyExchange startKeyExchange(long localId);
 
+  /** Returns a function of the arguments that only the members of the deployment can compute. */
+  long computeFlightTag(long receiverId, int fragmentIndex, byte[] fragment);
+
   /** Returns 64 bits that no other device can predict. */
   long generateRandomLong();
 

@@ -2,6 +2,7 @@ package io.balticrelay.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Lane;
@@ -9,6 +10,7 @@ import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,17 +72,18 @@ class HandshakeTest {
   @Test
   void refusesUntrustedDialerThatTrustsAcceptor() {
     DeviceKeys keys = TestEndpoint.createKeys(2);
-    assertRefused(new DeviceKeys(keys.privateKey(), keys.credential(), credential -> true));
+    assertRefused(keys.privateKey(), keys.credential());
   }
 
   @Test
   void refusesCredentialWithoutItsPrivateKey() {
-    assertRefused(
-        new DeviceKeys(new byte[32], TestEndpoint.createKeys(1).credential(), credential -> true));
+    assertRefused(new byte[32], TestEndpoint.createKeys(1).credential());
   }
 
-  private void assertRefused(DeviceKeys keys) {
-    VirtualHost stranger = new VirtualHost(clock, keys);
+  private void assertRefused(byte[] privateKey, Credential credential) {
+    byte[] secret = TestEndpoint.createKeys(1).deploymentSecret();
+    VirtualHost stranger =
+        new VirtualHost(clock, new DeviceKeys(privateKey, credential, secret, peer -> true));
     Connection connection = stranger.dialContact(acceptor);
     connection.sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1));
     clock.runFor(1000);
@@ -104,6 +107,46 @@ class HandshakeTest {
     assertThat(dialer.closed).containsExactly(connection);
     assertThat(dialer.connected).isEmpty();
     assertThat(other.frames).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void showsNoCredentialToDialerWithoutDeploymentSecret(boolean isLink) {
+    List<Credential> shown = new ArrayList<>();
+    DeviceKeys keys = TestEndpoint.createKeys(2);
+    VirtualHost stranger =
+        new VirtualHost(
+            clock,
+            new DeviceKeys(
+                keys.privateKey(), keys.credential(), keys.deploymentSecret(), shown::add));
+    acceptor.isDropped =
+        (packet, recipient) -> {
+          assertThat(isStep(packet, HandshakePacket.Step.REPLY)).isFalse();
+          return false;
+        };
+    if (isLink) {
+      acceptor.openLink(NONCE, dialer, false);
+      openLink(stranger, acceptor, true);
+    } else {
+      stranger.dialContact(acceptor);
+    }
+    clock.runFor(1000);
+    assertThat(shown).isEmpty();
+    assertThat(acceptor.closed).isEmpty();
+  }
+
+  @Test
+  void refusesContactThatKnowsSecretButHasNoValidCredential() {
+    DeviceKeys keys = TestEndpoint.createKeys(2);
+    List<Credential> shown = new ArrayList<>();
+    byte[] secret = TestEndpoint.createKeys(1).deploymentSecret();
+    Connection connection =
+        dialer.dialContact(
+            new VirtualHost(
+                clock, new DeviceKeys(keys.privateKey(), keys.credential(), secret, shown::add)));
+    clock.runFor(1000);
+    assertThat(connection.getFailure()).isEqualTo(Connection.Failure.UNTRUSTED_PEER);
+    assertThat(shown).isEmpty();
   }
 
   @Test
@@ -217,6 +260,10 @@ class HandshakeTest {
     clock.runFor(100);
 
     assertThat(connection.getFailure()).isEqualTo(Connection.Failure.VERSION_MISMATCH);
+    assertThat(acceptor.transport.findIncompatibleDialer()).isEqualTo(dialer.address);
+    connection.close();
+    clock.runFor(601_000);
+    assertThat(acceptor.transport.findIncompatibleDialer()).isNull();
     assertThat(acceptor.transport.getConnections(0)).isEmpty();
   }
 }

@@ -12,21 +12,27 @@ import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.transport.socket.SocketSettings;
+import io.balticrelay.transport.tls.TlsSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.NetUtil;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real sockets, which send only to loopback addresses. */
@@ -140,6 +146,54 @@ class SocketTransportTest {
         dialer,
         dialCandidates(dialer, new Candidate(Candidate.Kind.TCP, acceptor.address)),
         acceptor);
+  }
+
+  @Test
+  void answersClientHelloWithoutValidTagOnlyWithAlert() throws Exception {
+    SSLEngine engine = new TlsSecurity(TestEndpoint.createKeys(2)).createTcpEngine(true);
+    ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), hello);
+    try (java.net.Socket socket =
+        new java.net.Socket(NetUtil.LOCALHOST4, acceptor.address.getPort())) {
+      socket.setSoTimeout(1000 * TestEndpoint.TIMEOUT_SECONDS);
+      socket.getOutputStream().write(hello.array(), 0, hello.position() + 37);
+      assertThat(socket.getInputStream().readAllBytes()).containsExactly(21, 3, 3, 0, 2, 2, 49);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"http, INTERCEPTED", "tls, INTERCEPTED", "legacy, VERSION_MISMATCH"})
+  void namesServerThatAnswersInPlaceOfContact(String kind, Connection.Failure expected)
+      throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
+      Connection connection =
+          dialCandidates(
+              dialer,
+              new Candidate(
+                  Candidate.Kind.TCP, (InetSocketAddress) server.getLocalSocketAddress()));
+      try (java.net.Socket socket = server.accept()) {
+        socket.setSoTimeout(1000 * TestEndpoint.TIMEOUT_SECONDS);
+        byte[] answer =
+            kind.equals("http")
+                ? "HTTP/1.1 302 Found\r\n\r\n".getBytes(StandardCharsets.US_ASCII)
+                : answerClientHello(socket.getInputStream(), kind.equals("legacy") ? 1 : 2);
+        socket.getOutputStream().write(answer);
+        socket.getInputStream().readAllBytes();
+      }
+      // The next connection begins only after the transport has handled the end of the first.
+      server.accept().close();
+      assertThat(dialer.callOnEventLoop(connection::getFailure)).isEqualTo(expected);
+    }
+  }
+
+  /** Returns the flight of a TLS server that expects no tag and selects no protocol. */
+  private static byte[] answerClientHello(InputStream input, int deployment) throws Exception {
+    byte[] header = input.readNBytes(5);
+    int length = ByteBuffer.wrap(header).getShort(3);
+    return new TlsSecurity(TestEndpoint.createKeys(deployment))
+        .startKeyExchange(-1)
+        .processFlight(
+            ByteBuffer.allocate(5 + length).put(header).put(input.readNBytes(length)).array());
   }
 
   @Test

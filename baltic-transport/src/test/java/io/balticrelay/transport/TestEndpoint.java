@@ -56,6 +56,7 @@ final class TestEndpoint implements Transport.Listener {
           ((EdECPrivateKey) pair.getPrivate()).getBytes().orElseThrow(),
           new Credential(
               Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length), signature),
+          signature,
           credential -> Arrays.equals(credential.getAuthoritySignature(), signature));
     } catch (GeneralSecurityException e) {
       throw new AssertionError(e);

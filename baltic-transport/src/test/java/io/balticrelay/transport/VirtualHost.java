@@ -224,6 +224,11 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
     }
 
     @Override
+    public long computeFlightTag(long receiverId, int fragmentIndex, byte[] fragment) {
+      return security.computeFlightTag(receiverId, fragmentIndex, fragment);
+    }
+
+    @Override
     public long generateRandomLong() {
       return clock.random.nextLong();
     }

@@ -50,7 +50,15 @@ final class NetworkChecks {
       case "version_mismatch" ->
           new Explanation(
               "version mismatch: contact {} runs an incompatible release, such as 0.1.0",
-              "Upgrade the older side. Release 0.2 does not connect to release 0.1.0.");
+              "Upgrade the older side. This release connects to no earlier one.");
+      case "incompatible_dialer" ->
+          new Explanation(
+              "version mismatch: {} dials this device with an incompatible release, such as 0.1.0",
+              "Upgrade the older side. This release connects to no earlier one.");
+      case "intercepted" ->
+          new Explanation(
+              "a captive portal, a proxy or another server answers in place of contact {}",
+              "Sign in to this network in a browser, use another network, or check the contact's address.");
       case "untrusted_contact" ->
           new Explanation(
               "contact {} belongs to another deployment, or is revoked",

@@ -164,6 +164,11 @@ public final class DeviceIdentity {
     return MemberId.fromPublicKey(authorityPublicKey).toString();
   }
 
+  /** Returns the authority's public key, which only an enrollment discloses. */
+  public byte[] getDeploymentSecret() {
+    return authorityPublicKey.clone();
+  }
+
   /** Returns the name that the authority has signed for this device, or null. */
   public @Nullable String getDisplayName() {
     return verifyName(credential, nameCertificate);

@@ -216,6 +216,11 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
         problems.add(new NetworkProblem(contact.failure, List.copyOf(contact.addresses), ""));
       }
     }
+    InetSocketAddress dialer = self.getPorts().transport().findIncompatibleDialer();
+    if (dialer != null) {
+      problems.add(
+          new NetworkProblem(NetworkProblem.Cause.INCOMPATIBLE_DIALER, List.of(dialer), ""));
+    }
     addProblemIf(nat.isUdpBlocked(), NetworkProblem.Cause.UDP_BLOCKED, problems);
     addProblemIf(client.lacksRelay(), NetworkProblem.Cause.NO_RELAY, problems);
     addProblemIf(

@@ -500,6 +500,7 @@ public final class ContactClient implements SessionTable.Listener {
     return switch (failure) {
       case VERSION_MISMATCH -> NetworkProblem.Cause.VERSION_MISMATCH;
       case UNTRUSTED_PEER -> NetworkProblem.Cause.UNTRUSTED_CONTACT;
+      case INTERCEPTED -> NetworkProblem.Cause.INTERCEPTED;
       case NO_ROUTE -> NetworkProblem.Cause.NO_ROUTE;
       case REFUSED -> NetworkProblem.Cause.REFUSED_BY_CONTACT;
     };

@@ -20,6 +20,10 @@ public record NetworkProblem(Cause cause, List<InetSocketAddress> addresses, Str
     NO_RESPONSE,
     /** A contact runs a release that cannot talk to this one. */
     VERSION_MISMATCH,
+    /** A device that runs an incompatible release has lately dialed this one. */
+    INCOMPATIBLE_DIALER,
+    /** A captive portal, a proxy or another server answers at a contact's TCP address. */
+    INTERCEPTED,
     /** A contact has no credential of this device's deployment, or is revoked. */
     UNTRUSTED_CONTACT,
     /** A contact does not accept this device: it is revoked, or of another deployment. */

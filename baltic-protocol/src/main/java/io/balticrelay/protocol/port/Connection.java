@@ -16,6 +16,8 @@ public interface Connection {
     VERSION_MISMATCH,
     /** The peer has no valid credential of this deployment, or is not the ticket's peer. */
     UNTRUSTED_PEER,
+    /** Something other than a member answers over TCP, such as a captive portal. */
+    INTERCEPTED,
     /** This device cannot send to any of the candidates. */
     NO_ROUTE,
     /** The peer does not accept this device's credential. */

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.wire.Frame;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connections to other members. The protocol sets all timeouts: an attempt continues, and a silent
@@ -75,6 +76,11 @@ public interface Transport {
 
   /** Stops forwarding the packets of every link that {@link #openRelay} has opened. */
   void closeRelays();
+
+  /** Returns the address that has lately dialed in another version of the transport, or null. */
+  default @Nullable InetSocketAddress findIncompatibleDialer() {
+    return null;
+  }
 
   /** Returns the state of this device's uplink. */
   default UplinkStatus getUplinkStatus() {

@@ -142,6 +142,7 @@ public final class Invites {
     if (failure != null) {
       return switch (failure) {
         case VERSION_MISMATCH -> "it runs an incompatible release";
+        case INTERCEPTED -> "a captive portal or a proxy answers in its place";
         case UNTRUSTED_PEER, REFUSED -> "the two devices do not accept each other's credentials";
         case NO_ROUTE -> "this device has no route to any of its addresses";
       };

@@ -100,6 +100,11 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
+  public @Nullable InetSocketAddress findIncompatibleDialer() {
+    return transport.findIncompatibleDialer();
+  }
+
+  @Override
   public int getExtraTcpPort() {
     return transport.getExtraTcpPort();
   }

@@ -79,7 +79,10 @@ final class FirewalledEndpoint implements Transport.Listener {
                     firewall::createTcpHandler,
                     null),
                 new DeviceKeys(
-                    identity.getPrivateKey(), identity.getCredential(), identity::isTrusted),
+                    identity.getPrivateKey(),
+                    identity.getCredential(),
+                    identity.getDeploymentSecret(),
+                    identity::isTrusted),
                 OpaqueFrame::readFrom)
             .syncUninterruptibly()
             .getNow();

@@ -1,12 +1,14 @@
 package io.balticrelay.transport.packet;
 
 /**
- * A fragment of one TLS flight. TLS authenticates the fragment, and nothing the other fields.
+ * A fragment of one TLS flight.
  *
  * @param token chosen by the acceptor in REPLY and RETRY, and returned by the dialer in FINISH and
  *     HELLO, which proves the dialer's address
  * @param timeMicros the low bits of the sender's clock
  * @param echoMicros the peer's last {@code timeMicros} plus the time since its arrival
+ * @param tag proves that a member has created the fragment for this id and index. Nothing
+ *     authenticates the other fields.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
 public record HandshakePacket(
@@ -17,9 +19,10 @@ public record HandshakePacket(
     int echoMicros,
     int fragmentIndex,
     int fragmentCount,
+    long tag,
     byte[] fragment)
     implements Packet {
-  static final int HEADER_BYTES = PacketCodec.LONG_HEADER_BYTES + 21;
+  static final int HEADER_BYTES = PacketCodec.LONG_HEADER_BYTES + 29;
   public static final int MAX_FRAGMENT_BYTES = BASE_BYTES - HEADER_BYTES;
 
   /** Also the amplification limit: one padded HELLO is answered by at most one flight. */
@@ -36,12 +39,18 @@ public record HandshakePacket(
     /** A busy acceptor asks for a HELLO with the token, before it keeps any state. */
     RETRY,
     /** The acceptor does not accept the dialer's credential. */
-    REJECT
+    REJECT,
+    /** The tag of the HELLO is not that of the acceptor's deployment. */
+    WRONG_DEPLOYMENT
   }
 
-  /** Creates a RETRY or a REJECT. */
+  /** Creates a packet of a step that has no flight. */
   public static HandshakePacket createEmpty(long receiverId, Step step, long token) {
-    return new HandshakePacket(receiverId, step, token, 0, 0, 0, 1, new byte[0]);
+    return new HandshakePacket(receiverId, step, token, 0, 0, 0, 1, 0, new byte[0]);
+  }
+
+  public boolean hasFlight() {
+    return step == Step.HELLO || step == Step.REPLY || step == Step.FINISH;
   }
 
   @Override

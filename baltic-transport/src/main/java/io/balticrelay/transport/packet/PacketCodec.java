@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts packets to datagrams and back. Handshake packets have QUIC's version-independent long
- * header (RFC 8999), so a peer of another version, release 0.1.0 included, answers with a refusal.
+ * header (RFC 8999), so a peer of another version, earlier releases included, answers with a
+ * refusal.
  */
 @SuppressWarnings("EnumOrdinal") // The order of Step is part of the format.
 public final class PacketCodec {
@@ -17,8 +18,8 @@ public final class PacketCodec {
   private static final byte PUNCH_TYPE = 0x02;
   private static final int LONG_HEADER_TYPE = 0xC0;
 
-  /** "BLT2" in ASCII. */
-  private static final int VERSION = 0x424C5432;
+  /** "BLT3" in ASCII. */
+  private static final int VERSION = 0x424C5433;
 
   private static final int NEGOTIATION_VERSION = 0;
   private static final HandshakePacket.Step[] STEPS = HandshakePacket.Step.values();
@@ -42,6 +43,7 @@ public final class PacketCodec {
         .writeInt(handshake.echoMicros())
         .writeByte(handshake.fragmentIndex())
         .writeByte(handshake.fragmentCount())
+        .writeLong(handshake.tag())
         .writeShort(handshake.fragment().length)
         .writeBytes(handshake.fragment())
         .writeZero(
@@ -92,6 +94,7 @@ public final class PacketCodec {
     int echoMicros = source.readInt();
     int fragmentIndex = source.readUnsignedByte();
     int fragmentCount = source.readUnsignedByte();
+    long tag = source.readLong();
     int fragmentBytes = source.readUnsignedShort();
     if (stepIndex >= STEPS.length
         || fragmentIndex >= fragmentCount
@@ -110,6 +113,7 @@ public final class PacketCodec {
             echoMicros,
             fragmentIndex,
             fragmentCount,
+            tag,
             fragment);
     return packet.getByteCount() == length ? packet : null;
   }

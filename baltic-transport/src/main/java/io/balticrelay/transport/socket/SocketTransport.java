@@ -99,7 +99,7 @@ public final class SocketTransport extends PacedTransport {
   protected void onVersionMismatch(InetSocketAddress source) {
     if (!hasLoggedMismatch) {
       hasLoggedMismatch = true;
-      LOGGER.warn("{} dials in another transport version, such as that of release 0.1.0", source);
+      LOGGER.warn("{} dials in the transport version of another release", source);
     }
   }
 }

@@ -15,9 +15,10 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.net.InetSocketAddress;
-import java.security.cert.CertificateException;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,12 +38,14 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   final Channel channel;
   private final InetSocketAddress peer;
   private final SSLEngine engine;
+  private final ClientHelloGate.@Nullable Client clientGate;
   private boolean isAuthenticated;
   long lastReadMicros;
   private Connection.@Nullable Failure failure;
 
   TcpSocket(NettyNetwork network, Channel channel, InetSocketAddress peer, boolean isClient) {
-    engine = network.security.createEngine(isClient);
+    engine = network.security.createTcpEngine(isClient);
+    clientGate = isClient ? new ClientHelloGate.Client(network.security) : null;
     this.network = network;
     this.channel = channel;
     this.peer = peer;
@@ -59,6 +62,7 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
     channel
         .pipeline()
         .addLast(
+            clientGate == null ? new ClientHelloGate.Server(network.security) : clientGate,
             new SslHandler(engine),
             new LengthFieldBasedFrameDecoder(
                 Short.BYTES + Packet.MAX_BYTES, 0, Short.BYTES, 0, Short.BYTES),
@@ -69,18 +73,30 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent completion) {
       MemberId member = completion.isSuccess() ? network.security.verifyPeer(engine) : null;
-      isAuthenticated = member != null;
-      for (Throwable cause = completion.cause(); cause != null; cause = cause.getCause()) {
-        failure =
-            cause instanceof CertificateException ? Connection.Failure.UNTRUSTED_PEER : failure;
-      }
-      if (member != null) {
+      failure = diagnoseHandshake(completion.cause());
+      if (member != null && failure == null) {
+        isAuthenticated = true;
         network.onTcpAuthenticated(this, member);
         context.executor().execute(channel::flush);
       } else {
         context.close();
       }
     }
+  }
+
+  /** {@code cause} is null if the handshake has succeeded. */
+  private Connection.@Nullable Failure diagnoseHandshake(@Nullable Throwable cause) {
+    if (clientGate == null || !clientGate.hasAnswer) {
+      return null;
+    } else if (cause == null) {
+      return network.security.isLegacyPeer(engine) ? Connection.Failure.VERSION_MISMATCH : null;
+    } else if (clientGate.isDenied) {
+      return Connection.Failure.UNTRUSTED_PEER;
+    }
+    // An acceptor that knows the tag is a member, and its handshake fails only with the network.
+    return cause instanceof SSLException && !(cause instanceof SslHandshakeTimeoutException)
+        ? Connection.Failure.INTERCEPTED
+        : null;
   }
 
   @Override

@@ -3,9 +3,7 @@ package io.balticrelay.transport.tls;
 import io.balticrelay.transport.packet.DataPacket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.util.Arrays;
-import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -46,27 +44,17 @@ final class PacketKey {
       byte[] block = new byte[0];
       for (byte counter = 1; material.hasRemaining(); counter++) {
         block =
-            computeHmac(
-                secret,
-                ByteBuffer.allocate(block.length + UPDATE_LABEL.length + 1)
-                    .put(block)
-                    .put(UPDATE_LABEL)
-                    .put(counter)
-                    .array());
+            new Hmac(secret)
+                .doFinal(
+                    ByteBuffer.allocate(block.length + UPDATE_LABEL.length + 1)
+                        .put(block)
+                        .put(UPDATE_LABEL)
+                        .put(counter)
+                        .array());
         material.put(block);
       }
       nextKey = new PacketKey(material.array());
     }
     return nextKey;
-  }
-
-  static byte[] computeHmac(byte[] key, byte[] message) {
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(key, "HmacSHA256"));
-      return mac.doFinal(message);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the platform has no HMAC-SHA-256", e);
-    }
   }
 }

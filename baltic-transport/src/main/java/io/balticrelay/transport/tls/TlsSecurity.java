@@ -31,8 +31,14 @@ import org.slf4j.LoggerFactory;
 
 /** Conscrypt's TLS 1.3 with mutual authentication. One instance serves one thread at a time. */
 public final class TlsSecurity implements Security {
-  private static final Provider PROVIDER = Conscrypt.newProvider();
+  static final Provider PROVIDER = Conscrypt.newProvider();
   private static final String EXPORTER_LABEL = "EXPORTER-baltic-relay packet protection 2";
+
+  private static final String TCP_PROTOCOL = "baltic-relay";
+
+  // The first byte of each kind of message that the deployment's secret authenticates.
+  private static final byte FLIGHT_DOMAIN = 1;
+  private static final byte TCP_HELLO_DOMAIN = 2;
 
   /** One key protects 2^23 packets, the limit for AES-GCM in RFC 9001, section 6.6. */
   private static final int KEY_EPOCH_BITS = 23;
@@ -40,7 +46,8 @@ public final class TlsSecurity implements Security {
   private final SSLContext context;
   private final CredentialTrustManager trustManager;
   private final SecureRandom random;
-  private final byte[] cookieKey = new byte[32];
+  private final Hmac cookieMac;
+  private final Hmac deploymentMac;
   private final AeadSession.Buffers buffers = new AeadSession.Buffers();
 
   // Direct, because for heap buffers each engine would allocate a direct one of its own.
@@ -56,7 +63,10 @@ public final class TlsSecurity implements Security {
     try {
       // Conscrypt registers BoringSSL's generator under this name.
       random = SecureRandom.getInstance("SHA1PRNG", PROVIDER);
+      byte[] cookieKey = new byte[32];
       random.nextBytes(cookieKey);
+      cookieMac = new Hmac(cookieKey);
+      deploymentMac = new Hmac(keys.deploymentSecret());
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", PROVIDER);
       generator.initialize(256, random);
       KeyPair pair = generator.generateKeyPair();
@@ -77,7 +87,9 @@ public final class TlsSecurity implements Security {
   public static void preloadClasses() {
     byte[] key = new byte[Credential.PUBLIC_KEY_BYTES];
     Credential credential = new Credential(key, new byte[Credential.SIGNATURE_BYTES]);
-    new TlsSecurity(new DeviceKeys(key, credential, peer -> false)).startKeyExchange(1).close();
+    new TlsSecurity(new DeviceKeys(key, credential, key, peer -> false))
+        .startKeyExchange(1)
+        .close();
   }
 
   /** Uses the parser of the peers' certificates. Conscrypt's own would load the locale data. */
@@ -87,8 +99,38 @@ public final class TlsSecurity implements Security {
             .generateCertificate(new ByteArrayInputStream(bytes));
   }
 
+  /** Creates the engine of a TCP connection. */
+  public SSLEngine createTcpEngine(boolean isClient) {
+    SSLEngine engine = createEngine(isClient);
+    Conscrypt.setApplicationProtocols(engine, new String[] {TCP_PROTOCOL});
+    return engine;
+  }
+
+  /** Tells whether the peer of a TCP handshake is of a release that sends and expects no tag. */
+  public boolean isLegacyPeer(SSLEngine engine) {
+    return !TCP_PROTOCOL.equals(Conscrypt.getApplicationProtocol(engine));
+  }
+
+  /** Returns a function of a ClientHello that only the members of the deployment can compute. */
+  public byte[] computeTcpHelloTag(ByteBuffer record) {
+    deploymentMac.update(TCP_HELLO_DOMAIN);
+    deploymentMac.update(record);
+    return deploymentMac.doFinal();
+  }
+
+  @Override
+  public long computeFlightTag(long receiverId, int fragmentIndex, byte[] fragment) {
+    deploymentMac.update(
+        ByteBuffer.allocate(Long.BYTES + 2)
+            .put(FLIGHT_DOMAIN)
+            .putLong(receiverId)
+            .put((byte) fragmentIndex)
+            .array());
+    return ByteBuffer.wrap(deploymentMac.doFinal(fragment)).getLong();
+  }
+
   /** Creates an engine that requires a trusted credential of its peer. */
-  public SSLEngine createEngine(boolean isClient) {
+  private SSLEngine createEngine(boolean isClient) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(isClient);
     SSLParameters parameters = new X25519Parameters();
@@ -138,7 +180,7 @@ public final class TlsSecurity implements Security {
             .putLong(value)
             .putInt(address.getPort())
             .put(host);
-    return ByteBuffer.wrap(PacketKey.computeHmac(cookieKey, message.array())).getLong();
+    return ByteBuffer.wrap(cookieMac.doFinal(message.array())).getLong();
   }
 
   /**

@@ -37,6 +37,11 @@ record PlaintextSecurity(MemberId member, SplittableRandom random) implements Se
   }
 
   @Override
+  public long computeFlightTag(long receiverId, int fragmentIndex, byte[] fragment) {
+    return 0;
+  }
+
+  @Override
   public long generateRandomLong() {
     return random.nextLong();
   }
