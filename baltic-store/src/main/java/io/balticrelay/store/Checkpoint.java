@@ -65,6 +65,16 @@ record Checkpoint(
     return checkpoint;
   }
 
+  /** Returns whether a run orders messages of format 1 by sequence number, and not by offset. */
+  boolean hasObsoleteOrderRows() throws IOException {
+    for (SortedRun run : messageRuns.runs()) {
+      if (run.seekRow(Rows.ORDER, ~0L, ~0L).readRow() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void writeFile(StoreContext context, Path path) throws IOException {
     BiConsumer<SortedRun, WireWriter> runEncoder =
         (run, writer) -> {

@@ -48,7 +48,7 @@ final class HistoryReader {
         Message message = records.readMessage(extent, row.sequence());
         hasDamage |= message == null;
         long offset =
-            message == null || hasEarlierCopy(message, next)
+            message == null || hasEarlierCopy(message, extent, next)
                 ? 0
                 : findDeliveredOffset(extent, row.sequence());
         if (message != null && offset > 0) {
@@ -138,19 +138,24 @@ final class HistoryReader {
     return null;
   }
 
-  private boolean hasEarlierCopy(Message message, ConversationPosition position)
+  /** A copy without a clock has a position only if it is the one that was delivered. */
+  private boolean hasEarlierCopy(Message message, Extent extent, ConversationPosition position)
       throws IOException {
-    if (!index.isForked(position.author())) {
-      return false;
+    if (position.clock() == 0 || !index.isForked(position.author())) {
+      return position.clock() == 0 && !extent.isDelivered();
     }
     Post post = message.getPost();
     for (PostRow row : view.findPosts(position.author().value(), post.id(), post.id())) {
       Message copy = row.position() < endPosition ? readCopy(row, post) : null;
-      if (copy != null
-          && ConversationPosition.of(
-                      position.author(), row.sequence(), copy.getPost().header(), copy.getHash())
-                  .compareTo(position)
-              < 0) {
+      if (copy == null) {
+        continue;
+      }
+      ConversationPosition other =
+          ConversationPosition.of(
+              position.author(), row.sequence(), copy.getPost().header(), copy.getHash());
+      if (other.clock() == 0
+          ? view.getExtent(row.author(), row.branch(), row.sequence()).isDelivered()
+          : other.compareTo(position) < 0) {
         return true;
       }
     }

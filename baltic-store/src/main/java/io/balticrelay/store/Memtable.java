@@ -192,7 +192,9 @@ final class Memtable implements RowSource {
                     .toRow()
                 : new OrderRow(
                         fields[start + 2],
-                        fields[start + 3],
+                        fields[start + 2] == 0
+                            ? Math.max(1, extent.getOffset(sequence))
+                            : fields[start + 3],
                         sequence,
                         author,
                         extent.getShortHash(sequence),

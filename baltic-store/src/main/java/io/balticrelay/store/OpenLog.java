@@ -100,7 +100,7 @@ final class OpenLog implements Closeable {
     for (String name : List.of(Checkpoint.FILE_NAME, Checkpoint.FLOOR_FILE_NAME)) {
       Checkpoint checkpoint = Checkpoint.readFile(context, path.resolve(name));
       try {
-        if (checkpoint != null) {
+        if (checkpoint != null && !checkpoint.hasObsoleteOrderRows()) {
           return new OpenLog(channel, context, checkpoint, commitRequester, progressListener);
         }
       } catch (IndexDamagedException e) {

@@ -14,6 +14,8 @@ import io.balticrelay.protocol.message.ConversationPosition;
  * POST    author, post id, sequence, branch, position, payload size and CRC-32C
  * ORDER   ~clock, ~timestamp, ~sequence, ~author, ~short hash, position, branch
  * </pre>
+ *
+ * <p>The timestamp of an ORDER row whose clock is 0 is the message's offset.
  */
 final class Rows {
   static final long OFFSET = 0;

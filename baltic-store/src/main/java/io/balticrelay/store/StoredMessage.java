@@ -25,8 +25,11 @@ public record StoredMessage(
     ByteBuffer payload,
     int shortHash,
     int prefixHash) {
+  /** Messages without a clock keep the order in which this device delivered them. */
   public ConversationPosition getConversationPosition() {
-    return ConversationPosition.of(author, sequence, header, shortHash);
+    return header == null || header.clock() == 0
+        ? new ConversationPosition(0, offset, author, sequence, shortHash)
+        : ConversationPosition.of(author, sequence, header, shortHash);
   }
 
   public Post toPost() {

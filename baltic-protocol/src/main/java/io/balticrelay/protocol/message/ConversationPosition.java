@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A message's sort key in conversation order, which is the same on every device. Messages of format
- * 1 have a clock and a timestamp of 0, and so sort first.
+ * 1 have a clock of 0, and so sort first; a store gives them their offset as the timestamp.
  *
  * @param shortHash only orders messages of one author whose other fields are equal
  */

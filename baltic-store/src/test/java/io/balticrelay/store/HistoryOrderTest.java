@@ -1,0 +1,66 @@
+package io.balticrelay.store;
+
+import static io.balticrelay.store.TestMessage.ALICE;
+import static io.balticrelay.store.TestMessage.BOB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.message.ConversationPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The position in the history of messages of format 1, which have no clock. */
+class HistoryOrderTest {
+  /** The messages of {@link #appendConversation}, indexed in the order of sequence numbers. */
+  private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures/sequence-ordered-index");
+
+  private static final List<Long> POST_IDS = LongStream.rangeClosed(1, 15).boxed().toList();
+
+  @TempDir Path directory;
+
+  static void appendConversation(TestStore store) {
+    List<TestMessage> reports = TestMessage.createChain(BOB, null, 1, 12, 10);
+    store.appendChain(reports.subList(0, 5));
+    store.appendSingly(reports.subList(5, 12));
+    store.appendSingly(TestMessage.createChain(ALICE, null, 13, 2, 10));
+    store.appendSingly(List.of(TestMessage.createAt(BOB, reports.get(11), 15, 1)));
+  }
+
+  @Test
+  void keepsTheOrderOfDelivery() throws IOException {
+    try (TestStore store = new TestStore(directory.resolve("store"), TestStore.SMALL_LIMITS)) {
+      appendConversation(store);
+
+      assertThat(readPostIds(store)).isEqualTo(POST_IDS);
+    }
+  }
+
+  @Test
+  void rebuildsIndexThatOrdersBySequenceNumber() throws IOException {
+    TestStore.copyTree(FIXTURE_DIRECTORY, directory.resolve("store"));
+    try (TestStore store = new TestStore(directory.resolve("store"), TestStore.SMALL_LIMITS)) {
+      assertThat(readPostIds(store)).isEqualTo(POST_IDS);
+    }
+  }
+
+  /** Reads pages of two messages, and returns their ids, oldest first. */
+  private static List<Long> readPostIds(TestStore store) {
+    List<Long> postIds = new ArrayList<>();
+    ConversationPosition before = null;
+    HistoryPage page;
+    do {
+      page = store.getReader().readHistory(before, 2, 1_000);
+      for (StoredMessage message : page.messages()) {
+        postIds.add(message.postId());
+        before = message.getConversationPosition();
+      }
+    } while (page.hasMore());
+    Collections.reverse(postIds);
+    return postIds;
+  }
+}
