@@ -1,6 +1,7 @@
 package io.balticrelay.cli;
 
 import io.balticrelay.cli.device.NodeRunCommand;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -9,19 +10,22 @@ import java.nio.charset.StandardCharsets;
 public final class Main {
   private Main() {}
 
-  public static void main(String[] arguments) {
-    NodeRunCommand nodeRun = NodeRunCommand.parsePlainArguments(arguments);
-    System.exit(
-        nodeRun == null
-            ? BalticCommand.createCommandLine(arguments).execute(arguments)
-            : runNode(nodeRun));
-  }
-
-  private static int runNode(NodeRunCommand command) {
+  public static void main(String[] processArguments) {
     try {
-      return command.call();
+      String[] arguments =
+          ProcessArguments.readArguments(
+              processArguments,
+              System.getenv(),
+              File.separatorChar == '\\'
+                  && !"UTF-8".equals(System.getProperty("sun.jnu.encoding")));
+      NodeRunCommand nodeRun = NodeRunCommand.parsePlainArguments(arguments);
+      System.exit(
+          nodeRun == null
+              ? BalticCommand.createCommandLine(arguments).execute(arguments)
+              : nodeRun.call());
     } catch (IOException | InterruptedException | RuntimeException e) {
-      return ExitCodes.reportFailure(e, new PrintWriter(System.err, true, StandardCharsets.UTF_8));
+      System.exit(
+          ExitCodes.reportFailure(e, new PrintWriter(System.err, true, StandardCharsets.UTF_8)));
     }
   }
 }

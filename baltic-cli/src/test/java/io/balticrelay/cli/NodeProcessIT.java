@@ -142,9 +142,27 @@ class NodeProcessIT {
   }
 
   @Test
+  void statementsFailThroughANodeWithoutLinks() throws Exception {
+    Node node = fleet.startNode("laptop1", "--follow", CHANNEL, "--offline");
+    String options = " --deployment authority --data laptop1 ";
+
+    for (String command :
+        List.of(
+            "device revoke --force" + options + "0".repeat(16),
+            "channel set-retention --days 30" + options + CHANNEL)) {
+      ProcessFleet.Result result = fleet.runCommand(command.split(" "));
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.error()).contains("not yet in effect");
+    }
+    assertThat(node.getPeers()).isEmpty();
+  }
+
+  @Test
   void retentionPolicySpreadsAndStreamsStateTheirFloor() throws Exception {
     TestClient phone = fleet.startFollower("phone1", fleet.startCrew()).client();
     String path = "/v1/channels/" + CHANNEL;
+    // The post is saved only when the channel links all four members.
+    phone.saveMessage(CHANNEL, new byte[1]);
 
     fleet.runSuccessfully(
         "channel",

@@ -4,13 +4,14 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.port.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link LanDiscovery} informed of the node's addresses, from a thread of its own. */
 final class LanAnnouncer implements AutoCloseable {
-  /** The value "off" of this environment variable disables the default discovery. */
+  /** The environment variable that switches the default discovery on or off. */
   static final String ENVIRONMENT_VARIABLE = "BALTIC_LAN_DISCOVERY";
 
   /** Also the delay of the first announcement, which leaves the start-up to joining. */
@@ -40,11 +41,22 @@ final class LanAnnouncer implements AutoCloseable {
     this.scheduler = scheduler;
     boolean isDisabled =
         discovery == null
-            ? "off".equals(System.getenv(ENVIRONMENT_VARIABLE))
+            ? !parseSwitch(System.getenv(ENVIRONMENT_VARIABLE))
             : discovery.equals(LanDiscovery.DISABLED);
     if (!isDisabled) {
       scheduler.execute(() -> scheduler.schedule(POLL_MILLIS, this::pollAddresses));
     }
+  }
+
+  /** Refuses an unknown {@code value}, so that a mistyped "off" announces nothing. */
+  static boolean parseSwitch(@Nullable String value) {
+    return switch (value == null ? "" : value.trim().toLowerCase(Locale.ROOT)) {
+      case "", "on", "true", "yes", "1" -> true;
+      case "off", "false", "no", "0" -> false;
+      default ->
+          throw new IllegalArgumentException(
+              ENVIRONMENT_VARIABLE + " must be on or off, got '" + value + "'");
+    };
   }
 
   private synchronized void pollAddresses() {

@@ -5,6 +5,7 @@ import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
@@ -14,6 +15,8 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,44 @@ final class EnrollmentTest {
                 Enrollment.getMemberId(request), DeviceClass.PHONE, "Gate 4", false));
     assertThat(authority.hasDevice(enrolled)).isTrue();
     assertThat(authority.hasDevice(new MemberId(1))).isFalse();
+  }
+
+  @Test
+  void approvalNeedsTheRecordedKeyOfAnActiveDevice(@TempDir Path directory) throws IOException {
+    Authority authority = Authority.createKey(directory.resolve("authority"));
+    String request = Enrollment.createRequest(directory.resolve("phone"), DeviceClass.PHONE);
+    String approval = Enrollment.approveRequest(authority, request, null);
+    assertThat(Enrollment.approveRequest(authority, request, null)).isEqualTo(approval);
+    MemberId member = Enrollment.getMemberId(request);
+
+    Files.writeString(directory.resolve("authority/devices/" + member + ".key"), "0".repeat(64));
+    assertThatIllegalStateException()
+        .isThrownBy(() -> Enrollment.approveRequest(authority, request, null))
+        .withMessageContaining("another or an unrecorded key");
+    authority.revokeDevice(member);
+    assertThatIllegalStateException()
+        .isThrownBy(() -> Enrollment.approveRequest(authority, request, null))
+        .withMessageContaining("is revoked");
+  }
+
+  @Test
+  void rosterListsTheOtherDevicesBesideAnEmptyFile(@TempDir Path directory) throws IOException {
+    Authority authority = Authority.createKey(directory.resolve("authority"));
+    MemberId member = authority.enrollDevice(DeviceClass.LAPTOP).getMemberId();
+    Files.createFile(directory.resolve("authority/devices/" + new MemberId(1)));
+
+    assertThat(authority.listDevices()).extracting(EnrolledDevice::id).containsExactly(member);
+  }
+
+  @Test
+  void requestSurvivesEditorsAndEmail(@TempDir Path directory) throws IOException {
+    String request = Enrollment.createRequest(directory.resolve("phone"), DeviceClass.PHONE);
+    String utf16Text =
+        new String(request.getBytes(StandardCharsets.UTF_16), StandardCharsets.UTF_8);
+
+    assertThat(List.of("\uFEFF" + request, utf16Text, request.replaceAll(".{10}", "$0\r\n ")))
+        .extracting(Enrollment::getMemberId)
+        .containsOnly(Enrollment.getMemberId(request));
   }
 
   @Test

@@ -21,7 +21,10 @@ final class ApiAddressFile {
   /** The lock lies beyond the content, because a lock blocks reads on Windows. */
   private static final long LOCK_POSITION = 1024;
 
-  /** A constant size lets a restart on a full disk overwrite the file in place. */
+  /**
+   * A constant size lets a restart on a full disk overwrite the file in place. A shell drops the
+   * padding, which is line feeds.
+   */
   private static final int FILE_BYTES = 64;
 
   private ApiAddressFile() {}
@@ -37,8 +40,7 @@ final class ApiAddressFile {
     FileChannel file =
         FileChannel.open(
             getPath(dataDirectory), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    file.write(
-        StandardCharsets.UTF_8.encode(text + " ".repeat(FILE_BYTES - 1 - text.length()) + "\n"));
+    file.write(StandardCharsets.UTF_8.encode(text + "\n".repeat(FILE_BYTES - text.length())));
     file.lock(LOCK_POSITION, 1, false);
     return file;
   }

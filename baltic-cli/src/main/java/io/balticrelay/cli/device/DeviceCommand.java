@@ -93,7 +93,12 @@ public final class DeviceCommand {
       throws IOException {
     Authority authority = Authority.loadKey(deployment.directory);
     String request = readText(argument);
-    String approval = Enrollment.approveRequest(authority, request, display.name);
+    String approval;
+    try {
+      approval = Enrollment.approveRequest(authority, request, display.name);
+    } catch (IllegalStateException e) {
+      throw new IOException("not approved: " + e.getMessage(), e);
+    }
     MemberId member = Enrollment.getMemberId(request);
     System.err.println(
         "approved member " + member + " of deployment " + authority.getDeploymentId());
@@ -184,11 +189,7 @@ public final class DeviceCommand {
       })
   void revokeDevice(
       @Mixin DeploymentOption deployment,
-      @Option(
-              names = "--data",
-              paramLabel = "DATA_DIR",
-              description = "The data directory of a running node of another member.")
-          @Nullable Path dataDirectory,
+      @Mixin StatementSubmission submission,
       @Parameters(paramLabel = "MEMBER_ID", description = "The id that enroll and status print.")
           String memberId,
       @Option(names = "--force", description = "Revoke an id that is not in the roster.")
@@ -204,17 +205,21 @@ public final class DeviceCommand {
               + " is not in the roster; check the id with 'baltic device list'."
               + " A device that release 0.1.0 enrolled is in no roster: revoke it with --force");
     }
+    ApiClient client = submission.findClient();
     String revocation = Revocations.format(authority.revokeDevice(member));
-    if (dataDirectory != null) {
-      ApiClient.forDataDirectory(dataDirectory).postText("/v1/revocations", revocation);
-    } else {
+    if (client == null) {
       System.err.println(
           "not in effect until a node receives it: use --data or POST /v1/revocations");
+    } else {
+      List<String> peers = client.getStatus().path("links").findValuesAsText("peer");
+      client.postText("/v1/revocations", revocation);
+      if (peers.stream().allMatch(member.toString()::equals)) {
+        throw submission.createIsolationFailure("revocation");
+      }
     }
     json.printResult(
-        dataDirectory == null ? revocation : "revoked member " + member,
-        Json.createObject(
-            "id", member, "revocation", revocation, "submitted", dataDirectory != null));
+        client == null ? revocation : "revoked member " + member,
+        Json.createObject("id", member, "revocation", revocation, "submitted", client != null));
   }
 
   static final class DeploymentOption {

@@ -27,7 +27,7 @@ final class MessagePrinter {
     String head =
         prefix
             + " "
-            + message.path("author").asText()
+            + message.path("authorName").asText(message.path("author").asText())
             + (message.path("authorRevoked").asBoolean() ? "(revoked)" : "")
             + (message.path("preview").asBoolean() ? "(preview) " : " ");
     output.write(head.getBytes(StandardCharsets.UTF_8));

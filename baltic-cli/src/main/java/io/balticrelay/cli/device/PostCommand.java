@@ -74,10 +74,6 @@ public final class PostCommand implements Callable<Integer> {
     if (postsLines && text != null) {
       throw new IllegalArgumentException("--lines reads standard input, so TEXT must be absent");
     }
-    if (text != null && text.indexOf('\uFFFD') >= 0) {
-      throw new IllegalArgumentException(
-          "TEXT is invalid in the locale's encoding; pass it on standard input");
-    }
     if (key != null && !key.matches("[ -~]+")) {
       throw new IllegalArgumentException("--key must be printable ASCII, and not empty");
     }

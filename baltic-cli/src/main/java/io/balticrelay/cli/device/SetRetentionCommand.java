@@ -1,13 +1,12 @@
 package io.balticrelay.cli.device;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.http.Json;
 import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.node.identity.Authority;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,6 +26,7 @@ import picocli.CommandLine.Parameters;
     })
 final class SetRetentionCommand implements Callable<Integer> {
   @Mixin DeviceCommand.DeploymentOption deployment = new DeviceCommand.DeploymentOption();
+  @Mixin StatementSubmission submission = new StatementSubmission();
   @Mixin JsonOption json = new JsonOption();
 
   @Parameters(paramLabel = "CHANNEL", description = "The channel's name.")
@@ -40,12 +40,6 @@ final class SetRetentionCommand implements Callable<Integer> {
   int dayCount;
 
   @Option(
-      names = "--data",
-      paramLabel = "DATA_DIR",
-      description = "The data directory of a running node that follows the channel.")
-  @Nullable Path dataDirectory;
-
-  @Option(
       names = "--exact",
       description = "Do not normalize the name: for a channel that release 0.1.0 created.")
   boolean isExactName;
@@ -56,7 +50,7 @@ final class SetRetentionCommand implements Callable<Integer> {
         isExactName ? ChannelNames.checkExactName(channel) : ChannelNames.normalizeName(channel);
     String path = ApiClient.getChannelPath(name);
     Authority authority = Authority.loadKey(deployment.directory);
-    ApiClient client = dataDirectory == null ? null : ApiClient.forDataDirectory(dataDirectory);
+    ApiClient client = submission.findClient();
     long currentVersion =
         client == null
             ? 0
@@ -65,6 +59,10 @@ final class SetRetentionCommand implements Callable<Integer> {
     String policy = RetentionPolicies.signPolicy(authority, name, dayCount, version);
     if (client != null) {
       client.postText(path + "/retention", policy);
+      JsonNode progress = client.getStatus().path("channels").path(name);
+      if (progress.path("eagerPeers").isEmpty() && progress.path("lazyPeers").isEmpty()) {
+        throw submission.createIsolationFailure("policy");
+      }
     } else {
       System.err.println(
           "not in effect until a follower receives it: use --data or POST " + path + "/retention");

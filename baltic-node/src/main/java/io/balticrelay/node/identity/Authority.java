@@ -131,7 +131,7 @@ public final class Authority {
     ByteString nameCertificate =
         name == null ? ByteString.EMPTY : DisplayName.signName(this, credential, name);
     if (roster != null) {
-      roster.addDevice(credential.getMemberId(), deviceClass, name);
+      roster.addDevice(credential.getMemberId(), devicePublicKey, deviceClass, name);
     }
     return new Enrollment.Approval(
         credential, ByteString.copyFrom(publicKey), deviceClass, nameCertificate);

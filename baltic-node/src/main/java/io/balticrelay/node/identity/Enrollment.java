@@ -5,17 +5,14 @@ import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.TokenText;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +48,7 @@ public final class Enrollment {
     Request request = new Request(ByteString.copyFrom(publicKey), deviceClass);
     byte[] signature =
         Crypto.getProvider().createSigner(privateKey).signMessage(request.encodeStatement());
-    return formatText(
+    return TokenText.formatToken(
         REQUEST_PREFIX,
         writer -> {
           request.writeTo(writer);
@@ -69,12 +66,13 @@ public final class Enrollment {
    *
    * @param name the display name, or null for none
    * @throws IllegalArgumentException if the request or the name is invalid
+   * @throws IllegalStateException if the device is revoked, or its id may be another device's
    */
   public static String approveRequest(Authority authority, String request, @Nullable String name) {
     Request parsed = parseRequest(request);
     Approval approval =
         authority.approveKey(parsed.publicKey().toByteArray(), parsed.deviceClass(), name);
-    return formatText(APPROVAL_PREFIX, approval::writeTo);
+    return TokenText.formatToken(APPROVAL_PREFIX, approval::writeTo);
   }
 
   /**
@@ -84,7 +82,8 @@ public final class Enrollment {
    */
   public static DeviceIdentity installApproval(Path dataDirectory, String approval)
       throws IOException {
-    Approval parsed = parseText("approval", APPROVAL_PREFIX, approval, Approval::readFrom);
+    Approval parsed =
+        TokenText.parseToken("approval", APPROVAL_PREFIX, approval, Approval::readFrom);
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     byte[] privateKey = readPendingKey(directory);
     byte[] publicKey = PortableProvider.derivePublicKey(privateKey);
@@ -113,27 +112,7 @@ public final class Enrollment {
   }
 
   private static Request parseRequest(String text) {
-    return parseText("request", REQUEST_PREFIX, text, Request::readVerified);
-  }
-
-  private static String formatText(String prefix, Consumer<WireWriter> encoder) {
-    return prefix
-        + Base64.getUrlEncoder().withoutPadding().encodeToString(WireWriter.encodeValue(encoder));
-  }
-
-  private static <T> T parseText(
-      String description, String prefix, String text, Function<WireReader, T> decoder) {
-    String stripped = text.trim();
-    if (!stripped.startsWith(prefix)) {
-      throw new IllegalArgumentException(
-          "the " + description + " must start with '" + prefix + "'");
-    }
-    try {
-      byte[] bytes = Base64.getUrlDecoder().decode(stripped.substring(prefix.length()));
-      return WireReader.decodeValue(ByteBuffer.wrap(bytes), decoder);
-    } catch (IllegalArgumentException | MalformedDataException e) {
-      throw new IllegalArgumentException("malformed " + description + ": " + e.getMessage(), e);
-    }
+    return TokenText.parseToken("request", REQUEST_PREFIX, text, Request::readVerified);
   }
 
   private record Request(ByteString publicKey, DeviceClass deviceClass) {

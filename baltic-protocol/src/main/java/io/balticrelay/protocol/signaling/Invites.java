@@ -8,11 +8,8 @@ import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
-import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.TokenText;
 import io.balticrelay.protocol.wire.WireReader;
-import io.balticrelay.protocol.wire.WireWriter;
-import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -192,10 +189,7 @@ public final class Invites {
   }
 
   private static String encodeFrame(String prefix, Frame frame) {
-    return prefix
-        + Base64.getUrlEncoder()
-            .withoutPadding()
-            .encodeToString(WireWriter.encodeValue(frame::writeTo));
+    return TokenText.formatToken(prefix, frame::writeTo);
   }
 
   private static <T> T decodeFrame(String prefix, String text, Function<WireReader, T> decoder) {
@@ -203,19 +197,9 @@ public final class Invites {
       throw new IllegalArgumentException(
           "an invite has at most " + MAX_TEXT_LENGTH + " characters, got " + text.length());
     }
-    String compact = text.replaceAll("[\\s\\uFEFF]", "");
-    if (compact.startsWith(prefix.replace('2', '1'))) {
+    if (text.contains(prefix.replace('2', '1'))) {
       throw new IllegalArgumentException("the invite is from release 0.1.0: upgrade that device");
     }
-    if (!compact.startsWith(prefix)) {
-      throw new IllegalArgumentException("expected text that starts with " + prefix);
-    }
-    try {
-      return WireReader.decodeValue(
-          ByteBuffer.wrap(Base64.getUrlDecoder().decode(compact.substring(prefix.length()))),
-          decoder);
-    } catch (MalformedDataException | IllegalArgumentException e) {
-      throw new IllegalArgumentException("the invite is malformed: " + e.getMessage(), e);
-    }
+    return TokenText.parseToken("invite", prefix, text, decoder);
   }
 }

@@ -1,0 +1,33 @@
+package io.balticrelay.cli.device;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code --data} option of the commands that sign with the authority's key. */
+final class StatementSubmission {
+  @Option(
+      names = "--data",
+      paramLabel = "DATA_DIR",
+      defaultValue = "${env:BALTIC_DATA}",
+      description =
+          "The data directory of a running node that spreads it. Default: the environment variable BALTIC_DATA.")
+  @Nullable Path directory;
+
+  /** Returns null if the statement is only to be printed. */
+  @Nullable ApiClient findClient() throws IOException {
+    return directory == null ? null : ApiClient.forDataDirectory(directory);
+  }
+
+  /** Returns the failure of a statement that the node has stored and can pass to no member. */
+  IOException createIsolationFailure(String description) {
+    return new IOException(
+        "the "
+            + description
+            + " is not yet in effect: the node on "
+            + directory
+            + " has stored it, but has no link over which to spread it."
+            + " Connect that node, or repeat the command through another");
+  }
+}
