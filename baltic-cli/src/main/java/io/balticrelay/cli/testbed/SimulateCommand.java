@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.testbed.report.Report;
+import io.balticrelay.testbed.simulator.CpuLimit;
 import io.balticrelay.testbed.simulator.Simulation;
 import io.balticrelay.testbed.simulator.SimulationOptions;
 import io.balticrelay.testbed.workload.Device;
@@ -65,6 +66,12 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--sync-s", description = "The duration of a disk sync.")
   private double syncSeconds = Micros.toSeconds(DEFAULTS.syncMicros());
 
+  @Option(names = "--slow-phones", description = "The fraction of phones with a CPU limit.")
+  private double slowPhoneFraction;
+
+  @Option(names = "--core-share", description = "The fraction of a core that a slow phone gets.")
+  private double coreShare = 0.15;
+
   @Option(names = "--codec", description = "Encode and decode every frame.")
   private boolean usesCodec;
 
@@ -103,9 +110,19 @@ public final class SimulateCommand implements Callable<Integer> {
           .path("slowest_catch_ups")
           .forEach(slow -> output.println("slow return: " + slow));
       output.println();
+      printSlowPhones(workload, output);
       output.print(report.formatSummary());
       output.flush();
       return report.getViolationCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+    }
+  }
+
+  private void printSlowPhones(Workload workload, PrintWriter output) {
+    CpuLimit limit = new CpuLimit(slowPhoneFraction, coreShare);
+    if (slowPhoneFraction > 0) {
+      output.println(
+          "slow phones: "
+              + workload.getDevices().stream().filter(limit::appliesTo).map(Device::id).toList());
     }
   }
 
@@ -137,7 +154,8 @@ public final class SimulateCommand implements Callable<Integer> {
         Micros.fromSeconds(processStartSeconds),
         Micros.fromSeconds(syncSeconds),
         usesCodec,
-        treeMode);
+        treeMode,
+        new CpuLimit(slowPhoneFraction, coreShare));
   }
 
   static List<Integer> resolveDevices(Workload workload, List<String> tracedIds) {

@@ -23,6 +23,7 @@ final class DeviceTap implements TrafficTap {
   private final FrameStatistics statistics;
   private final Map<LaneKey, Long> releaseTimes = new HashMap<>();
   private @Nullable DeviceTrace trace;
+  private @Nullable CpuBudget cpuBudget;
   private @Nullable FrameInterceptor interceptor;
   private UnaryOperator<Frame> rewriter = UnaryOperator.identity();
   private long livePayloadCount;
@@ -38,6 +39,10 @@ final class DeviceTap implements TrafficTap {
   DeviceTrace startTrace() {
     trace = new DeviceTrace(context);
     return trace;
+  }
+
+  void setCpuBudget(CpuBudget cpuBudget) {
+    this.cpuBudget = cpuBudget;
   }
 
   void setInterceptor(FrameInterceptor interceptor) {
@@ -76,6 +81,9 @@ final class DeviceTap implements TrafficTap {
   @Override
   public Frame onSend(@Nullable MemberId peer, Frame original, int encodedBytes) {
     Frame frame = rewriter.apply(original);
+    if (cpuBudget != null) {
+      cpuBudget.chargeSentFrame(frame);
+    }
     if (context.getTimeMicros() >= 0) {
       statistics.addFrame(frame, encodedBytes);
       if (frame instanceof Offer offer && !offer.offerer().id().equals(context.getMemberId())) {
@@ -95,6 +103,9 @@ final class DeviceTap implements TrafficTap {
 
   @Override
   public void onReceive(MemberId peer, Frame frame, VirtualProcess process, Runnable delivery) {
+    if (cpuBudget != null) {
+      cpuBudget.chargeReceivedFrame(frame);
+    }
     if (frame.getLane() == Lane.LIVE) {
       livePayloadCount += frame.getPayloadCount();
     }
@@ -115,6 +126,13 @@ final class DeviceTap implements TrafficTap {
     } else if (delayMillis != FrameInterceptor.DROP) {
       long releaseMicros = releaseTimes.merge(key, nowMicros + delayMillis * 1000, Math::max);
       process.scheduleMicros(releaseMicros - nowMicros, delivery);
+    }
+  }
+
+  @Override
+  public void onHandshakeCompleted() {
+    if (cpuBudget != null) {
+      cpuBudget.chargeConnection();
     }
   }
 

@@ -276,7 +276,13 @@ public final class SimulatedDevice {
     applyPriorities();
     earlyCalls.add(node -> adapter.querySavedPosts(node.getMessaging()));
     earlyCalls.add(node -> node.getMembership().connect());
-    process.scheduleMicros(delayMicros, this::createNode);
+    CpuLimit limit = context.options().cpuLimit();
+    if (limit.appliesTo(context.device())) {
+      tap.setCpuBudget(new CpuBudget(process, limit.coreShare()));
+      process.scheduleMicros(Math.round(delayMicros / limit.coreShare()), this::createNode);
+    } else {
+      process.scheduleMicros(delayMicros, this::createNode);
+    }
   }
 
   private void createNode() {

@@ -17,9 +17,10 @@ public record SimulationOptions(
     long processStartMicros,
     long syncMicros,
     boolean usesCodec,
-    TreeMode treeMode) {
+    TreeMode treeMode,
+    CpuLimit cpuLimit) {
   public static final SimulationOptions DEFAULT =
-      new SimulationOptions(1, 60_000_000, 500_000, 3000, false, TreeMode.ROOTED);
+      new SimulationOptions(1, 60_000_000, 500_000, 3000, false, TreeMode.ROOTED, CpuLimit.NONE);
 
   public SimulationOptions {
     if (threadCount < 1) {
@@ -35,21 +36,26 @@ public record SimulationOptions(
 
   public SimulationOptions withThreadCount(int count) {
     return new SimulationOptions(
-        count, warmUpMicros, processStartMicros, syncMicros, usesCodec, treeMode);
+        count, warmUpMicros, processStartMicros, syncMicros, usesCodec, treeMode, cpuLimit);
   }
 
   public SimulationOptions withWarmUpMicros(long micros) {
     return new SimulationOptions(
-        threadCount, micros, processStartMicros, syncMicros, usesCodec, treeMode);
+        threadCount, micros, processStartMicros, syncMicros, usesCodec, treeMode, cpuLimit);
   }
 
   public SimulationOptions withCodec() {
     return new SimulationOptions(
-        threadCount, warmUpMicros, processStartMicros, syncMicros, true, treeMode);
+        threadCount, warmUpMicros, processStartMicros, syncMicros, true, treeMode, cpuLimit);
   }
 
   public SimulationOptions withTreeMode(TreeMode mode) {
     return new SimulationOptions(
-        threadCount, warmUpMicros, processStartMicros, syncMicros, usesCodec, mode);
+        threadCount, warmUpMicros, processStartMicros, syncMicros, usesCodec, mode, cpuLimit);
+  }
+
+  public SimulationOptions withCpuLimit(CpuLimit limit) {
+    return new SimulationOptions(
+        threadCount, warmUpMicros, processStartMicros, syncMicros, usesCodec, treeMode, limit);
   }
 }

@@ -18,6 +18,7 @@ public final class VirtualProcess implements Scheduler {
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean isSuspended;
+  private long throttledUntilMicros = Long.MIN_VALUE;
   private long suspensionStartMicros;
   private long clockOriginMicros;
 
@@ -64,9 +65,24 @@ public final class VirtualProcess implements Scheduler {
     return isAlive && !isFrozen();
   }
 
-  /** Returns whether the process is paused or suspended. */
+  /** Returns whether the process is paused, suspended or throttled. */
   public boolean isFrozen() {
-    return isPaused || isSuspended;
+    return isPaused || isSuspended || throttledUntilMicros != Long.MIN_VALUE;
+  }
+
+  /** Freezes the process, whose clocks run on, until the virtual time {@code endMicros}. */
+  public void throttleUntil(long endMicros) {
+    if (endMicros > throttledUntilMicros) {
+      throttledUntilMicros = endMicros;
+      loop.schedule(
+          endMicros,
+          () -> {
+            if (throttledUntilMicros == endMicros) {
+              throttledUntilMicros = Long.MIN_VALUE;
+              scheduleDeferredEvents();
+            }
+          });
+    }
   }
 
   public boolean isSuspended() {

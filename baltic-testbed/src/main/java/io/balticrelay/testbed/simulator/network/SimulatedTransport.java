@@ -88,6 +88,7 @@ public final class SimulatedTransport extends PacedTransport {
   @Override
   protected void reportConnection(PacedConnection connection) {
     tap.onConnectionEvent(connection.getPeer(), () -> "connected " + connection);
+    tap.onHandshakeCompleted();
     super.reportConnection(connection);
   }
 

@@ -16,4 +16,6 @@ public interface TrafficTap {
 
   /** Reports a change of a connection; {@code peer} is null while it is unknown. */
   void onConnectionEvent(@Nullable MemberId peer, Supplier<String> description);
+
+  default void onHandshakeCompleted() {}
 }

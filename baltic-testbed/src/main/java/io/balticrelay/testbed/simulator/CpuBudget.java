@@ -1,0 +1,61 @@
+package io.balticrelay.testbed.simulator;
+
+import io.balticrelay.protocol.FrameCodec;
+import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.testbed.simulator.engine.VirtualProcess;
+
+/**
+ * Charges a process for its traffic, and throttles it as a Linux CPU quota does: once it has used
+ * its share of a period, its timers and packets wait for a later one. The costs are those of real
+ * processes; see journal/simulated-cpu.md.
+ */
+final class CpuBudget {
+  private static final long PERIOD_MICROS = 100_000;
+  private static final long CONNECTION_MICROS = 10_000;
+  private static final long FRAME_MICROS = 100;
+  private static final long LIVE_MESSAGE_MICROS = 2_000;
+  private static final long BULK_MESSAGE_MICROS = 40;
+
+  /** For frames without messages, of which the large ones list heads. */
+  private static final long CONTROL_BYTE_MICROS = 1;
+
+  private final VirtualProcess process;
+  private final long quotaMicros;
+  private long periodIndex;
+  private long usedMicros;
+
+  CpuBudget(VirtualProcess process, double coreShare) {
+    this.process = process;
+    this.quotaMicros = Math.max(1, Math.round(PERIOD_MICROS * coreShare));
+    this.periodIndex = Math.floorDiv(process.getVirtualTimeMicros(), PERIOD_MICROS);
+  }
+
+  void chargeConnection() {
+    chargeTime(CONNECTION_MICROS);
+  }
+
+  void chargeSentFrame(Frame frame) {
+    chargeTime(FRAME_MICROS + BULK_MESSAGE_MICROS * frame.getPayloadCount());
+  }
+
+  void chargeReceivedFrame(Frame frame) {
+    int messageCount = frame.getPayloadCount();
+    if (messageCount == 0) {
+      chargeTime(FRAME_MICROS + CONTROL_BYTE_MICROS * FrameCodec.getEncodedSize(frame));
+    } else {
+      chargeTime(
+          (frame.getLane() == Lane.LIVE ? LIVE_MESSAGE_MICROS : FRAME_MICROS)
+              + BULK_MESSAGE_MICROS * messageCount);
+    }
+  }
+
+  private void chargeTime(long micros) {
+    long currentIndex = Math.floorDiv(process.getVirtualTimeMicros(), PERIOD_MICROS);
+    usedMicros = Math.max(0, usedMicros - (currentIndex - periodIndex) * quotaMicros) + micros;
+    periodIndex = currentIndex;
+    if (usedMicros >= quotaMicros) {
+      process.throttleUntil((currentIndex + usedMicros / quotaMicros) * PERIOD_MICROS);
+    }
+  }
+}
