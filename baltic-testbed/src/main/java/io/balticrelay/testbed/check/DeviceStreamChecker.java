@@ -23,6 +23,9 @@ final class DeviceStreamChecker {
    */
   private static final long MERGE_MICROS = 10 * Micros.SECOND;
 
+  /** A stream that delivers an expected message this shortly before the end is still replaying. */
+  private static final long REPLAY_MICROS = 2 * Micros.SECOND;
+
   /** An author knows its earlier messages only within one disk. */
   private record AuthorDisk(int author, int generation) {}
 
@@ -34,6 +37,7 @@ final class DeviceStreamChecker {
   private final Map<Integer, BitSet> expectedByChannel = new TreeMap<>();
   private final Map<AuthorDisk, Message> newestMessages = new HashMap<>();
   private boolean isOpen;
+  private boolean isReplayingAtEnd;
   private long lastOffset;
 
   DeviceStreamChecker(RecorderContext context) {
@@ -78,6 +82,11 @@ final class DeviceStreamChecker {
           workload.describeMessage(channel, index) + " arrived again");
     } else {
       getMerged(channel).set(index);
+      BitSet expected = expectedByChannel.get(channel);
+      isReplayingAtEnd |=
+          nowMicros > workload.getDurationMicros() - REPLAY_MICROS
+              && expected != null
+              && expected.get(index);
       checkOrder(
           nowMicros,
           new Message(channel, index, workload.getMessages(channel).getTimeMicros(index)));
@@ -120,6 +129,9 @@ final class DeviceStreamChecker {
   }
 
   void checkCompleteness() {
+    if (isReplayingAtEnd) {
+      return;
+    }
     expectedByChannel.forEach(
         (channel, held) -> {
           held.andNot(getMerged(channel));

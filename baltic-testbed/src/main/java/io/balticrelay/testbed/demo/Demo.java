@@ -8,6 +8,7 @@ import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.WorkloadWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,19 +73,29 @@ public final class Demo {
       boolean hasPassed =
           FleetReport.writeReport(List.of(outputDirectory), outputDirectory, output);
       FleetView.Snapshot snapshot = Objects.requireNonNull(view.takeSnapshot());
-      output.println(Narrator.describeCatchUp(snapshot));
       boolean isSuccess =
           hasPassed && snapshot.catchUpSeconds() != null && progress.getWrongCount() == 0;
-      String promises =
-          hasPassed
-              ? "Every promise was kept. "
-              : "A promise was violated or a process crashed; the terminal has the details. ";
-      server.publishVerdict(
-          new LiveViewServer.Verdict(isSuccess, promises + Narrator.describeCatchUp(snapshot)));
+      String verdict =
+          isSuccess
+              ? "Every promise was kept. " + Narrator.describeCatchUp(snapshot)
+              : describeFailure(hasPassed, snapshot);
+      output.println(verdict);
+      server.publishVerdict(new LiveViewServer.Verdict(isSuccess, verdict));
       return isSuccess;
     } finally {
       FileTrees.deleteTree(temporaryDirectory);
     }
+  }
+
+  private String describeFailure(boolean hasPassed, FleetView.Snapshot snapshot) {
+    return (hasPassed ? "" : "A promise was violated or a process crashed; see the terminal. ")
+        + (progress.getWrongCount() == 0 ? "" : progress.getWrongCount() + " messages were wrong. ")
+        + Narrator.describeCatchUp(snapshot)
+        + " The %d processes need the CPU time of two idle cores. They had %d core(s), at a load average of %.1f."
+            .formatted(
+                DemoWorkload.PROCESS_COUNT,
+                Runtime.getRuntime().availableProcessors(),
+                ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The narration ends with its executor.

@@ -17,6 +17,11 @@ import org.junit.jupiter.api.Test;
  */
 class DeviceStreamCheckTest {
   private static List<Finding> checkDeviceStream(double followSeconds, int... postNumbers) {
+    return checkDeviceStreamAt(10, followSeconds, postNumbers);
+  }
+
+  private static List<Finding> checkDeviceStreamAt(
+      double readSeconds, double followSeconds, int... postNumbers) {
     Scenario scenario = new Scenario("merge", 1, 29);
     scenario.addLaptop(NatType.PUBLIC, "first", "second");
     scenario.addLaptop(NatType.CONE, "first");
@@ -33,12 +38,15 @@ class DeviceStreamCheckTest {
       reader.onDelivered(time, post.channel(), sequence, 0, sequence, post.postId(), post.size());
     }
     reader.onDeviceStreamOpened(time, 0);
+    reader.onSample(time, 0, 0, 0, 0);
     IntStream.range(0, postNumbers.length)
         .forEach(
             index ->
                 reader.onDeviceStreamDelivered(
-                    time, index + 1L, 0, posts.get(postNumbers[index]).postId()));
-    reader.onSample(time, 0, 0, 0, 0);
+                    Micros.fromSeconds(readSeconds),
+                    index + 1L,
+                    0,
+                    posts.get(postNumbers[index]).postId()));
     Findings findings = recorder.finishSummary().findings;
     return Stream.of(Finding.values()).filter(finding -> findings.getCount(finding) > 0).toList();
   }
@@ -66,5 +74,11 @@ class DeviceStreamCheckTest {
   @Test
   void findsMessageThatIsHeldWithoutCause() {
     assertThat(checkDeviceStream(0, 0, 1)).containsExactly(Finding.GAP);
+  }
+
+  @Test
+  void findsNoGapOnlyWhileTheReplayAdvances() {
+    assertThat(checkDeviceStreamAt(28, 0, 0, 1)).isEmpty();
+    assertThat(checkDeviceStreamAt(26, 0, 0, 1)).containsExactly(Finding.GAP);
   }
 }
