@@ -226,6 +226,7 @@ public final class BalticNode implements AutoCloseable {
 
   /** Like {@link #followChannel(String)}. It also changes the options of a followed channel. */
   public CompletableFuture<Void> followChannel(String channel, ChannelOptions options) {
+    options.checkSince(engine.scheduler.getWallTimeMillis());
     String name = engine.followedChannels.resolveName(channel, options);
     ChannelId id = ChannelId.fromName(name);
     return changeChannels(

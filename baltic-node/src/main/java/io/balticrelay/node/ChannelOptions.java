@@ -9,6 +9,8 @@ public final class ChannelOptions {
   /** Sets no option. */
   public static final ChannelOptions DEFAULT = new ChannelOptions(false, null, null);
 
+  private static final long MAX_SINCE_LEAD_MILLIS = 86_400_000;
+
   final boolean isExactName;
   final @Nullable FetchPriority priority;
   final @Nullable Long sinceMillis;
@@ -38,12 +40,24 @@ public final class ChannelOptions {
 
   /**
    * Sets, persistently, the timestamp in epoch milliseconds of the oldest history to fetch, or 0
-   * for all. A lower value extends the history, and a higher one deletes nothing.
+   * for all. A lower value extends the history, and a higher one deletes nothing. {@link
+   * BalticNode#followChannel} refuses a value more than a day ahead.
    */
   public ChannelOptions withSince(long sinceMillis) {
     if (sinceMillis < 0) {
       throw new IllegalArgumentException("since must not be negative, got " + sinceMillis);
     }
     return new ChannelOptions(isExactName, priority, sinceMillis);
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code since} would exclude future messages. */
+  void checkSince(long wallTimeMillis) {
+    if (sinceMillis != null && sinceMillis > wallTimeMillis + MAX_SINCE_LEAD_MILLIS) {
+      throw new IllegalArgumentException(
+          "since must be in epoch milliseconds and at most a day after this device's time, "
+              + wallTimeMillis
+              + ", got "
+              + sinceMillis);
+    }
   }
 }

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /** The persistent set of followed channels. Thread-safe; a change blocks until it is durable. */
 final class FollowedChannels {
+  /** The year 5138. An earlier release stored larger values, in microseconds, without a check. */
+  private static final long MAX_STORED_SINCE_MILLIS = 100_000_000_000_000L;
+
   private final NodeConfiguration configuration;
   private final Map<String, ChannelId> idsByName = new ConcurrentHashMap<>();
   private final Map<ChannelId, String> namesById = new ConcurrentHashMap<>();
@@ -33,7 +36,9 @@ final class FollowedChannels {
     checkCount(new HashSet<>(names).size());
     names.forEach(this::indexName);
     priorities = configuration.readPriorities();
-    sinceMillisByName = configuration.readSinceMillis();
+    Map<String, Long> storedSinceMillis = new TreeMap<>(configuration.readSinceMillis());
+    storedSinceMillis.values().removeIf(millis -> millis > MAX_STORED_SINCE_MILLIS);
+    sinceMillisByName = storedSinceMillis;
   }
 
   /** Returns a snapshot, ordered by name. */

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes posts to the protocol, and completes their futures. */
 final class PostTracker {
+  private static final int HOLDER_POLL_MILLIS = 250;
+
   /** The limit on the memory of the posts that are not yet stored. */
   private static final int MAX_UNSTORED_BYTES = 16 << 20;
 
@@ -279,10 +281,24 @@ final class PostTracker {
                     .computeIfAbsent(id.postId(), key -> new ArrayList<>(1));
             promises.add(promise);
             promise.onAbandoned(() -> promises.remove(promise));
+            if (promises.size() == 1 && !store.getOutbox().isPending(channel, id.postId())) {
+              pollHolders(channel, id, promises);
+            }
           } else {
             promise.setResult(holders);
           }
         });
+  }
+
+  /** Waits for the replacement of a revoked holder, which no event reports for each post. */
+  private void pollHolders(
+      ChannelId channel, MessageId id, List<ProtocolCalls.Promise<List<MemberId>>> promises) {
+    List<MemberId> holders = messaging.getHolders(channel, id.postId());
+    if (holders != null && !holders.isEmpty()) {
+      completeWaiters(channel, id.postId(), holders);
+    } else if (!promises.isEmpty()) {
+      scheduler.schedule(HOLDER_POLL_MILLIS, () -> pollHolders(channel, id, promises));
+    }
   }
 
   /** Runs on the protocol thread. */
@@ -294,6 +310,10 @@ final class PostTracker {
   void onSaved(ChannelId channel, long postId, List<MemberId> holders) {
     savedCounts.merge(channel, 1L, Long::sum);
     lastProgressMillis = scheduler.getTimeMillis();
+    completeWaiters(channel, postId, holders);
+  }
+
+  private void completeWaiters(ChannelId channel, long postId, List<MemberId> holders) {
     Map<Long, List<ProtocolCalls.Promise<List<MemberId>>>> channelWaiters = waiters.get(channel);
     List<ProtocolCalls.Promise<List<MemberId>>> promises =
         channelWaiters == null ? null : channelWaiters.remove(postId);

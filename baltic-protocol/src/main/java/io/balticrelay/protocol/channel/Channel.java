@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one carried channel that broadcast, catch-up and replication share. */
 public final class Channel {
+  /** The start of the history of a carrier that fetches nothing. */
+  public static final long NO_HISTORY = Long.MAX_VALUE;
+
   private static final int WRITE_RETRY_MILLIS = 1_000;
 
   private final NodeContext context;
@@ -24,6 +27,9 @@ public final class Channel {
   private Role role;
   private SyncState syncState = SyncState.UNKNOWN;
   private FetchPriority priority = FetchPriority.NORMAL;
+  private long sinceMillis;
+  private long savedSequence;
+  private boolean isExpectingBacklog;
   private boolean isOwnFeedIncomplete;
   private boolean isOverQuota;
   private long writeRetryMillis;
@@ -89,8 +95,41 @@ public final class Channel {
     return syncState;
   }
 
-  public void setSyncState(SyncState syncState) {
+  /** Returns whether the log is about to gain a backlog, which its peers may lack too. */
+  public boolean isExpectingBacklog() {
+    return isExpectingBacklog;
+  }
+
+  public void setSyncState(SyncState syncState, boolean isExpectingBacklog) {
     this.syncState = syncState;
+    this.isExpectingBacklog = isExpectingBacklog;
+  }
+
+  /** Returns false while the channel is paused or accepts no messages. */
+  public boolean isFetchEnabled() {
+    return hasRoom() && priority != FetchPriority.PAUSED;
+  }
+
+  long getSinceMillis() {
+    return sinceMillis;
+  }
+
+  public void setSinceMillis(long sinceMillis) {
+    this.sinceMillis = sinceMillis;
+  }
+
+  /** Returns the time from which the device fetches all messages, or {@link #NO_HISTORY}. */
+  public long getHistoryStartMillis() {
+    return isFetchEnabled() ? sinceMillis : NO_HISTORY;
+  }
+
+  /** Returns the length of the part of the own feed that other members hold. */
+  long getSavedSequence() {
+    return savedSequence;
+  }
+
+  public void setSavedSequence(long savedSequence) {
+    this.savedSequence = savedSequence;
   }
 
   /** Returns whether the log lacks own messages that it has held and that other members stored. */
@@ -129,8 +168,9 @@ public final class Channel {
     return peerCount;
   }
 
+  /** Counts the laptops that hold the whole history. */
   public int countLaptopPeers() {
-    return countPeers(peer -> peer.getLink().isLaptop());
+    return countPeers(peer -> peer.getLink().isLaptop() && peer.isHolder());
   }
 
   public @Nullable ChannelPeer findPeer(Link link) {

@@ -53,6 +53,24 @@ public final class ChannelPeer {
     return getSyncState() == SyncState.CURRENT;
   }
 
+  /** Returns the peer's {@link Channel#isExpectingBacklog}. */
+  public boolean isExpectingBacklog() {
+    return status != null && status.isExpectingBacklog();
+  }
+
+  /** Returns the peer's {@link Channel#getHistoryStartMillis}, or 0 before its first status. */
+  public long getHistoryStartMillis() {
+    if (status == null) {
+      return 0;
+    }
+    return status.isFetchEnabled() ? status.sinceMillis() : Channel.NO_HISTORY;
+  }
+
+  /** Returns false for a peer that is paused, full or an archive, or follows with {@code since}. */
+  public boolean isHolder() {
+    return getHistoryStartMillis() == 0;
+  }
+
   /** Returns whether every head that the peer has and this device lacks has been announced. */
   public boolean isCompared() {
     return isCompared;

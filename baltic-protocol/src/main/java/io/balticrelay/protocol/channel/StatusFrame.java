@@ -13,12 +13,17 @@ import org.jspecify.annotations.Nullable;
  * The sender's state in a channel. Every message that the vector includes has been pushed or
  * announced earlier on the same lane. The counts serve only to estimate sizes.
  *
- * @param laptopPeerCount the laptops among the sender's neighbors in the channel
+ * @param savedSequence the length of the part of the sender's own feed that other members hold
+ * @param laptopPeerCount the laptops among the sender's neighbors that hold the whole history
  * @param newest the timestamp and the clock of the sender's last message in conversation order
  */
 public record StatusFrame(
     ChannelId channel,
     SyncState state,
+    boolean isExpectingBacklog,
+    boolean isFetchEnabled,
+    long sinceMillis,
+    long savedSequence,
     boolean isFollower,
     int laptopPeerCount,
     long messageCount,
@@ -32,6 +37,10 @@ public record StatusFrame(
     return new StatusFrame(
         channel.getId(),
         channel.getSyncState(),
+        channel.isExpectingBacklog(),
+        channel.isFetchEnabled(),
+        channel.getSinceMillis(),
+        channel.getSavedSequence(),
         channel.getRole() == Channel.Role.FOLLOWER,
         channel.countLaptopPeers(),
         log.getMessageCount(),
@@ -50,6 +59,10 @@ public record StatusFrame(
     return new StatusFrame(
         channel,
         WireReader.decodeEnum(fields.getState(), SyncState.values(), SyncState.UNKNOWN),
+        fields.getIsExpectingBacklog(),
+        !fields.getIsFetchDisabled(),
+        MessageHeader.clampTimestamp(fields.getSinceMillis()),
+        requireBounded("saved_sequence", fields.getSavedSequence()),
         fields.getIsFollower(),
         WireReader.requireCount(
             "laptop_peer_count", fields.getLaptopPeerCount(), Integer.MAX_VALUE),
@@ -74,6 +87,10 @@ public record StatusFrame(
     writer.writeProto(
         AntiEntropySchema.Status.newBuilder()
             .setState(WireWriter.encodeEnum(state))
+            .setIsExpectingBacklog(isExpectingBacklog)
+            .setIsFetchDisabled(!isFetchEnabled)
+            .setSinceMillis(sinceMillis)
+            .setSavedSequence(savedSequence)
             .setIsFollower(isFollower)
             .setLaptopPeerCount(laptopPeerCount)
             .setMessageCount(messageCount)

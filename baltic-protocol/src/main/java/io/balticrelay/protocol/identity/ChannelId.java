@@ -6,12 +6,27 @@ import java.nio.charset.StandardCharsets;
 
 /** A channel's identifier: the first 8 bytes of the SHA-256 hash of its UTF-8 name. */
 public record ChannelId(long value) implements Comparable<ChannelId> {
+  /** The leading zero bits of a derived scope. One name in 16 million has as many. */
+  private static final int SCOPE_PREFIX_BIT_COUNT = 24;
+
   public static ChannelId fromName(String name) {
     return new ChannelId(Identifiers.hashToLong(name.getBytes(StandardCharsets.UTF_8)));
   }
 
   public static ChannelId readFrom(WireReader reader) {
     return new ChannelId(reader.readLong());
+  }
+
+  /**
+   * Returns the id of the membership scope {@code index} for a subset of this channel's members.
+   */
+  public ChannelId deriveScope(int index) {
+    return new ChannelId((value >>> SCOPE_PREFIX_BIT_COUNT) ^ index);
+  }
+
+  /** Returns whether this is a result of {@link #deriveScope}, which no status shows. */
+  public boolean isDerivedScope() {
+    return Long.numberOfLeadingZeros(value) >= SCOPE_PREFIX_BIT_COUNT;
   }
 
   public void writeTo(WireWriter writer) {

@@ -371,6 +371,16 @@ final class HyParView {
     }
   }
 
+  /** Promotes the best passive entry that does not carry {@code channel}. */
+  void requestNonCarrier(ChannelId channel) {
+    for (PassiveView.Entry entry : rankEntries(Scopes.MEMBERSHIP, true)) {
+      if (!entry.getMember().carriesChannel(channel)
+          && sendNeighborRequest(entry, Offer.Purpose.LOW_PRIORITY)) {
+        return;
+      }
+    }
+  }
+
   private int getRequestedCount(ChannelId scope) {
     Request request = requests.get(scope);
     return request == null || self.getCongestion().getLevel() == CongestionLevel.OVERLOADED

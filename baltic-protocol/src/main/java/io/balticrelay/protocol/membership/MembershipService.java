@@ -348,7 +348,7 @@ public final class MembershipService implements Membership, Overlay {
     partitionRepair.onChannelsChanged();
     for (ActiveLink link : activeView.getLinks()) {
       LinkStatus status = getStatus(link);
-      if (!status.channels().equals(Scopes.getSharedChannels(previous, link.getDescriptor()))) {
+      if (!status.channels().equals(getVisibleChannels(previous, link))) {
         listener.onLinkUp(status);
       }
     }
@@ -393,6 +393,11 @@ public final class MembershipService implements Membership, Overlay {
   @Override
   public void requestLink(ChannelId channel) {
     hyParView.requestLink(channel);
+  }
+
+  @Override
+  public void requestNonCarrier(ChannelId channel) {
+    hyParView.requestNonCarrier(channel);
   }
 
   @Override
@@ -518,12 +523,18 @@ public final class MembershipService implements Membership, Overlay {
     return statuses;
   }
 
+  private static List<ChannelId> getVisibleChannels(PeerDescriptor own, ActiveLink link) {
+    List<ChannelId> channels = Scopes.getSharedChannels(own, link.getDescriptor());
+    channels.removeIf(ChannelId::isDerivedScope);
+    return channels;
+  }
+
   private LinkStatus getStatus(ActiveLink link) {
     return new LinkStatus(
         link.getPeer(),
         link.brokerName,
         link.isRelayed(),
-        Scopes.getSharedChannels(getDescriptor(), link.getDescriptor()),
+        getVisibleChannels(getDescriptor(), link),
         link.getRoundTripMillis());
   }
 

@@ -88,9 +88,11 @@ final class ChannelSession
   }
 
   void setSince(long sinceMillis) {
+    channel.setSinceMillis(sinceMillis);
     if (floors.setSinceMillis(sinceMillis)) {
       catchUp.restartComparisons();
     }
+    catchUp.updateState();
   }
 
   @Override
@@ -159,7 +161,7 @@ final class ChannelSession
       digestExchange.addPeer(peer);
       replication.onPeerAdded(peer);
       floors.onPeerAdded();
-      catchUp.onPeerChanged(peer);
+      catchUp.updateState();
     }
     return peer;
   }
@@ -250,7 +252,7 @@ final class ChannelSession
 
   @Override
   public void onCompared(ChannelPeer peer) {
-    catchUp.onPeerChanged(peer);
+    catchUp.updateState();
   }
 
   @Override
@@ -295,7 +297,7 @@ final class ChannelSession
 
   private void onStatus(ChannelPeer peer, StatusFrame status) {
     antiEntropy.onStatus(peer, status);
-    catchUp.onPeerChanged(peer);
+    catchUp.updateState();
   }
 
   @Override
@@ -369,7 +371,7 @@ final class ChannelSession
   @Override
   public void onSyncStateChanged(SyncState previous) {
     antiEntropy.sendStatuses();
-    if (channel.isCaughtUp() || previous == SyncState.CURRENT) {
+    if (channel.getSyncState() != previous) {
       tree.updateTree();
     }
     reportCaughtUp();

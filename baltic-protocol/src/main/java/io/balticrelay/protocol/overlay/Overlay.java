@@ -29,6 +29,9 @@ public interface Overlay {
    */
   void requestLink(ChannelId channel);
 
+  /** Starts at most one attempt to link to a member that does not carry {@code channel}. */
+  void requestNonCarrier(ChannelId channel);
+
   /** Keeps {@code neighbor} from being released as surplus for the next few seconds. */
   void retainLink(Neighbor neighbor);
 

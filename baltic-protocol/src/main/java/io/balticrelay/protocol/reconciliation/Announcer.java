@@ -7,9 +7,7 @@ final class Announcer {
 
   private static final int RETRACTION_MEMORY_MILLIS = 60_000;
 
-  /** When the first comparison began, since the link opened or the process resumed. */
-  long openedMillis;
-
+  final long openedMillis;
   int offerCount;
   int expiredCount;
 
@@ -22,11 +20,8 @@ final class Announcer {
   /** When the peer last delivered a part of the backlog. */
   long lastDeliveryMillis;
 
-  /** When it last delivered a part that no current peer had offered, or -1. */
-  long lastExclusiveDeliveryMillis = -1;
-
   /** When the latest repeated comparison began, or -1. */
-  long restartedMillis = -1;
+  private long restartedMillis = -1;
 
   private int retractionCount;
   private long lastRetractionMillis;
@@ -36,6 +31,7 @@ final class Announcer {
   private int restartOfferCount = -1;
 
   Announcer(long nowMillis) {
+
     openedMillis = nowMillis;
     lastDeliveryMillis = nowMillis;
   }
@@ -44,12 +40,6 @@ final class Announcer {
   boolean isPenalized(long nowMillis) {
     return isStalled
         || (retractionCount > 1 && nowMillis - lastRetractionMillis < RETRACTION_MEMORY_MILLIS);
-  }
-
-  /** Returns whether the peer forwards a backlog from members beyond this device's links. */
-  boolean isRelayingBacklog(long nowMillis) {
-    return lastExclusiveDeliveryMillis >= 0
-        && nowMillis - lastExclusiveDeliveryMillis < PROGRESS_TIMEOUT_MILLIS;
   }
 
   /** Returns whether an offer has been dropped since the last comparison began. */

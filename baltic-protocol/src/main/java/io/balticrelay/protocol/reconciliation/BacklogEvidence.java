@@ -2,9 +2,12 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
@@ -13,9 +16,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
 /**
- * Positions that the log lacks and that at least two members vouch for: the author by its
- * signature, and another member by having served or acknowledged the message. They survive
- * restarts, and only the messages or an operator erase them.
+ * Signed messages that the log lacks and that are not on their author's disk alone: another member
+ * has served the message, or the author has, and states that it is saved. The positions survive
+ * restarts. Only the messages, a floor above them or an operator erase them.
  */
 final class BacklogEvidence {
   private static final String STATE_KEY = "backlog-evidence";
@@ -23,11 +26,16 @@ final class BacklogEvidence {
 
   private final Channel channel;
   private final MissingFeeds missingFeeds;
+  private final OfferFilter filter;
+
+  /** A position with {@link Hash#ZERO} stands for any message with its sequence number. */
   private final ArrayDeque<FeedPosition> positions = new ArrayDeque<>(0);
+
   private final Alarm writeAlarm;
   private boolean isDirty;
 
-  BacklogEvidence(Channel channel, MissingFeeds missingFeeds) {
+  BacklogEvidence(Channel channel, MissingFeeds missingFeeds, OfferFilter filter) {
+    this.filter = filter;
     this.channel = channel;
     this.missingFeeds = missingFeeds;
     writeAlarm = channel.getContext().createAlarm(this::writeState);
@@ -45,21 +53,37 @@ final class BacklogEvidence {
     }
   }
 
-  boolean hasMissingPosition() {
-    for (FeedPosition position : positions) {
-      if (missingFeeds.isMissing(position)) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns up to which sequence number the verified {@code head} of {@code peer} is evidence. */
+  static long getVouchedSequence(ChannelPeer peer, FeedPosition head) {
+    StatusFrame status = peer.getStatus();
+    return peer.getId().equals(head.author())
+        ? Math.min(head.sequence(), status == null ? 0 : status.savedSequence())
+        : head.sequence();
   }
 
-  void addPosition(FeedPosition position) {
+  boolean hasMissingPosition() {
+    return !positions.isEmpty() && positions.stream().anyMatch(this::isMissing);
+  }
+
+  private boolean isMissing(FeedPosition position) {
+    return position.equals(omitHash(position, position.sequence()))
+        ? position.sequence() > channel.getFeedEnd(position.author())
+        : missingFeeds.isMissing(position);
+  }
+
+  private static FeedPosition omitHash(FeedPosition position, long sequence) {
+    return new FeedPosition(position.author(), sequence, Hash.ZERO);
+  }
+
+  /** Takes the {@code end} of a verified range that {@code sender} has served from its log. */
+  void addPosition(ChannelPeer sender, FeedPosition end) {
+    long sequence = getVouchedSequence(sender, end);
+    FeedPosition position = sequence == end.sequence() ? end : omitHash(end, sequence);
     if (positions.size() == MAX_POSITION_COUNT) {
-      positions.removeIf(other -> !missingFeeds.isMissing(other));
+      positions.removeIf(other -> !isMissing(other));
     }
     if (positions.size() < MAX_POSITION_COUNT
-        && missingFeeds.isMissing(position)
+        && isMissing(position)
         && !positions.contains(position)) {
       positions.addFirst(position);
       markDirty();
@@ -78,7 +102,17 @@ final class BacklogEvidence {
     writeAlarm.scheduleWithin(0);
   }
 
-  /** Writes the positions if they have changed. Called once a second, to retry a failed write. */
+  /** Retries a failed write, and asks whether retention has ended what no peer offers. */
+  void runMaintenance() {
+    writeState();
+    for (FeedPosition position : positions) {
+      if (isMissing(position) && !missingFeeds.isOffered(position)) {
+        filter.requestFloor(position.author(), position.sequence());
+      }
+    }
+  }
+
+  /** Writes the positions if they have changed. */
   void writeState() {
     if (!isDirty) {
       return;

@@ -12,10 +12,9 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Brings one channel's log up to date with the heads that its peers announce. */
-public final class ChannelCatchUp {
+public final class ChannelCatchUp implements SyncStateMachine.Listener {
   /** Without priority, a shorter backlog is not worth the duplicates of a preview. */
   private static final int MIN_PREVIEWED_BACKLOG_COUNT = 10 * PreviewRequestFrame.MESSAGE_COUNT;
 
@@ -29,7 +28,7 @@ public final class ChannelCatchUp {
   private final Download download;
   private final BacklogEvidence evidence;
   private final PreviewFetcher preview;
-  private final CatchUpState state;
+  private final SyncStateMachine state;
   private boolean hadBacklog;
 
   /** The other parts of the channel. */
@@ -40,7 +39,7 @@ public final class ChannelCatchUp {
     /** Reports that the missing messages or {@link #getSyncState} may have changed. */
     void onProgress();
 
-    /** Reports a change of {@link Channel#getSyncState}. */
+    /** Reports a change of {@link Channel#getSyncState}, or another that peers need at once. */
     void onSyncStateChanged(SyncState previous);
 
     void onPreviewChanged();
@@ -68,20 +67,18 @@ public final class ChannelCatchUp {
     download =
         new Download(
             channel, missingFeeds, verifier, pushTimeout, this::updateState, filter::onPruned);
-    evidence = new BacklogEvidence(channel, missingFeeds);
+    evidence = new BacklogEvidence(channel, missingFeeds, filter);
     preview = new PreviewFetcher(download, scheduler);
-    state =
-        new CatchUpState(
-            channel, missingFeeds, evidence, listener::hasWithheldOffers, this::onSyncStateChanged);
+    state = new SyncStateMachine(channel, missingFeeds, evidence, this);
     scheduler.addDownload(download);
     if (!evidence.hasMissingPosition()) {
       preview.recordCompleteLog();
     }
   }
 
-  /** Returns the state that the application sees. It reads the clocks, and changes nothing. */
+  /** Returns {@link Channel#getSyncState}, after checking the clocks for a suspension. */
   public SyncState getSyncState() {
-    return state.getReportedState();
+    return channel.isCaughtUp() && state.hasResumed() ? SyncState.UNKNOWN : channel.getSyncState();
   }
 
   /** Returns the age of the last comparison, or -1 if none has finished since a start or resume. */
@@ -112,14 +109,11 @@ public final class ChannelCatchUp {
 
   /** Returns whether {@code peer} offers the sequence number of {@code position} or a later one. */
   public boolean isOfferedBy(ChannelPeer peer, FeedPosition position) {
-    return isOffered(position, other -> other == peer);
-  }
 
-  private boolean isOffered(FeedPosition position, Predicate<ChannelPeer> condition) {
     MissingFeed feed = missingFeeds.findFeed(position.author());
     if (feed != null) {
       for (MissingFeed.Offer offer : feed.offers) {
-        if (offer.head.sequence() >= position.sequence() && condition.test(offer.peer)) {
+        if (offer.head.sequence() >= position.sequence() && offer.peer == peer) {
           return true;
         }
       }
@@ -138,12 +132,17 @@ public final class ChannelCatchUp {
    *     follows once most of the others are fetched.
    */
   public boolean addOffers(ChannelPeer peer, List<FeedPosition> heads, boolean isFromComparison) {
+    long previousCount = missingFeeds.getMissingCount();
     boolean isComplete =
         missingFeeds.addOffers(
             peer, heads, isFromComparison, pushTimeout.getOfferMillis(peer, isFromComparison));
+    if (isFromComparison) {
+      state.onBacklogRevealed(missingFeeds.getMissingCount() - previousCount);
+    }
     if (channel.isCaughtUp() && !missingFeeds.isEmpty()) {
       listener.onProgress();
     } else if (!hadBacklog
+        && state.isFetching()
         && !preview.hasOpenRequest()
         && download.getDueBytes() > Download.SMALL_BACKLOG_BYTES) {
       // The evidence precedes the first ranges, because the sources may be lost at any time.
@@ -155,7 +154,9 @@ public final class ChannelCatchUp {
 
   /** Records an offer that the {@link OfferFilter} has withheld. */
   public void addAdmittedOffer(ChannelPeer peer, FeedPosition head) {
+    long previousCount = missingFeeds.getMissingCount();
     missingFeeds.addAdmittedOffer(peer, head);
+    state.onBacklogRevealed(missingFeeds.getMissingCount() - previousCount);
   }
 
   public void onFloorAdded(MemberId author) {
@@ -165,7 +166,7 @@ public final class ChannelCatchUp {
 
   /** Returns whether {@code peer} has failed to deliver what it offered. */
   public boolean isPenalized(ChannelPeer peer) {
-    return peer.isOpen() && missingFeeds.getAnnouncer(peer).isPenalized(context.getTimeMillis());
+    return peer.isOpen() && missingFeeds.isPenalized(peer);
   }
 
   /** Fetches {@code position} ahead of other feeds, because {@code peer} waits for that. */
@@ -175,12 +176,6 @@ public final class ChannelCatchUp {
       feed.isUrgent = true;
       missingFeeds.updateFeed(feed);
     }
-  }
-
-  /** Keeps the channel behind until the log has {@code position}, which two members vouch for. */
-  public void addBacklogEvidence(FeedPosition position) {
-    evidence.addPosition(position);
-    state.updateState();
   }
 
   public void forgetBacklog() {
@@ -230,31 +225,19 @@ public final class ChannelCatchUp {
             frame.channel(), frame.requestId(), ResponseFrame.Status.RETRY, 0);
   }
 
-  /** Reports a new peer, a new status of {@code peer}, or the end of a comparison with it. */
-  public void onPeerChanged(ChannelPeer peer) {
-    if (peer.isCompared()) {
-      state.recordComparison();
-    }
-    updateState();
-  }
-
   /** Forgets a peer that the channel has closed. */
   public void removePeer(ChannelPeer peer) {
     scheduler.getTracker().removePeer(peer);
     preview.removePeer(peer);
-    if (missingFeeds.removePeer(peer) && channel.getSyncState() != SyncState.CURRENT) {
-      state.recordLostBacklog();
-    }
+    state.removePeer(peer);
+    missingFeeds.removePeer(peer);
   }
 
   /** Voids all comparisons, after a suspension or the loss of all peers or of messages. */
   public void restartComparisons() {
     missingFeeds.refreshAllFeeds();
     preview.resetPreview();
-    for (ChannelPeer peer : channel.getPeers()) {
-      missingFeeds.getAnnouncer(peer).openedMillis = context.getTimeMillis();
-      restartComparison(peer);
-    }
+    channel.getPeers().forEach(this::restartComparison);
     state.resetState();
     updateState();
   }
@@ -272,10 +255,10 @@ public final class ChannelCatchUp {
 
   /** Runs the tasks of each second. */
   public void runMaintenance() {
-    state.checkOverdueFeeds();
-    evidence.writeState();
+    state.renewBarrier();
+    evidence.runMaintenance();
     updateState();
-    boolean hasBacklog = download.getDueBytes() > 0 && getSyncState() != SyncState.CURRENT;
+    boolean hasBacklog = download.getDueBytes() > 0 && state.isFetching();
     boolean isLasting = hadBacklog || download.getDueBytes() > Download.SMALL_BACKLOG_BYTES;
     hadBacklog = hasBacklog;
     if (hasBacklog && isLasting) {
@@ -308,8 +291,14 @@ public final class ChannelCatchUp {
     listener.onProgress();
   }
 
-  private void onSyncStateChanged(SyncState previous) {
-    if (channel.isCaughtUp() || previous == SyncState.CURRENT) {
+  @Override
+  public boolean hasWithheldOffers() {
+    return listener.hasWithheldOffers();
+  }
+
+  @Override
+  public void onSyncStateChanged(SyncState previous) {
+    if (channel.isCaughtUp() != (previous == SyncState.CURRENT)) {
       preview.resetPreview();
       preview.recordCompleteLog();
     }
@@ -320,23 +309,18 @@ public final class ChannelCatchUp {
   private void onAppended(IncomingRange incoming) {
     ChannelPeer sender = incoming.sender();
     if (incoming.origin() == IncomingRange.Origin.CATCH_UP && sender.isOpen()) {
-      Announcer announcer = missingFeeds.getAnnouncer(sender);
-      announcer.lastDeliveryMillis = context.getTimeMillis();
-      FeedPosition end = incoming.verified().getEnd();
-      if (!sender.getId().equals(end.author())
-          && !isOffered(end, peer -> peer.isCaughtUp() && peer.isCompared())) {
-        announcer.lastExclusiveDeliveryMillis = announcer.lastDeliveryMillis;
-      }
-      state.recordDelivery(incoming.verified().hashes().size());
+      missingFeeds.getAnnouncer(sender).lastDeliveryMillis = context.getTimeMillis();
+    }
+    if (incoming.origin() != IncomingRange.Origin.PUSH && sender.isOpen()) {
+      state.onFetched(incoming);
     }
     listener.onAppended(incoming);
   }
 
   private void onDetached(IncomingRange incoming) {
-    FeedPosition end = incoming.verified().getEnd();
-    if (incoming.origin() == IncomingRange.Origin.PREVIEW
-        && !incoming.sender().getId().equals(end.author())) {
-      addBacklogEvidence(end);
+    if (incoming.origin() == IncomingRange.Origin.PREVIEW) {
+      evidence.addPosition(incoming.sender(), incoming.verified().getEnd());
+      state.updateState();
     }
     if (!channel.isCaughtUp() && channel.getRole() == Channel.Role.FOLLOWER) {
       preview.addRange(incoming.verified());

@@ -11,6 +11,7 @@ import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +51,10 @@ public final class DigestExchange {
   private final Map<Route, ByteString> receivedRequests = new LinkedHashMap<>();
   private final Map<Route, Offer> offers = new LinkedHashMap<>();
   private final Set<ChannelPeer> queriedPeers = new HashSet<>();
+
+  /** The barrier of the catch-up: each queried peer's first summary, until its state is merged. */
+  private final Map<Route, ByteString> awaitedSummaries = new HashMap<>();
+
   private final Set<ChannelPeer> peersWithoutDigest = new HashSet<>();
   private @Nullable Digest digest;
   private @Nullable Offer requestedOffer;
@@ -89,13 +94,14 @@ public final class DigestExchange {
     this.listener = listener;
     pushTimer = context.createAlarm(this::pushSummary);
     answerTimer = context.createAlarm(this::answerRequests);
-    fetchTimer = context.createAlarm(this::requestNextOffer);
+    fetchTimer = context.createAlarm(this::advanceExchange);
   }
 
   /** Attaches {@code newDigest}, or detaches the present one if it is null. */
   public void setDigest(@Nullable Digest newDigest) {
     digest = newDigest;
     offers.clear();
+    awaitedSummaries.clear();
     requestedOffer = null;
     pushedSummary = null;
     hasFailed = false;
@@ -132,6 +138,7 @@ public final class DigestExchange {
     peersWithoutDigest.remove(peer);
     receivedRequests.keySet().removeIf(route -> route.peer == peer);
     offers.keySet().removeIf(route -> route.peer == peer);
+    awaitedSummaries.remove(new Route(peer));
     if (digest != null) {
       isCatchingUp |= channel.getPeers().isEmpty();
       fetchTimer.scheduleWithin(0);
@@ -169,7 +176,7 @@ public final class DigestExchange {
       }
     }
     announcedSummary = pushedSummary;
-    requestNextOffer();
+    advanceExchange();
   }
 
   private void pushSummary() {
@@ -239,6 +246,7 @@ public final class DigestExchange {
       case DELTA -> mergeDelta(route, body);
       case ABSENT -> {
         completeRequest(route);
+        awaitedSummaries.remove(route);
         if (isDirect) {
           queriedPeers.remove(route.peer);
           peersWithoutDigest.add(route.peer);
@@ -248,7 +256,7 @@ public final class DigestExchange {
       case NOTICE -> sendStep(route, Step.QUERY, summarizeState());
       case UNKNOWN -> {}
     }
-    requestNextOffer();
+    advanceExchange();
   }
 
   private void answerRequests() {
@@ -263,12 +271,13 @@ public final class DigestExchange {
   }
 
   private void addOffer(Route route, ByteString summary, boolean isLazy) {
-    if (route.remainingMembers.isEmpty()) {
-      queriedPeers.remove(route.peer);
+    boolean isFirst = route.remainingMembers.isEmpty() && queriedPeers.remove(route.peer);
+    if (isFirst && isCatchingUp) {
+      awaitedSummaries.put(route, summary);
     }
     long dueMillis = context.getTimeMillis() + (isLazy ? MISSING_TIMEOUT_MILLIS : 0);
     Offer previous = offers.get(route);
-    if (previous != null || offers.size() < MAX_OFFER_COUNT) {
+    if (previous != null || isFirst || offers.size() < MAX_OFFER_COUNT) {
       offers.put(
           route,
           new Offer(
@@ -283,7 +292,16 @@ public final class DigestExchange {
     Offer offer = completeRequest(route);
     boolean isChanged =
         callDigest(state -> state.merge(delta.toByteArray()) ? new byte[0] : null) != null;
-    if (isChanged) {
+    Offer latest = offers.getOrDefault(route, offer);
+    // A state that keeps changing always yields a delta, so only a large one counts as partial.
+    if (latest != null
+        && delta.size() < Digest.MAX_BYTES / 2
+        && !latest.summary.equals(awaitedSummaries.get(route))) {
+      awaitedSummaries.remove(route);
+    }
+    if (!isChanged) {
+      awaitedSummaries.remove(route);
+    } else {
       announceChange();
       if (offer != null && offer.isLazy) {
         listener.onRepaired(route.peer);
@@ -307,14 +325,26 @@ public final class DigestExchange {
     return offer;
   }
 
-  private void requestNextOffer() {
+  private void advanceExchange() {
     long nowMillis = context.getTimeMillis();
-    if (requestedOffer != null
-        && requestedOffer.route.peer.isOpen()
-        && nowMillis < requestDeadlineMillis) {
-      return;
+    Offer requested = requestedOffer;
+    if (requested != null
+        && (!requested.route.peer.isOpen() || nowMillis >= requestDeadlineMillis)) {
+      requestedOffer = null;
+      awaitedSummaries.remove(requested.route);
     }
-    requestedOffer = null;
+    if (requestedOffer == null) {
+      requestNextOffer(nowMillis);
+    }
+    if (isCatchingUp()
+        && awaitedSummaries.isEmpty()
+        && (queriedPeers.isEmpty() || nowMillis >= queryDeadlineMillis)) {
+      isCatchingUp = false;
+      listener.onDigestCaughtUp();
+    }
+  }
+
+  private void requestNextOffer(long nowMillis) {
     for (Offer offer : new ArrayList<>(offers.values())) {
       if (offer.dueMillis > nowMillis) {
         fetchTimer.scheduleWithin(offer.dueMillis - nowMillis);
@@ -328,10 +358,7 @@ public final class DigestExchange {
         sendStep(offer.route, Step.REQUEST, request);
         return;
       }
-    }
-    if (isCatchingUp() && (queriedPeers.isEmpty() || nowMillis >= queryDeadlineMillis)) {
-      isCatchingUp = false;
-      listener.onDigestCaughtUp();
+      awaitedSummaries.remove(offer.route);
     }
   }
 

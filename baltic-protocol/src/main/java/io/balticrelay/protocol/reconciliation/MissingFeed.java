@@ -35,7 +35,7 @@ final class MissingFeed {
   long dueMillis = Long.MAX_VALUE;
   boolean isDue;
 
-  /** Whether the channel cannot be current before {@link #targetSequence} is stored. */
+  /** Whether the messages up to {@link #targetSequence} are a backlog, which no push will bring. */
   boolean isBacklog;
 
   /** Whether a post waits for this feed. */

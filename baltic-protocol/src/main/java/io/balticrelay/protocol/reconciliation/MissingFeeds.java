@@ -5,7 +5,6 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
-import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
@@ -53,7 +52,7 @@ final class MissingFeeds {
   private long missingCount;
   private long dueCount;
   private int backlogFeedCount;
-  private long backlogVersion;
+
   private @Nullable MemberId earlierRefuser;
   private long earlierRefusalMillis;
   private long nextDueMillis = Long.MAX_VALUE;
@@ -111,9 +110,39 @@ final class MissingFeeds {
     return backlogFeedCount > 0;
   }
 
-  /** Returns a value that changes whenever a feed enters or leaves the backlog. */
-  long getBacklogVersion() {
-    return backlogVersion;
+  boolean isPenalized(ChannelPeer peer) {
+    return getAnnouncer(peer).isPenalized(context.getTimeMillis());
+  }
+
+  boolean isComparisonVoid(ChannelPeer peer) {
+    return getAnnouncer(peer).isComparisonVoid();
+  }
+
+  boolean hasUnexpiredOffers(ChannelPeer peer) {
+    return getAnnouncer(peer).offerCount > getAnnouncer(peer).expiredCount;
+  }
+
+  /** Returns the distinct heads of the unexpired offers. */
+  List<FeedPosition> getOfferedHeads() {
+    List<FeedPosition> heads = new ArrayList<>(feeds.size());
+    for (MissingFeed feed : feeds.values()) {
+      List<FeedPosition> feedHeads = heads.subList(heads.size(), heads.size());
+      for (MissingFeed.Offer offer : feed.offers) {
+        if (!offer.isExpired && !feedHeads.contains(offer.head)) {
+          feedHeads.add(offer.head);
+        }
+      }
+    }
+    return heads;
+  }
+
+  /** Returns whether the log lacks {@code position}, and an unexpired offer may lead to it. */
+  boolean isOffered(FeedPosition position) {
+    MissingFeed feed = feeds.get(position.author());
+    return feed != null
+        && feed.getOfferedSequence() >= position.sequence()
+        && (position.sequence() > feed.storedSequence
+            || ((feed.isForked || feed.hasShortBranch()) && isMissing(position)));
   }
 
   /** Returns the mean size of an uncompressed message, from the status of the longest log. */
@@ -224,8 +253,7 @@ final class MissingFeeds {
     if (!channel.isCaughtUp()
         && !offer.isExpired
         && (isFromComparison
-            || (peer.getSyncState() == SyncState.BEHIND
-                && getAnnouncer(peer).isRelayingBacklog(nowMillis))
+            || peer.isExpectingBacklog()
             || head.sequence() - feed.storedSequence > LIVE_GAP_COUNT)) {
       feed.isBacklog = true;
       feed.isDue = true;
@@ -313,28 +341,17 @@ final class MissingFeeds {
     }
   }
 
-  /** Makes every due feed a part of the backlog, when the channel stops being current. */
-  void markBacklog() {
-    for (MissingFeed feed : feeds.values()) {
-      feed.isBacklog |= feed.isDue;
-      updateFeed(feed);
-    }
-  }
-
-  /** Forgets {@code peer}. Returns whether it alone offered a part of the backlog. */
-  boolean removePeer(ChannelPeer peer) {
-    boolean isBacklogLost = false;
+  void removePeer(ChannelPeer peer) {
     if (getAnnouncer(peer).offerCount > 0) {
       for (MissingFeed feed : new ArrayList<>(feeds.values())) {
         rememberRefusals(feed, peer);
         removeOffers(feed, offer -> offer.peer == peer);
-        isBacklogLost |= feed.isBacklog && feed.getOfferedSequence() < feed.targetSequence;
+
         updateFeed(feed);
       }
     }
     announcers.remove(peer);
     queues.remove(peer);
-    return isBacklogLost;
   }
 
   /** A peer that reconnects does not get a whole new deadline for heads that it alone offered. */
@@ -518,7 +535,6 @@ final class MissingFeeds {
     dueCount += (feed.isDue ? newMissingCount : 0) - (feed.isCountedAsDue ? feed.missingCount : 0);
     if (feed.isBacklog != feed.isCountedAsBacklog) {
       backlogFeedCount += feed.isBacklog ? 1 : -1;
-      backlogVersion++;
     }
     feed.missingCount = newMissingCount;
     feed.isCountedAsDue = feed.isDue;

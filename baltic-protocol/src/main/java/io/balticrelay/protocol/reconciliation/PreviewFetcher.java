@@ -113,20 +113,15 @@ final class PreviewFetcher {
     }
   }
 
-  /**
-   * Requests the head of the feed that will be complete last, from a peer other than its author.
-   */
+  /** Requests the head of the feed with the longest backlog that a peer vouches for. */
   void requestEvidence() {
     MissingFeed.Offer best = null;
     long bestGap = 0;
     for (MissingFeed feed : download.missingFeeds.getFeeds()) {
       for (MissingFeed.Offer offer : feed.offers) {
-        long gap = offer.head.sequence() - feed.storedSequence;
-        if (gap > bestGap
-            && feed.isDue
-            && !offer.isExpired
-            && !offer.peer.getId().equals(feed.author)
-            && canRequest(offer.peer, true)) {
+        long gap = BacklogEvidence.getVouchedSequence(offer.peer, offer.head) - feed.storedSequence;
+        if (gap > bestGap && feed.isDue && !offer.isExpired && canRequest(offer.peer, true)) {
+
           best = offer;
           bestGap = gap;
         }

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.HolderScopes;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StoredValue;
@@ -39,6 +40,7 @@ public final class ChannelTable implements LogPruner.Host {
   private final NodeContext context;
   private final Sessions sessions;
   private final StoredValue storedReplicas;
+  private final HolderScopes holderScopes = new HolderScopes();
   private final Map<ChannelId, ChannelReplication> openChannels = new LinkedHashMap<>();
 
   /** The size of each log that is not carried. */
@@ -208,6 +210,13 @@ public final class ChannelTable implements LogPruner.Host {
         isChanged = true;
       }
     }
+    List<Channel> carried = new ArrayList<>();
+    for (ChannelReplication channel : openChannels.values()) {
+      if (channel.getChannel().getRole() != Channel.Role.ARCHIVE) {
+        carried.add(channel.getChannel());
+      }
+    }
+    isChanged |= holderScopes.updateScopes(carried, context.getTimeMillis());
     if (isChanged) {
       publishChannels();
     }
@@ -292,8 +301,15 @@ public final class ChannelTable implements LogPruner.Host {
   }
 
   private void publishChannels() {
-    context.getOverlay().setCarriedChannels(getCarriedChannels());
-    context.getOverlay().setArchivedChannels(new ArrayList<>(archivedBytes.keySet()));
+    List<ChannelId> carried = getCarriedChannels();
+    carried.addAll(holderScopes.getCarriedScopes());
+    List<ChannelId> archived = new ArrayList<>(archivedBytes.keySet());
+    archived.addAll(holderScopes.getArchivedScopes());
+    context
+        .getOverlay()
+        .setCarriedChannels(
+            carried.subList(0, Math.min(carried.size(), PeerDescriptor.MAX_CHANNEL_COUNT)));
+    context.getOverlay().setArchivedChannels(archived);
     context.getLinks().forEach(this::updateLink);
   }
 

@@ -112,7 +112,8 @@ public final class Publisher {
 
   /**
    * Returns the holders of an own post: none until it is saved, and null if it is unknown. A
-   * revoked holder is replaced by a holder of the last saved message.
+   * revoked holder is replaced by a holder of the last saved message, and the post is not saved
+   * while there is no replacement.
    */
   public @Nullable List<MemberId> getHolders(ChannelId channel, long postId) {
     Outbox outbox = context.getStore().getOutbox();
@@ -127,10 +128,7 @@ public final class Publisher {
     }
     candidates.removeIf(context.getOverlay()::isRevoked);
     List<MemberId> holders = new ArrayList<>(candidates);
-    // An empty list would mean that the post is still in the outbox.
-    return holders.isEmpty()
-        ? recorded
-        : holders.subList(0, Math.min(recorded.size(), holders.size()));
+    return holders.size() < HOLDER_COUNT ? List.of() : holders.subList(0, HOLDER_COUNT);
   }
 
   /** Returns the posts in the outbox, by channel, and within each channel oldest first. */

@@ -90,7 +90,11 @@ final class ReplicaPlacement {
     boolean isReplica = channel.getRole() == Channel.Role.REPLICA;
     int successorCount =
         channel.countPeers(
-            peer -> isFollower(peer) && peer.isCaughtUp() && peer.getLink().isLaptop());
+            peer ->
+                isFollower(peer)
+                    && peer.isCaughtUp()
+                    && peer.isHolder()
+                    && peer.getLink().isLaptop());
     if (!isReplica || (!isEmpty && successorCount < Publisher.HOLDER_COUNT)) {
       neededMillis = nowMillis;
     }
@@ -99,7 +103,10 @@ final class ReplicaPlacement {
     }
     int laptopCount = estimateLaptopCount();
     isLarge |= laptopCount >= LARGE_LAPTOP_COUNT;
-    if (!channel.isCaughtUp() || isEmpty || laptopCount >= Publisher.HOLDER_COUNT) {
+    if (!channel.isCaughtUp()
+        || channel.getHistoryStartMillis() > 0
+        || isEmpty
+        || laptopCount >= Publisher.HOLDER_COUNT) {
       laptopDeadlineMillis = nowMillis + SHORTAGE_MILLIS;
     }
     long stallMillis = saves.getStallMillis();
@@ -118,7 +125,7 @@ final class ReplicaPlacement {
   }
 
   private void recruitHolders(long stallMillis) {
-    int carrierCount = channel.countPeers(peer -> !archives.isArchive(peer.getLink()));
+    int carrierCount = channel.countPeers(this::canAcknowledge);
     int shortage = Publisher.HOLDER_COUNT - carrierCount;
     if (shortage > 0) {
       context.getOverlay().requestLink(channel.getId());
@@ -138,6 +145,12 @@ final class ReplicaPlacement {
     }
   }
 
+  /** A paused peer fetches on request. One with {@code since} may lack the feed's beginning. */
+  private boolean canAcknowledge(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return !archives.isArchive(peer.getLink()) && (status == null || status.sinceMillis() == 0);
+  }
+
   private static boolean isFollower(ChannelPeer peer) {
     StatusFrame status = peer.getStatus();
     return status != null && status.isFollower();
@@ -149,7 +162,8 @@ final class ReplicaPlacement {
     for (ChannelPeer peer : channel.getPeers()) {
       StatusFrame status = peer.getStatus();
       if (status != null && !archives.isArchive(peer.getLink())) {
-        int peerLaptopCount = status.laptopPeerCount() + (peer.getLink().isLaptop() ? 1 : 0);
+        int peerLaptopCount =
+            status.laptopPeerCount() + (peer.getLink().isLaptop() && peer.isHolder() ? 1 : 0);
         laptopCount = Math.max(laptopCount, peerLaptopCount);
       }
     }
@@ -168,6 +182,9 @@ final class ReplicaPlacement {
           && (link.isLaptop() || !isLaptopRequired)) {
         candidates.add(link);
       }
+    }
+    if (candidates.size() < count && !isLaptopRequired) {
+      context.getOverlay().requestNonCarrier(channel.getId());
     }
     candidates.sort(
         Comparator.comparing((Link link) -> !link.isLaptop())

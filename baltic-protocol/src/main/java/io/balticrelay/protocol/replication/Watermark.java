@@ -4,7 +4,6 @@ import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.StoredValue;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * within a second of a save, so that a later process notices if the log lacks some of it.
  */
 final class Watermark {
-  private final ChannelLog log;
+  private final Channel channel;
   private final StoredValue storedValue;
   private long length;
 
@@ -26,7 +25,7 @@ final class Watermark {
   private List<MemberId> holders = List.of();
 
   Watermark(Channel channel) {
-    log = channel.getLog();
+    this.channel = channel;
     // The value of release 0.1.0 also starts with the length. Its position has a shorter hash.
     byte[] previousFormat =
         channel.getContext().getStore().readState("own-feed-" + channel.getId());
@@ -36,6 +35,7 @@ final class Watermark {
     storedValue =
         new StoredValue(channel.getContext(), "watermark-" + channel.getId(), this::writeTo);
     storedValue.readEntries(this::readFields);
+    channel.setSavedSequence(length);
   }
 
   long getLength() {
@@ -54,6 +54,7 @@ final class Watermark {
   void raiseLength(long sequence) {
     if (sequence > length) {
       length = sequence;
+      channel.setSavedSequence(length);
       storedValue.markDirty();
     }
   }
@@ -61,7 +62,7 @@ final class Watermark {
   void recordSaved(FeedPosition savedPosition, List<MemberId> savedHolders) {
     if (position == null
         || savedPosition.sequence() >= position.sequence()
-        || log.getHeads(savedPosition.author()).size() > 1) {
+        || channel.getLog().getHeads(savedPosition.author()).size() > 1) {
       position = savedPosition;
       holders = savedHolders;
       raiseLength(savedPosition.sequence());

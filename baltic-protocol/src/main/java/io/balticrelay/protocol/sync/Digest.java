@@ -19,7 +19,8 @@ public interface Digest {
 
   /**
    * Returns the data that a neighbor's {@code request} asks for. A part is enough, provided that it
-   * changes the neighbor's state: the exchange then repeats.
+   * changes the neighbor's state: the exchange then repeats. While the local state keeps changing,
+   * a neighbor that catches up takes less than half of {@link #MAX_BYTES} for the last part.
    */
   byte[] fetch(byte[] request);
 

@@ -1,5 +1,7 @@
 package io.balticrelay.protocol.messaging;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -44,8 +46,36 @@ class ApplicationDigestTest {
     assertThat(maps.get(3).get("large19")).hasSize(60_000);
   }
 
-  @Test
-  void spreadsAnnouncedOverwrite() {
+  @ParameterizedTest
+  @ValueSource(ints = {25, 100, 2_000})
+  void catchesUpWhileTheStateKeepsChanging(int intervalMillis) {
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    List<LastWriterWinsMap> maps = laptops.stream().map(this::attachMap).toList();
+    for (int index = 0; index < 20; index++) {
+      maps.get(0).put("large" + index, new byte[60_000]);
+    }
+    fleet.advanceTime(15_000);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    LastWriterWinsMap phoneMap = attachMap(phone);
+    fleet.linkToAll(phone, laptops);
+    for (FakeLink link : phone.links) {
+      link.delayMillis = 110;
+      link.reverse.delayMillis = 110;
+    }
+
+    for (int index = 0; !phone.getStatus().isCaughtUp(); index++) {
+      assertThat(index * intervalMillis).isLessThan(15_000);
+      maps.get(index % 4).put("position" + index % 4, new byte[] {(byte) index});
+      laptops.get(index % 4).service.announceDigest(FakeFleet.CHANNEL);
+      fleet.advanceTime(intervalMillis);
+    }
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(phoneMap.get("large" + index)).isNotNull();
+    }
+  }
+
+  @Test void spreadsAnnouncedOverwrite() {
     List<FakeDevice> laptops = fleet.addMesh(2);
     LastWriterWinsMap first = attachMap(laptops.get(0));
     LastWriterWinsMap second = attachMap(laptops.get(1));

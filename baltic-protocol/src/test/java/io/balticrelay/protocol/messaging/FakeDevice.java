@@ -201,6 +201,9 @@ final class FakeDevice implements Overlay {
   public void requestLink(ChannelId channel) {}
 
   @Override
+  public void requestNonCarrier(ChannelId channel) {}
+
+  @Override
   public void retainLink(Neighbor neighbor) {}
 
   @Override

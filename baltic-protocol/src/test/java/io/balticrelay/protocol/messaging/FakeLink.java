@@ -29,6 +29,7 @@ final class FakeLink implements Neighbor {
   int roundTripMillis = ROUND_TRIP_MILLIS;
   int bulkBytesPerMilli = 2_500;
   long queuedLiveBytes;
+int delayMillis = DELAY_MILLIS;
   final List<Frame> sentFrames = new ArrayList<>();
 
   private final Scheduler scheduler;
@@ -56,7 +57,7 @@ final class FakeLink implements Neighbor {
       throw new AssertionError("frame of " + bytes.length + " bytes");
     }
     long nowMillis = scheduler.getTimeMillis();
-    long delayMillis = DELAY_MILLIS;
+    long delayMillis = this.delayMillis;
     if (frame.getLane() == Lane.BULK) {
       bulkIdleMillis = Math.max(bulkIdleMillis, nowMillis) + bytes.length / bulkBytesPerMilli;
       delayMillis += bulkIdleMillis - nowMillis;

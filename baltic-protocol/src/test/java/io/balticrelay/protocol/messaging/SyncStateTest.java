@@ -134,19 +134,81 @@ class SyncStateTest {
     assertThat(returning.getStatus().isCaughtUp()).isTrue();
   }
 
-  @Test
-  void staysUnknownWhileItsOnlyPeerCannotRead() {
+  @ParameterizedTest
+  @EnumSource(Fault.class)
+  void expiresUnverifiedHeadsOfItsOnlyPeer(Fault fault) {
     FakeFleet.storeRanges(laptops, fleet.createFeed(5_000, 10));
     fleet.linkDevices(phone, laptops.get(0));
     FakeLink link = laptops.get(0).findLink(phone);
-    link.filter = Fault.RETRY::rewriteFrame;
+    link.filter = fault::rewriteFrame;
 
-    assertCurrentOnlyWith(5_000, phone, 120_000);
+    assertCurrentOnlyWith(5_000, phone, 14_000);
     assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.UNKNOWN);
+    fleet.advanceTime(15_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
 
     link.filter = frame -> frame;
-    assertCurrentOnlyWith(5_000, phone, 5_000);
+    fleet.advanceTime(45_000);
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(5_000);
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  /** Returns the only source of 600 saved messages, with a slow link to the phone. */
+  private FakeDevice linkToOnlySource(boolean isAuthor) {
+    FakeDevice author = laptops.get(0);
+    for (int index = 0; index < 600; index++) {
+      author.service.postMessage(CHANNEL, fleet.createPost(20_000), failure -> {});
+      fleet.advanceTime(50);
+    }
+    fleet.advanceTime(3_000);
+    FakeDevice source = isAuthor ? author : laptops.get(1);
+    fleet.linkDevices(phone, source);
+    fleet.linkDevices(phone, fleet.addFollower(DeviceClass.PHONE));
+    source.findLink(phone).bulkBytesPerMilli = 150;
+    return source;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysBehindWhileItsOnlySourceFailsToDeliver(boolean isAuthor) {
+    linkToOnlySource(isAuthor).findLink(phone).stallBulkLane(400_000);
+
+    assertCurrentOnlyWith(600, phone, 390_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysBehindAfterLossOfItsOnlySource(boolean isAuthor) {
+    FakeDevice source = linkToOnlySource(isAuthor);
+    fleet.advanceTime(35_000);
+
+    source.disconnect();
+
+    assertCurrentOnlyWith(600, phone, 60_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @Test
+  void becomesCurrentAfterLossOfAuthorWhosePostsWereNotSaved() {
+    FakeDevice author = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeDevice other = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(author, other);
+    for (int index = 0; index < 100; index++) {
+      author.service.postMessage(CHANNEL, fleet.createPost(20_000), failure -> {});
+      fleet.advanceTime(300);
+    }
+    other.disconnect();
+    fleet.linkDevices(phone, author);
+    author.findLink(phone).bulkBytesPerMilli = 150;
+    fleet.advanceTime(3_000);
+
+    author.disconnect();
+    fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
+    fleet.advanceTime(29_000);
+
+    assertThat(phone.getLog().getMessageCount()).isLessThan(author.getLog().getMessageCount());
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
   }
 
   @ParameterizedTest

@@ -1,0 +1,114 @@
+package io.balticrelay.protocol.channel;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.overlay.Overlay;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Connects the holders of a channel across carriers that hold less: paused ones, full ones, and
+ * those that follow with {@code since}. Such carriers do not forward what they exclude.
+ *
+ * <p>Each {@link Level} of a channel has a scope, which the membership connects like a channel. A
+ * member of a level joins its scope while it has a peer below the level. The channel is connected,
+ * so every component of the level has such a member, and the level becomes connected. A member
+ * below the level that has no peer in it registers as an archive of the scope, so that its messages
+ * reach the level. A channel whose carriers hold everything uses no scope.
+ */
+public final class HolderScopes {
+  /** A scope is kept for this long after its condition ends, since peers come and go. */
+  private static final int LINGER_MILLIS = 60_000;
+
+  private final Map<ChannelId, Long> carriedUntilMillis = new TreeMap<>();
+  private final Map<ChannelId, Long> archivedUntilMillis = new TreeMap<>();
+
+  /** The carriers whose history starts no later than a given time. */
+  private enum Level {
+    NEW_MESSAGES(Channel.NO_HISTORY - 1),
+    ALL_MESSAGES(0);
+
+    final long maxStartMillis;
+
+    Level(long maxStartMillis) {
+      this.maxStartMillis = maxStartMillis;
+    }
+
+    ChannelId getScope(Channel channel) {
+      return channel.getId().deriveScope(ordinal());
+    }
+
+    /** A follower with {@code since} joins the level of all messages until it is current. */
+    boolean admitsDevice(Channel channel) {
+      long startMillis = channel.getHistoryStartMillis();
+      return startMillis <= maxStartMillis
+          || (startMillis != Channel.NO_HISTORY && !channel.isCaughtUp());
+    }
+
+    boolean isScopeNeeded(Channel channel) {
+      long limitMillis = Math.max(maxStartMillis, channel.getHistoryStartMillis());
+      return admitsDevice(channel)
+          && channel.countPeers(
+                  peer ->
+                      peer.getHistoryStartMillis() > limitMillis
+                          && peer.getLink()
+                              .getNeighbor()
+                              .getDescriptor()
+                              .carriesChannel(channel.getId()))
+              > 0;
+    }
+
+    boolean isArchiveNeeded(Channel channel) {
+      return channel.getHistoryStartMillis() > maxStartMillis
+          && channel.getLog().getMessageCount() > 0
+          && channel.countPeers(ChannelPeer::isCompared) > 0
+          && channel.countPeers(peer -> peer.getHistoryStartMillis() <= maxStartMillis) == 0;
+    }
+  }
+
+  /** Returns whether the membership expects no further link to a holder of {@code channel}. */
+  public static boolean isSearchComplete(Channel channel) {
+    Overlay overlay = channel.getContext().getOverlay();
+    for (Level level : Level.values()) {
+      ChannelId scope = level.getScope(channel);
+      if (level.isScopeNeeded(channel)
+          && !(overlay.getDescriptor().carriesChannel(scope) && overlay.isSettled(scope))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public Set<ChannelId> getCarriedScopes() {
+    return carriedUntilMillis.keySet();
+  }
+
+  public Set<ChannelId> getArchivedScopes() {
+    return archivedUntilMillis.keySet();
+  }
+
+  /** Recomputes the scopes of the carried {@code channels}. Returns whether they have changed. */
+  public boolean updateScopes(Collection<Channel> channels, long nowMillis) {
+    Set<ChannelId> previousCarried = new TreeSet<>(getCarriedScopes());
+    Set<ChannelId> previousArchived = new TreeSet<>(getArchivedScopes());
+    for (Channel channel : channels) {
+      for (Level level : Level.values()) {
+        ChannelId scope = level.getScope(channel);
+        if (level.isScopeNeeded(channel)) {
+          carriedUntilMillis.put(scope, nowMillis + LINGER_MILLIS);
+        } else if (!level.admitsDevice(channel)) {
+          carriedUntilMillis.remove(scope);
+        }
+        if (level.isArchiveNeeded(channel)) {
+          archivedUntilMillis.put(scope, nowMillis + LINGER_MILLIS);
+        }
+      }
+    }
+    carriedUntilMillis.values().removeIf(untilMillis -> untilMillis < nowMillis);
+    archivedUntilMillis.values().removeIf(untilMillis -> untilMillis < nowMillis);
+    return !previousCarried.equals(getCarriedScopes())
+        || !previousArchived.equals(getArchivedScopes());
+  }
+}
