@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.channel.SyncState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -401,6 +402,26 @@ class RetentionTest {
 
     assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void erasesEvidenceOfBacklogThatRetentionHasEnded() {
+    setRetention(1, 7);
+    FakeFleet.storeRanges(laptops, fleet.createFeed(5_000, 1024));
+    FakeDevice phone = addLinkedPhone();
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 100);
+    fleet.advanceTime(3_000);
+    phone.restartProcess();
+    phone.service.followChannel(CHANNEL);
+    skipDays(1);
+    skipDays(8);
+    assertThat(author.getLog().getMessageCount()).isZero();
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
   }
 
   private List<Long> createPrunedHistory() {

@@ -153,7 +153,7 @@ class SavingTest {
     author.service.followChannel(CHANNEL);
     FakeDevice revoked = laptops.set(0, fleet.addDevice(DeviceClass.LAPTOP));
     author.revokedMembers.add(revoked.id);
-    assertThat(author.getHolders(firstId)).doesNotContain(revoked.id);
+    assertThat(author.getHolders(firstId)).as("not saved with two holders").isEmpty();
 
     fleet.linkToAll(author, laptops);
     fleet.advanceTime(5_000);
