@@ -367,9 +367,13 @@ public final class MembershipService implements Membership, Overlay {
 
   @Override
   public boolean isSettled(ChannelId channel) {
-    // A neighbor's neighbor is alive and within reach, however often attempts to link to it fail.
-    return state == State.CONNECTED && partitionRepair.isDiscoveryComplete(channel)
-      && (activeView.hasAliveLink(channel) || passiveView.listEntries(channel).stream().noneMatch(entry -> entry.origin() == LinkOrigin.NEIGHBOR_VIEW));
+    return state == State.CONNECTED && partitionRepair.isDiscoveryComplete(channel);
+  }
+
+  @Override
+  public boolean hasUnlinkedCarrier(ChannelId channel) {
+    return passiveView.listEntries(channel).stream()
+        .anyMatch(entry -> entry.origin() == LinkOrigin.NEIGHBOR_VIEW);
   }
 
   @Override

@@ -24,6 +24,11 @@ public interface Overlay {
   boolean isSettled(ChannelId channel);
 
   /**
+   * Returns whether a neighbor is linked to a carrier of {@code channel} that this member is not.
+   */
+  boolean hasUnlinkedCarrier(ChannelId channel);
+
+  /**
    * Asks for one more link to a carrier of {@code channel}, as a catch-up source or a holder. Each
    * call starts at most one attempt.
    */

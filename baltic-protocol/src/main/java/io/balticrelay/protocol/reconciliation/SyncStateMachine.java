@@ -228,13 +228,20 @@ final class SyncStateMachine {
       return isCompared || nowMillis >= comparisonDeadlineMillis;
     }
     settleDeadlineMillis = Math.min(settleDeadlineMillis, nowMillis + SETTLE_MILLIS);
-    boolean hasComparison =
-        channel.getPeers().isEmpty() || channel.countPeers(ChannelPeer::isCompared) > 0;
-    if (hasComparison && nowMillis >= holderDeadlineMillis) {
+    // A neighbor's neighbor is within reach, however often attempts to link to it fail.
+    boolean isIsolated =
+        channel.countPeers(this::isTrusted) == 0
+            && context.getOverlay().hasUnlinkedCarrier(channel.getId());
+    boolean isTimedOut = nowMillis >= holderDeadlineMillis;
+    if (isTimedOut
+        && !isIsolated
+        && (channel.getPeers().isEmpty() || channel.countPeers(ChannelPeer::isCompared) > 0)) {
       return true;
     }
-    boolean needsSource = isSourceLost || channel.countPeers(peer -> !isTrusted(peer)) > 0;
-    if (needsSource || nowMillis >= holderDeadlineMillis) {
+    if (isTimedOut
+        || isIsolated
+        || isSourceLost
+        || channel.countPeers(peer -> !isTrusted(peer)) > 0) {
       context.getOverlay().requestLink(channel.getId());
       return false;
     }

@@ -102,6 +102,7 @@ final class ReplicaPlacement {
       activeMillis = nowMillis;
     }
     int laptopCount = estimateLaptopCount();
+    isLarge &= channel.countPeers(ReplicaPlacement::hasSince) == 0;
     isLarge |= laptopCount >= LARGE_LAPTOP_COUNT;
     if (!channel.isCaughtUp()
         || channel.getHistoryStartMillis() > 0
@@ -125,7 +126,8 @@ final class ReplicaPlacement {
   }
 
   private void recruitHolders(long stallMillis) {
-    int carrierCount = channel.countPeers(this::canAcknowledge);
+    int carrierCount =
+        channel.countPeers(peer -> !archives.isArchive(peer.getLink()) && !hasSince(peer));
     int shortage = Publisher.HOLDER_COUNT - carrierCount;
     if (shortage > 0) {
       context.getOverlay().requestLink(channel.getId());
@@ -145,10 +147,10 @@ final class ReplicaPlacement {
     }
   }
 
-  /** A paused peer fetches on request. One with {@code since} may lack the feed's beginning. */
-  private boolean canAcknowledge(ChannelPeer peer) {
+  /** Such a peer may lack a feed's beginning, and then acknowledges none of it. */
+  private static boolean hasSince(ChannelPeer peer) {
     StatusFrame status = peer.getStatus();
-    return !archives.isArchive(peer.getLink()) && (status == null || status.sinceMillis() == 0);
+    return status != null && status.sinceMillis() > 0;
   }
 
   private static boolean isFollower(ChannelPeer peer) {

@@ -1,7 +1,5 @@
 package io.balticrelay.protocol.messaging;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +11,8 @@ import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationDigestTest {
   private final FakeFleet fleet = new FakeFleet(1);
@@ -75,7 +75,8 @@ class ApplicationDigestTest {
     }
   }
 
-  @Test void spreadsAnnouncedOverwrite() {
+  @Test
+  void spreadsAnnouncedOverwrite() {
     List<FakeDevice> laptops = fleet.addMesh(2);
     LastWriterWinsMap first = attachMap(laptops.get(0));
     LastWriterWinsMap second = attachMap(laptops.get(1));

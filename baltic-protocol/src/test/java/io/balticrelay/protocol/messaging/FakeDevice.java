@@ -204,6 +204,11 @@ final class FakeDevice implements Overlay {
   public void requestNonCarrier(ChannelId channel) {}
 
   @Override
+  public boolean hasUnlinkedCarrier(ChannelId channel) {
+    return false;
+  }
+
+  @Override
   public void retainLink(Neighbor neighbor) {}
 
   @Override

@@ -29,7 +29,7 @@ final class FakeLink implements Neighbor {
   int roundTripMillis = ROUND_TRIP_MILLIS;
   int bulkBytesPerMilli = 2_500;
   long queuedLiveBytes;
-int delayMillis = DELAY_MILLIS;
+  int delayMillis = DELAY_MILLIS;
   final List<Frame> sentFrames = new ArrayList<>();
 
   private final Scheduler scheduler;

@@ -1,12 +1,12 @@
 package io.balticrelay.protocol.messaging;
 
-import io.balticrelay.protocol.channel.SyncState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.FakeSignatures;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;

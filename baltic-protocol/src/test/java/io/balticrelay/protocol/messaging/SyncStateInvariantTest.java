@@ -3,12 +3,12 @@ package io.balticrelay.protocol.messaging;
 import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import java.util.List;
@@ -130,8 +130,7 @@ class SyncStateInvariantTest {
     if (state == SyncState.BEHIND) {
       assertThat(holders)
           .as("behind without a real message to fetch")
-          .anyMatch(
-              holder -> holder.getLog().getMessageCount() > phone.getLog().getMessageCount());
+          .anyMatch(holder -> holder.getLog().getMessageCount() > phone.getLog().getMessageCount());
     }
     if (!phone.links.isEmpty()) {
       List<?> frames = phone.links.get(0).sentFrames;

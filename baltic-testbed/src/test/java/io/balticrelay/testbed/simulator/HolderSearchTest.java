@@ -41,8 +41,9 @@ class HolderSearchTest {
   }
 
   /** Adds a history of {@code author}, and laptops that start without it at 10 s. */
-private static List<Integer> addEmptyFollowers(Scenario scenario, int author) { List<Integer> followers = addLaptops(scenario, FOLLOWER_COUNT, CREW);
-scenario.addHistory(CREW, List.of(author), MESSAGE_COUNT);
+  private static List<Integer> addEmptyFollowers(Scenario scenario, int author) {
+    List<Integer> followers = addLaptops(scenario, FOLLOWER_COUNT, CREW);
+    scenario.addHistory(CREW, List.of(author), MESSAGE_COUNT);
     for (int follower : followers) {
       scenario.addOffline(1, follower, Event.OfflineMode.KILL);
       scenario.addOnline(10, follower, Event.Disk.EMPTY);
@@ -77,7 +78,8 @@ scenario.addHistory(CREW, List.of(author), MESSAGE_COUNT);
     Scenario scenario = new Scenario("holder search", seed, 120);
     scenario.addLaptop(NatType.PUBLIC, "other");
     int holder = scenario.addPhone(NatType.CONE, CREW);
-    int reader = addOfflinePhone(scenario, CREW); List<Integer> followers = addEmptyFollowers(scenario, holder);
+    int reader = addOfflinePhone(scenario, CREW);
+    List<Integer> followers = addEmptyFollowers(scenario, holder);
     scenario.addOnline(40, reader, Event.Disk.INTACT);
     try (Simulation simulation = createSimulation(scenario)) {
       runUntil(simulation, 1);
