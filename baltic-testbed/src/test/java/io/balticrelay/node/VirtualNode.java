@@ -1,0 +1,93 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.store.DiskStore;
+import io.balticrelay.store.MigrationListener;
+import io.balticrelay.store.SmallStores;
+import io.balticrelay.testbed.simulator.engine.VirtualProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/** One process of a real {@link BalticNode} on real files, in virtual time. */
+public final class VirtualNode {
+  private static final int[] SEGMENT_BYTES = {1 << 10, 8 << 10, 64 << 10};
+
+  /** Bounds on the duration of a disk task: memory, a fast disk and a busy flash card. */
+  private static final int[] MAX_WORKER_DELAY_MICROS = {200, 5_000, 5_000, 60_000};
+
+  private final VirtualThreads threads;
+  private BalticNode node;
+
+  /**
+   * Starts the node of {@code builder}. {@code seed} also selects its segment size and disk speed.
+   */
+  public VirtualNode(
+      NodeBuilder builder,
+      VirtualProcess process,
+      Transport transport,
+      LongSupplier wallClockMillis,
+      long seed) {
+    Random random = new Random(seed);
+    int segmentBytes = SEGMENT_BYTES[random.nextInt(SEGMENT_BYTES.length)];
+    int maxDelayMicros = MAX_WORKER_DELAY_MICROS[random.nextInt(MAX_WORKER_DELAY_MICROS.length)];
+    threads = new VirtualThreads(process, () -> 1 + random.nextInt(maxDelayMicros));
+    builder
+        .setRuntime(threads.createRuntime())
+        .setMonotonicClock(() -> 1000 * process.getClockMicros())
+        .setLanDiscovery(LanDiscovery.DISABLED);
+    builder.environment =
+        new NodeEnvironment() {
+          @Override
+          long getWallTimeMillis() {
+            return wallClockMillis.getAsLong();
+          }
+
+          @Override
+          Random createRandom() {
+            return new Random(random.nextLong());
+          }
+
+          @Override
+          DiskStore openStore(
+              Path directory,
+              MemberId self,
+              Executor protocolExecutor,
+              Executor diskExecutor,
+              MigrationListener listener)
+              throws IOException {
+            return SmallStores.openStore(
+                directory, self, segmentBytes, protocolExecutor, diskExecutor, listener);
+          }
+
+          @Override
+          Transport createSubstituteTransport() {
+            return transport;
+          }
+        };
+    threads.runBlockingCall(
+        () -> {
+          try {
+            node = builder.start();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  public BalticNode getNode() {
+    return node;
+  }
+
+  public void closeNode() {
+    threads.runClosingCall(node::close);
+  }
+
+  public void abortNode() {
+    threads.runClosingCall(node::abort);
+  }
+}

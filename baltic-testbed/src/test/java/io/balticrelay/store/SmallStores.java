@@ -1,0 +1,24 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.identity.MemberId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+
+/** Gives tests in other packages a store whose few messages fill several segments and runs. */
+public final class SmallStores {
+  private SmallStores() {}
+
+  public static DiskStore openStore(
+      Path directory,
+      MemberId self,
+      int segmentBytes,
+      Executor protocolExecutor,
+      Executor diskExecutor,
+      MigrationListener listener)
+      throws IOException {
+    StoreLimits limits = new StoreLimits(segmentBytes, 2 * segmentBytes);
+    return DiskStore.open(
+        new Disk(), directory, self, limits, protocolExecutor, diskExecutor, listener);
+  }
+}

@@ -1,0 +1,275 @@
+package io.balticrelay.testbed.histories;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.BatchReceipt;
+import io.balticrelay.node.ChannelMembers;
+import io.balticrelay.node.ChannelOptions;
+import io.balticrelay.node.ChannelProgress;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.MemberId;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The program on one device. It posts, reads and polls, and checks each receipt and state. */
+final class Application {
+  private static final int HOLDER_COUNT = 3;
+  private static final int POLL_INTERVAL_MILLIS = 1_000;
+
+  final StreamReader deviceReader;
+
+  private final World world;
+  private final Device device;
+  private final Map<ModelChannel, StreamReader> channelReaders = new LinkedHashMap<>();
+
+  /** Identifies the running process, whose callbacks alone count, or is null. */
+  private Object session;
+
+  Application(World world, Device device) {
+    this.world = world;
+    this.device = device;
+    deviceReader = new StreamReader(world, device, null);
+  }
+
+  StreamReader getReader(ModelChannel channel) {
+    return channelReaders.computeIfAbsent(channel, key -> new StreamReader(world, device, key));
+  }
+
+  void onProcessStarted() {
+    session = new Object();
+    deviceReader.startReading();
+    for (ModelChannel channel : world.channels) {
+      if (device.getFollowing(channel).isFollowed) {
+        getReader(channel).startReading();
+      }
+    }
+    for (int index : device.store.unsavedPosts.stream().toArray()) {
+      awaitSaved(world.posts.get(index));
+    }
+    pollStatus();
+  }
+
+  void onProcessEnding() {
+    session = null;
+    deviceReader.stopReading();
+    channelReaders.values().forEach(StreamReader::stopReading);
+  }
+
+  void followChannel(ModelChannel channel, FetchPriority priority, long sinceMillis) {
+    world.traceStep(
+        "%s follows %s, %s%s",
+        device,
+        channel,
+        priority,
+        sinceMillis == 0
+            ? ""
+            : ", since %.3f s ago".formatted((world.getTimeMillis() - sinceMillis) / 1e3));
+    Following following = device.getFollowing(channel);
+    boolean wasFetched = following.isFetched();
+    boolean wasFollowed = following.isFollowed;
+    following.isPaused |= priority == FetchPriority.PAUSED;
+    following.highestSinceMillis = Math.max(following.highestSinceMillis, sinceMillis);
+    if (!wasFollowed) {
+      deviceReader.onChannelFollowed(channel);
+    }
+    world.awaitResult(
+        device
+            .getNode()
+            .followChannel(
+                channel.name,
+                ChannelOptions.DEFAULT.withPriority(priority).withSince(sinceMillis)));
+    following.isFollowed = true;
+    following.isPaused = priority == FetchPriority.PAUSED;
+    following.sinceMillis = sinceMillis;
+    following.behindMessageCount = -1;
+    if (!wasFetched) {
+      following.resumedMillis = world.getTimeMillis();
+    }
+    if (!wasFollowed) {
+      getReader(channel).startReading();
+    }
+  }
+
+  void unfollowChannel(ModelChannel channel) {
+    world.traceStep("%s unfollows %s", device, channel);
+    device.getFollowing(channel).isFollowed = false;
+    getReader(channel).stopReading();
+    world.awaitResult(device.getNode().unfollowChannel(channel.name));
+  }
+
+  /**
+   * Submits {@code posts}, which are new or retried and of one channel, with their keys. The future
+   * completes when they are stored or refused.
+   */
+  CompletableFuture<Void> submitPosts(List<ModelPost> posts) {
+    ModelChannel channel = posts.get(0).channel;
+    ChannelMembers roster =
+        channel.isPrivate()
+            ? world.awaitResult(device.getNode().getChannelMembers(channel.name))
+            : null;
+    world.traceStep("%s posts %d from %s", device, posts.size(), posts.get(0));
+    BitSet predecessors = (BitSet) device.store.ownPosts.clone();
+    for (ModelPost post : posts) {
+      if (!device.store.ownPosts.get(post.index)) {
+        recordAttempt(post, predecessors, roster);
+      }
+      predecessors.set(post.index);
+    }
+    BatchReceipt receipt =
+        device
+            .getNode()
+            .postAll(
+                channel.name,
+                posts.stream().map(ModelPost::encodePayload).toList(),
+                posts.stream().map(post -> post.label).toList());
+    Object postSession = session;
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    world.addCallback(
+        receipt.last().stored(),
+        (result, failure) -> {
+          end.complete(null);
+          if (postSession != session) {
+            return;
+          } else if (failure != null) {
+            checkRefusal(posts.get(0), failure);
+            return;
+          }
+          for (int index = 0; index < posts.size(); index++) {
+            ModelPost post = posts.get(index);
+            if (post.id != null && !post.id.equals(receipt.ids().get(index))) {
+              world.reportViolation("retry_id", "a retry of %s has another id", post);
+            }
+            post.id = receipt.ids().get(index);
+            device.store.ownPosts.set(post.index);
+            device.store.unsavedPosts.set(post.index);
+            awaitSaved(post);
+          }
+        });
+    return end;
+  }
+
+  /** Any attempt may become the message, so only what holds for all of them is kept. */
+  private void recordAttempt(ModelPost post, BitSet predecessors, ChannelMembers roster) {
+    post.isResubmitted = post.timestampMillis != ModelPost.NEVER;
+    post.timestampMillis = Math.min(post.timestampMillis, device.getWallTimeMillis());
+    device.hasPostedWithWrongClock |= device.clockErrorMillis != 0;
+    if (post.isResubmitted) {
+      post.predecessors.and(predecessors);
+      post.readPosts.clear();
+      post.knownMembers.clear();
+      post.knownFormerMembers.clear();
+      return;
+    }
+    post.predecessors.or(predecessors);
+    device.store.offsets.keySet().forEach(post.readPosts::set);
+    if (roster != null) {
+      roster.members().forEach(id -> post.knownMembers.set(world.getDevice(id).index));
+      roster.formerMembers().forEach(id -> post.knownFormerMembers.set(world.getDevice(id).index));
+    }
+  }
+
+  private void checkRefusal(ModelPost post, Throwable failure) {
+    world.traceStep("%s is refused: %s", post, failure);
+    Reason reason = failure instanceof BalticException refusal ? refusal.getReason() : null;
+    boolean mayLackMembership =
+        post.channel.isPrivate()
+            && (!post.knownMembers.get(device.index)
+                || device.isRevoked
+                || device.getFollowing(post.channel).wasRemoved);
+    if (!(reason == Reason.NOT_A_MEMBER && mayLackMembership)) {
+      world.reportViolation("refused_post", "%s is refused: %s", post, failure);
+    }
+  }
+
+  private void awaitSaved(ModelPost post) {
+    Object postSession = session;
+    world.addCallback(
+        device.getNode().awaitSaved(post.channel.name, post.id),
+        (holders, failure) -> {
+          if (postSession != session
+              || (failure instanceof BalticException refusal
+                  && refusal.getReason() == Reason.CLOSED)) {
+            return;
+          }
+          device.store.unsavedPosts.clear(post.index);
+          if (failure == null) {
+            recordReceipt(post, holders);
+          } else if (!world.mayBePruned(post)) {
+            world.reportViolation("lost_stored_post", "%s was stored, but: %s", post, failure);
+          }
+        });
+  }
+
+  private void recordReceipt(ModelPost post, List<MemberId> holders) {
+    List<Device> holderDevices = holders.stream().map(world::getDevice).toList();
+    world.traceStep("  %s is saved on %s", post, holderDevices);
+    if (new HashSet<>(holders).size() < HOLDER_COUNT
+        || holders.contains(device.id)
+        || holders.stream().anyMatch(device.knownRevocations::contains)) {
+      world.reportViolation("false_receipt", "%s is saved on %s", post, holderDevices);
+    }
+    post.savedMillis = Math.min(post.savedMillis, world.getTimeMillis());
+    post.publishedMillis = Math.min(post.publishedMillis, post.savedMillis);
+    device.store.heldPosts.set(post.index);
+    for (Device holder : holderDevices) {
+      // Otherwise the acknowledgement may come from a store that no longer exists.
+      if (holder.storeReplacedMillis < post.postedMillis) {
+        holder.store.heldPosts.set(post.index);
+      }
+    }
+  }
+
+  private void pollStatus() {
+    Object pollSession = session;
+    boolean wasDisconnected = device.isDisconnected;
+    world.addCallback(
+        device.getNode().getStatus(),
+        (status, failure) -> {
+          if (pollSession != session || failure != null) {
+            return;
+          }
+          for (ModelChannel channel : world.channels) {
+            ChannelProgress progress = status.channels().get(channel.name);
+            if (progress != null && device.getFollowing(channel).isFollowed) {
+              checkState(channel, progress, wasDisconnected && device.isDisconnected);
+            }
+          }
+          if (status.storage().failureCount() > 0) {
+            world.reportViolation("store_failure", "%s has %s", device, status.storage());
+          }
+          device.getProcess().schedule(POLL_INTERVAL_MILLIS, this::pollStatus);
+        });
+  }
+
+  /** Only messages erase the evidence of a backlog, and a device without peers claims nothing. */
+  private void checkState(ModelChannel channel, ChannelProgress progress, boolean isOffline) {
+    Following following = device.getFollowing(channel);
+    if (progress.syncState() == SyncState.BEHIND) {
+      long savedCount =
+          channel.posts.stream().filter(post -> post.savedMillis != ModelPost.NEVER).count();
+      following.behindMessageCount =
+          progress.messageCount() < savedCount ? progress.messageCount() : -1;
+    } else if (progress.isCaughtUp() && isOffline) {
+      world.reportViolation(
+          "offline_caught_up", "%s is offline and current in %s", device, channel);
+    } else if (progress.isCaughtUp()) {
+      if (following.behindMessageCount == progress.messageCount()
+          && following.highestSinceMillis == 0
+          && !following.isPaused
+          && channel.posts.stream().noneMatch(world::mayBePruned)) {
+        world.reportViolation(
+            "forgotten_backlog",
+            "%s was behind in %s with %d messages, and is current with the same",
+            device,
+            channel,
+            progress.messageCount());
+      }
+      following.behindMessageCount = -1;
+    }
+  }
+}

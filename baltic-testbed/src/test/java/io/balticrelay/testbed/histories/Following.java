@@ -1,0 +1,29 @@
+package io.balticrelay.testbed.histories;
+
+/** One device's relation to one channel. */
+final class Following {
+  boolean isFollowed;
+  boolean isPaused;
+  long sinceMillis;
+  long highestSinceMillis;
+
+  /** The last time at which the channel was unfollowed or paused, if that has ended. */
+  long resumedMillis = -1;
+
+  /** In a private channel: whether the administrator's last change was an addition. */
+  boolean isMember;
+
+  boolean wasAdded;
+  boolean wasRemoved;
+  boolean wasAddedAgain;
+
+  /** When all members online had had the time to learn this member's key, since its addition. */
+  long announcedMillis = ModelPost.NEVER;
+
+  /** The message count at the last report of a backlog that the model can confirm, or -1. */
+  long behindMessageCount = -1;
+
+  boolean isFetched() {
+    return isFollowed && !isPaused;
+  }
+}

@@ -1,0 +1,29 @@
+package io.balticrelay.testbed.histories;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What one copy of a device's {@code store/} is known to contain, as sets of post indexes. */
+final class ModelStore {
+  /** The own posts that the next one must follow: those stored here, and those recovered. */
+  final BitSet ownPosts = new BitSet();
+
+  /** The own posts that were stored here, and have no receipt of saving. */
+  final BitSet unsavedPosts = new BitSet();
+
+  /** The saved posts whose receipt names this device, as the author or as a holder. */
+  final BitSet heldPosts = new BitSet();
+
+  /** The posts that a stream has delivered, with their offsets in their channels. */
+  final Map<Integer, Long> offsets = new HashMap<>();
+
+  ModelStore copyStore() {
+    ModelStore copy = new ModelStore();
+    copy.ownPosts.or(ownPosts);
+    copy.unsavedPosts.or(unsavedPosts);
+    copy.heldPosts.or(heldPosts);
+    copy.offsets.putAll(offsets);
+    return copy;
+  }
+}

@@ -1,0 +1,273 @@
+package io.balticrelay.testbed.histories;
+
+import io.balticrelay.node.ChannelProgress;
+import io.balticrelay.node.NodeStatus;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Connects some devices without a fault, and checks what the promises owe them by when. */
+final class QuietPeriod {
+  private static final int LINK_TIMEOUT_SECONDS = 30;
+
+  /** The checks follow after one, two and three of these. */
+  private static final int STEP_MILLIS = 30_000;
+
+  private final World world;
+  private final List<Device> onlineDevices;
+  private final boolean isEverybodyOnline;
+
+  /** The posts that were saved before the period, and that an online device holds. */
+  private final BitSet reachablePosts = new BitSet();
+
+  /** The pages of each online device that follows a channel, at the deadline. */
+  private final Map<List<Object>, PageCheck> pages = new HashMap<>();
+
+  QuietPeriod(World world, List<Device> onlineDevices) {
+    this.world = world;
+    this.onlineDevices = onlineDevices;
+    isEverybodyOnline = onlineDevices.size() == world.devices.size();
+  }
+
+  void runChecks() throws IOException {
+    world.traceStep("QUIET PERIOD of %s", onlineDevices);
+    world.network.setPartition(null);
+    for (Device device : onlineDevices) {
+      device.host.setLink(Device.NORMAL_LINK);
+      device.bringOnline();
+      reachablePosts.or(device.store.heldPosts);
+    }
+    awaitLinks();
+    world.runFor(STEP_MILLIS);
+    onlineDevices.forEach(this::checkClaims);
+    world.runFor(STEP_MILLIS);
+    world.channels.forEach(this::checkChannel);
+    onlineDevices.forEach(this::checkDeviceStream);
+    Map<Device, NodeStatus> statuses = new HashMap<>();
+    onlineDevices.forEach(device -> statuses.put(device, readStatus(device)));
+    world.runFor(STEP_MILLIS);
+    for (Device device : onlineDevices) {
+      checkCurrent(device);
+      checkSaved(device);
+      checkFiles(device, statuses.get(device));
+    }
+    recordAnnouncedMembers();
+  }
+
+  private NodeStatus readStatus(Device device) {
+    return world.awaitResult(device.getNode().getStatus());
+  }
+
+  private void awaitLinks() {
+    for (int waitSeconds = 0; waitSeconds <= LINK_TIMEOUT_SECONDS; waitSeconds++) {
+      world.runFor(1000);
+      if (onlineDevices.stream().noneMatch(device -> readStatus(device).links().isEmpty())) {
+        return;
+      }
+    }
+    world.reportViolation(
+        "isolated",
+        "%s have no link",
+        onlineDevices.stream().filter(device -> readStatus(device).links().isEmpty()).toList());
+  }
+
+  private boolean isOwed(Device device, ModelPost post) {
+    return reachablePosts.get(post.index) && isRequested(device, post);
+  }
+
+  private boolean isRequested(Device device, ModelPost post) {
+    Following following = device.getFollowing(post.channel);
+    return following.isFetched()
+        && !world.mayBePruned(post)
+        && !world.mayBeExcluded(post, following.sinceMillis);
+  }
+
+  /**
+   * Returns whether {@code device} is owed the keys of {@code channel}: the administrator can grant
+   * them, or each post that it has not read was written when its key was known.
+   */
+  private boolean canRead(Device device, ModelChannel channel) {
+    Following following = device.getFollowing(channel);
+    return !channel.isPrivate()
+        || (following.isMember
+            && (isAdministered(channel)
+                || channel.posts.stream()
+                    .allMatch(
+                        post ->
+                            device.store.offsets.containsKey(post.index)
+                                || (post.postedMillis > following.announcedMillis
+                                    && post.knownMembers.get(device.index)))));
+  }
+
+  private boolean isAdministered(ModelChannel channel) {
+    return onlineDevices.contains(channel.administrator)
+        && channel.administrator.getFollowing(channel).isFetched();
+  }
+
+  private void checkClaims(Device device) {
+    for (ModelChannel channel : world.channels) {
+      if (device.getFollowing(channel).isFetched() && canRead(device, channel)) {
+        PageCheck page = new PageCheck(world, device, channel);
+        for (ModelPost post : channel.posts) {
+          if (page.isComplete && isOwed(device, post) && !page.postIndexes.get(post.index)) {
+            world.reportViolation("false_caught_up", "%s is current without %s", device, post);
+          }
+        }
+      }
+    }
+  }
+
+  private void checkChannel(ModelChannel channel) {
+    List<PageCheck> earlierPages = new ArrayList<>();
+    for (Device device : onlineDevices) {
+      if (!device.getFollowing(channel).isFollowed) {
+        continue;
+      }
+      StreamReader reader = device.application.getReader(channel);
+      reader.readToEnd();
+      List<Integer> knownPosts = List.copyOf(device.store.offsets.keySet());
+      PageCheck page = new PageCheck(world, device, channel);
+      pages.put(List.of(device, channel), page);
+      earlierPages.forEach(page::compareOrder);
+      earlierPages.add(page);
+      for (int index : knownPosts) {
+        ModelPost post = world.posts.get(index);
+        if (post.channel == channel && !page.postIndexes.get(index) && !world.mayBePruned(post)) {
+          world.reportViolation(
+              "deleted", "%s has delivered %s, and no longer has it", device, post);
+        }
+      }
+      if (!canRead(device, channel)) {
+        continue;
+      }
+      for (ModelPost post : channel.posts) {
+        if (isOwed(device, post) && !page.postIndexes.get(post.index)) {
+          world.reportViolation("incomplete", "%s lacks %s", device, post);
+        } else if (isOwed(device, post) && !reader.deliveredPosts.get(post.index)) {
+          world.reportViolation("undelivered", "%s has not delivered %s", reader, post);
+        }
+      }
+    }
+  }
+
+  private void checkDeviceStream(Device device) {
+    StreamReader reader = device.application.deviceReader;
+    reader.readToEnd();
+    BitSet awaitedPosts = new BitSet();
+    for (ModelPost post : world.posts) {
+      awaitedPosts.set(
+          post.index, !reader.deliveredPosts.get(post.index) && mayBeAwaited(device, post));
+    }
+    for (ModelPost post : world.posts) {
+      if (isOwed(device, post)
+          && device.application.getReader(post.channel).deliveredPosts.get(post.index)
+          && !reader.deliveredPosts.get(post.index)
+          && !post.isResubmitted
+          && !post.predecessors.intersects(awaitedPosts)) {
+        world.reportViolation("held_back", "%s has not delivered %s", reader, post);
+      }
+    }
+  }
+
+  /** Returns whether the device stream may hold back the successors of an undelivered post. */
+  private boolean mayBeAwaited(Device device, ModelPost post) {
+    Following following = device.getFollowing(post.channel);
+    if (!following.isFetched()) {
+      // A message that is on the disk may itself wait.
+      return following.isFollowed && !post.predecessors.isEmpty() && isOnDisk(device, post);
+    } else if (post.channel.isPrivate() && !canRead(device, post.channel)) {
+      return following.isMember || !isAdministered(post.channel);
+    }
+    return !reachablePosts.get(post.index) || isRequested(device, post) || isOnDisk(device, post);
+  }
+
+  private boolean isOnDisk(Device device, ModelPost post) {
+    return pages.get(List.of(device, post.channel)).postIndexes.get(post.index);
+  }
+
+  private void checkCurrent(Device device) {
+    NodeStatus status = readStatus(device);
+    for (ModelChannel channel : world.channels) {
+      if (!device.getFollowing(channel).isFetched()) {
+        continue;
+      }
+      // The device may have evidence of any post that it lacks, unless all holders have dropped it.
+      boolean isComplete =
+          channel.posts.stream()
+              .allMatch(
+                  post ->
+                      isOnDisk(device, post)
+                          || device.store.offsets.containsKey(post.index)
+                          || (!isRequested(device, post)
+                              && isEverybodyOnline
+                              && reachablePosts.get(post.index)));
+      ChannelProgress progress = status.channels().get(channel.name);
+      if (isComplete && !progress.isCaughtUp()) {
+        world.reportViolation(
+            "never_current", "%s is complete in %s: %s", device, channel, progress);
+      }
+    }
+  }
+
+  private void checkSaved(Device device) {
+    for (int index : device.store.unsavedPosts.stream().toArray()) {
+      ModelPost post = world.posts.get(index);
+      // A device that is no member cannot post, and one without the roster cannot choose a key.
+      if (!post.channel.isPrivate()
+          || (device.getFollowing(post.channel).isMember && isAdministered(post.channel))) {
+        world.reportViolation("unsaved", "%s is still not saved", post);
+      }
+    }
+  }
+
+  /**
+   * Checks that no file has a private plaintext, or a message below the floors of {@code status}.
+   */
+  private void checkFiles(Device device, NodeStatus status) throws IOException {
+    List<String> labels = new ArrayList<>(List.of(Operations.PRIVATE_LABEL_PREFIX));
+    device.store.offsets.forEach(
+        (index, offset) -> {
+          ModelPost post = world.posts.get(index);
+          ChannelProgress progress = status.channels().get(post.channel.name);
+          if (progress != null
+              && offset <= progress.floorOffset()
+              && !post.isLegacy
+              && !post.isResubmitted
+              && !device.store.unsavedPosts.get(index)
+              && !isOnDisk(device, post)) {
+            labels.add(post.label + " ");
+          }
+        });
+    try (Stream<Path> paths = Files.walk(device.directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+        String contents = new String(Files.readAllBytes(path), StandardCharsets.ISO_8859_1);
+        for (String label : labels) {
+          if (contents.contains(label)) {
+            world.reportViolation(
+                "plaintext", "%s contains '%s'", world.directory.relativize(path), label);
+          }
+        }
+      }
+    }
+  }
+
+  private void recordAnnouncedMembers() {
+    for (ModelChannel channel : world.channels) {
+      if (channel.isPrivate() && isAdministered(channel) && isEverybodyOnline) {
+        for (Device device : onlineDevices) {
+          Following following = device.getFollowing(channel);
+          if (following.isMember && following.isFetched()) {
+            following.announcedMillis = Math.min(following.announcedMillis, world.getTimeMillis());
+          }
+        }
+      }
+    }
+  }
+}

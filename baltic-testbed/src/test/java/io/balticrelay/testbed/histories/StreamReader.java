@@ -1,0 +1,234 @@
+package io.balticrelay.testbed.histories;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
+import io.balticrelay.node.Subscription;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads one stream from a cursor that it stores, and checks each message against promise 3. */
+final class StreamReader {
+  /** The posts delivered since the last read from the start. */
+  final BitSet deliveredPosts = new BitSet();
+
+  private final World world;
+  private final Device device;
+
+  /** Null for the device stream. */
+  private final ModelChannel channel;
+
+  /** A live reader always has a read open. Any other reads only in {@link #readToEnd}. */
+  private final boolean isLive;
+
+  /** The union of the delivered posts' predecessors. */
+  private final BitSet overtakenPosts = new BitSet();
+
+  private final List<ModelPost> deliveryOrder = new ArrayList<>();
+
+  /** When the reader last learned that a channel's pruned messages are not coming. */
+  private final Map<ModelChannel, Long> notifiedMillis = new HashMap<>();
+
+  private Cursor cursor = Cursor.START;
+  private long cursorMillis;
+  private boolean mayHaveSkippedChannel;
+  private Subscription subscription;
+
+  StreamReader(World world, Device device, ModelChannel channel) {
+    this.world = world;
+    this.device = device;
+    this.channel = channel;
+    isLive = world.drawChance(0.6);
+  }
+
+  void startReading() {
+    if (isLive) {
+      openSubscription();
+      readBatches(subscription, null);
+    }
+  }
+
+  void stopReading() {
+    Subscription closed = subscription;
+    subscription = null;
+    if (closed != null) {
+      closed.close();
+    }
+  }
+
+  void onChannelFollowed(ModelChannel followed) {
+    mayHaveSkippedChannel |= !cursor.equals(Cursor.START);
+    notifiedMillis.remove(followed);
+  }
+
+  /** A live reader is left alone, so that a missed wake-up shows as a missing message. */
+  void readToEnd() {
+    if (!isLive) {
+      CompletableFuture<Void> end = new CompletableFuture<>();
+      openSubscription();
+      readBatches(subscription, end);
+      world.awaitResult(end);
+      stopReading();
+    }
+  }
+
+  private void openSubscription() {
+    stopReading();
+    subscription =
+        channel == null
+            ? device.getNode().subscribeAll(cursor)
+            : device.getNode().subscribe(channel.name, cursor);
+    if (world.drawChance(0.2)) {
+      subscription.setMaxBatchBytes(8 << 10);
+    }
+  }
+
+  /** Reads for ever if {@code end} is null, and otherwise completes it at the stream's end. */
+  private void readBatches(Subscription source, CompletableFuture<Void> end) {
+    world.addCallback(
+        end == null ? source.readNext() : source.readAvailable(),
+        (messages, failure) -> {
+          if (source != subscription) {
+            return;
+          }
+          if (failure == null && !messages.isEmpty()) {
+            messages.forEach(this::checkMessage);
+            readBatches(source, end);
+          } else if (failure != null && recoverFrom(failure)) {
+            openSubscription();
+            readBatches(subscription, end);
+          } else if (end != null) {
+            end.complete(null);
+          }
+        });
+  }
+
+  /** Checks that {@code failure} has a cause, and returns whether the reader can go on. */
+  private boolean recoverFrom(Throwable failure) {
+    if (!(failure instanceof BalticException refusal)
+        || (refusal.getReason() != Reason.PRUNED
+            && refusal.getReason() != Reason.OFFSET_MISMATCH)) {
+      if (!(failure instanceof BalticException refusal && refusal.getReason() == Reason.CLOSED)) {
+        world.reportViolation("stream_error", "%s fails: %s", this, failure);
+      }
+      return false;
+    }
+    world.traceStep("  %s at %s gets %s", this, cursor, refusal.getReason());
+    boolean mayBeReplaced = device.storeReplacedMillis >= cursorMillis;
+    if (refusal.getReason() == Reason.PRUNED) {
+      world.prunedErrorCount++;
+      if (!mayBeReplaced && world.posts.stream().noneMatch(this::mayBePrunedUnread)) {
+        world.reportViolation("false_pruned", "%s has had all that can be pruned", this);
+      }
+      Cursor resumeCursor = null; // RESUME
+      if (resumeCursor != null && !resumeCursor.equals(cursor)) {
+        world.channels.forEach(each -> notifiedMillis.put(each, world.getTimeMillis()));
+        cursor = resumeCursor;
+        return true;
+      }
+    } else if (!mayBeReplaced && !mayHaveSkippedChannel) {
+      world.reportViolation("false_mismatch", "%s is refused: %s", this, failure);
+    }
+    boolean canRestart = !cursor.equals(Cursor.START);
+    cursor = Cursor.START;
+    mayHaveSkippedChannel = false;
+    deliveredPosts.clear();
+    overtakenPosts.clear();
+    deliveryOrder.clear();
+    notifiedMillis.clear();
+    return canRestart;
+  }
+
+  private boolean mayBePrunedUnread(ModelPost post) {
+    return (channel == null || post.channel == channel)
+        && (!deliveredPosts.get(post.index) || post.isResubmitted)
+        && world.mayBePruned(post);
+  }
+
+  private void checkMessage(Message message) {
+    cursor = message.cursor();
+    cursorMillis = world.getTimeMillis();
+    world.deliveryCount++;
+    ModelPost post = MessageCheck.identifyMessage(world, device, channel, message);
+    if (post == null) {
+      return;
+    }
+    world.traceStep("    %s gets %s, sequence %d, at %s", this, post, message.sequence(), cursor);
+    post.publishedMillis = Math.min(post.publishedMillis, cursorMillis);
+    // A read from the start begins at the oldest message that is kept.
+    notifiedMillis.putIfAbsent(post.channel, cursorMillis);
+    if (deliveredPosts.get(post.index)) {
+      // Retention also ends the memory of an idempotency key.
+      if (!post.isResubmitted || !world.mayBePruned(post)) {
+        world.reportViolation("duplicate", "%s repeats %s", this, post);
+      }
+      return;
+    }
+    checkPredecessors(post);
+    if (overtakenPosts.get(post.index)) {
+      checkLateMessage(post);
+    }
+    deliveredPosts.set(post.index);
+    overtakenPosts.or(post.predecessors);
+    deliveryOrder.add(post);
+    Long earlierOffset = device.store.offsets.put(post.index, message.offset());
+    if (earlierOffset != null && earlierOffset != message.offset() && !world.mayBePruned(post)) {
+      world.reportViolation("moved_offset", "%s moves %s from %d", this, post, earlierOffset);
+    }
+    if (post.author == device) {
+      device.store.ownPosts.set(post.index);
+    }
+  }
+
+  private void checkPredecessors(ModelPost post) {
+    BitSet skipped = (BitSet) post.predecessors.clone();
+    skipped.andNot(deliveredPosts);
+    long sinceMillis = device.getFollowing(post.channel).highestSinceMillis;
+    for (int index : skipped.stream().toArray()) {
+      ModelPost earlier = world.posts.get(index);
+      if (earlier.channel == post.channel
+          && !post.channel.mayBePruned(earlier, notifiedMillis.get(post.channel))
+          && !world.mayBeExcluded(earlier, sinceMillis)) {
+        String kind = world.mayBePruned(earlier) ? "silent_pruning" : "gap";
+        world.reportViolation(kind, "%s delivers %s without %s", this, post, earlier);
+      }
+    }
+  }
+
+  /** Checks {@code post}, which follows a later post of its author. */
+  private void checkLateMessage(ModelPost post) {
+    Following following = device.getFollowing(post.channel);
+    // History that extends a feed downwards has no order with what was delivered before.
+    if (world.mayBeExcluded(post, following.highestSinceMillis) || world.mayBePruned(post)) {
+      return;
+    }
+    boolean isAwaited =
+        following.isFetched()
+            && post.postedMillis > following.resumedMillis
+            && !post.isLegacy
+            && !post.mayBeReleased
+            && (!post.channel.isPrivate()
+                || (post.knownMembers.get(device.index)
+                    && !following.wasRemoved
+                    && !device.isRevoked));
+    for (ModelPost later : deliveryOrder) {
+      if (later.predecessors.get(post.index)) {
+        if (later.channel == post.channel) {
+          world.reportViolation("order", "%s delivers %s after %s", this, post, later);
+        } else if (isAwaited) {
+          world.reportViolation("device_order", "%s delivers %s after %s", this, post, later);
+        }
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return device + "/" + (channel == null ? "all" : channel);
+  }
+}
