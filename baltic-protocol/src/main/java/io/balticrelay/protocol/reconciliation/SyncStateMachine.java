@@ -64,6 +64,9 @@ final class SyncStateMachine {
   private long holderDeadlineMillis = UNSET;
   private boolean isSourceLost;
 
+  /** Whether the channel has been current since the device started, resumed or had no link. */
+  private boolean hasBeenCurrent;
+
   /** The other parts of the channel. */
   interface Listener {
     /** Returns whether announced state has yet to be fetched or to become an offer. */
@@ -108,6 +111,7 @@ final class SyncStateMachine {
   /** Requires a new comparison. The caller has voided the earlier ones. */
   void resetState() {
     confirmedMillis = hasResumed() ? -1 : confirmedMillis;
+    hasBeenCurrent &= !hasResumed() && !context.getLinks().isEmpty();
     resumeCount = context.getOverlay().getResumeCount();
     restartTimeouts();
   }
@@ -191,6 +195,7 @@ final class SyncStateMachine {
     }
     restartTimeouts();
     isSourceLost = false;
+    hasBeenCurrent = true;
     setPhase(Phase.CURRENT);
     confirmedMillis = context.getTimeMillis();
     evidence.clearPositions();
@@ -229,19 +234,18 @@ final class SyncStateMachine {
     }
     settleDeadlineMillis = Math.min(settleDeadlineMillis, nowMillis + SETTLE_MILLIS);
     // A neighbor's neighbor is within reach, however often attempts to link to it fail.
-    boolean isIsolated =
-        channel.countPeers(this::isTrusted) == 0
-            && context.getOverlay().hasUnlinkedCarrier(channel.getId());
+    if (!hasBeenCurrent
+        && channel.countPeers(this::isTrusted) == 0
+        && context.getOverlay().hasUnlinkedCarrier(channel.getId())) {
+      isSourceLost = true;
+      holderDeadlineMillis = nowMillis + HOLDER_TIMEOUT_MILLIS;
+    }
     boolean isTimedOut = nowMillis >= holderDeadlineMillis;
     if (isTimedOut
-        && !isIsolated
         && (channel.getPeers().isEmpty() || channel.countPeers(ChannelPeer::isCompared) > 0)) {
       return true;
     }
-    if (isTimedOut
-        || isIsolated
-        || isSourceLost
-        || channel.countPeers(peer -> !isTrusted(peer)) > 0) {
+    if (isTimedOut || isSourceLost || channel.countPeers(peer -> !isTrusted(peer)) > 0) {
       context.getOverlay().requestLink(channel.getId());
       return false;
     }
