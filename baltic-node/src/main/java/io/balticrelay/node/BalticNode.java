@@ -196,12 +196,13 @@ public final class BalticNode implements AutoCloseable {
 
   /**
    * Like {@link #releaseHeldMessages()}, for the messages of {@code author}. Where it is a former
-   * member of a private channel, streams also skip its messages whose keys are missing, until the
-   * next restart.
+   * member of a private channel, streams also skip those of its present messages whose keys are
+   * missing.
    */
   public CompletableFuture<Void> releaseHeldMessages(MemberId author) {
-    engine.privateChannels.releaseAuthor(Objects.requireNonNull(author, "author"));
-    return engine.subscriptions.releaseHeldMessages(author);
+    Objects.requireNonNull(author, "author");
+    return syncAfter(engine.calls.runCall(() -> engine.privateChannels.releaseAuthor(author)))
+        .thenCompose(skipped -> engine.subscriptions.releaseHeldMessages(author));
   }
 
   /** Reads a page of a followed channel in conversation order, which all devices share. */
@@ -228,6 +229,7 @@ public final class BalticNode implements AutoCloseable {
   public CompletableFuture<Void> followChannel(String channel, ChannelOptions options) {
     options.checkSince(engine.scheduler.getWallTimeMillis());
     String name = engine.followedChannels.resolveName(channel, options);
+    engine.checkChannelName(name);
     ChannelId id = ChannelId.fromName(name);
     return changeChannels(
         () -> checkCapacity(id),
@@ -266,6 +268,10 @@ public final class BalticNode implements AutoCloseable {
     return changeChannels(
         () -> {},
         () -> {
+          if (engine.followedChannels.findName(id) != null) {
+            // Unsaved posts and aliases still need the name.
+            engine.privateChannels.writeRosterFile(name);
+          }
           engine.followedChannels.removeChannel(name);
           engine.subscriptions.terminateChannel(
               id, FollowedChannels.createNotFollowedException(name));
@@ -459,7 +465,9 @@ public final class BalticNode implements AutoCloseable {
   private CompletableFuture<Void> changeRoster(String channel, Consumer<PrivateChannel> change) {
     String name = resolveName(channel);
     return syncAfter(
-        engine.calls.runCall(() -> change.accept(engine.privateChannels.getChannel(name))));
+            engine.calls.runCall(() -> change.accept(engine.privateChannels.getChannel(name))))
+        .thenRunAsync(
+            () -> engine.privateChannels.writeRosterFile(name), engine.runtime.getDiskExecutor());
   }
 
   /** Returns the roster of a followed private channel. */

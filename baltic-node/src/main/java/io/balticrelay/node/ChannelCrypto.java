@@ -3,9 +3,11 @@ package io.balticrelay.node;
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.util.Random;
 import javax.crypto.BadPaddingException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
@@ -20,13 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class ChannelCrypto {
   static final int KEY_BYTES = 32;
   static final int TAG_BYTES = 16;
-  private static final int NONCE_BYTES = 12;
-  private static final int HEADER_BYTES = NONCE_BYTES + KeyEpoch.ID_BYTES;
+  private static final int HEADER_BYTES = Post.NONCE_BYTES + KeyEpoch.ID_BYTES;
+  static final int SEALED_KEY_BYTES = HEADER_BYTES + KEY_BYTES + TAG_BYTES;
 
+  /** The epoch id of a post that only its author can decrypt, until it gets the channel's key. */
+  private static final ByteString DRAFT_ID = ByteString.copyFrom(new byte[KeyEpoch.ID_BYTES]);
+
+  private final MemberId self;
   private final byte[] nameBytes;
   private final byte[] secret;
 
   ChannelCrypto(DeviceIdentity identity, String channelName) {
+    self = identity.getMemberId();
     nameBytes = channelName.getBytes(StandardCharsets.UTF_8);
     secret = computeMac(identity.getPrivateKey(), "channel secret", nameBytes);
   }
@@ -58,31 +65,76 @@ final class ChannelCrypto {
     return ByteBuffer.wrap(deriveSecret("idempotency key", input)).getLong();
   }
 
-  byte[] encodePostContext(MemberId author, long postId) {
-    return ByteBuffer.allocate(1 + 2 * Long.BYTES + nameBytes.length)
-        .put((byte) 'P')
-        .putLong(author.value())
-        .putLong(postId)
-        .put(nameBytes)
-        .array();
+  /** Encrypts an own post. A retry has the same nonce, whatever its key; see {@link Post}. */
+  Post sealPost(ByteString epochId, ByteString key, Post post) {
+    byte[] context = encodeContext('P', self.value(), post.id());
+    byte[] plaintext = Message.copyBytes(post.payload());
+    byte[] nonce = deriveSecret("nonce", context, plaintext);
+    return new Post(
+        post.id(),
+        post.header(),
+        ByteBuffer.wrap(sealEnvelope(nonce, epochId, key, context, plaintext)));
   }
 
-  byte[] encodeDigestContext(char step) {
-    return ByteBuffer.allocate(2 + nameBytes.length)
-        .put((byte) 'D')
-        .put((byte) step)
-        .put(nameBytes)
-        .array();
+  byte @Nullable [] openPost(ByteString key, MemberId author, Post post) {
+    return openEnvelope(
+        key, encodeContext('P', author.value(), post.id()), Message.copyBytes(post.payload()));
   }
 
-  /**
-   * Returns an envelope with {@code context} as its associated data. The nonce is a keyed hash of
-   * the input, so it repeats only for a retry, whatever has happened to the disk.
-   */
-  byte[] sealEnvelope(ByteString epochId, ByteString key, byte[] context, byte[] plaintext) {
+  Post sealDraft(Post post) {
+    return sealPost(DRAFT_ID, deriveDraftKey(), post);
+  }
+
+  byte @Nullable [] openDraft(Post draft) {
+    return openPost(deriveDraftKey(), self, draft);
+  }
+
+  static boolean isDraft(Post post) {
+    return DRAFT_ID.equals(findEpochId(post.payload()));
+  }
+
+  private ByteString deriveDraftKey() {
+    return ByteString.copyFrom(deriveSecret("draft key"));
+  }
+
+  /** Returns an envelope with the id and the key of an epoch, under {@code wrappingKey}. */
+  ByteString sealKey(ByteString wrappingKey, ByteString epochId, ByteString epochKey) {
+    byte[] nonce = deriveSecret("key nonce", wrappingKey.toByteArray(), epochKey.toByteArray());
+    return ByteString.copyFrom(
+        sealEnvelope(nonce, epochId, wrappingKey, encodeContext('K'), epochKey.toByteArray()));
+  }
+
+  @Nullable ByteString openKey(ByteString wrappingKey, ByteString envelope) {
+    byte[] key = openEnvelope(wrappingKey, encodeContext('K'), envelope.toByteArray());
+    return key == null ? null : ByteString.copyFrom(key);
+  }
+
+  /** Uses a random nonce, so that a carrier cannot tell which steps have equal plaintexts. */
+  byte[] sealDigestStep(ByteString epochId, ByteString key, char step, byte[] body, Random random) {
+    byte[] nonce = new byte[Post.NONCE_BYTES];
+    random.nextBytes(nonce);
+    return sealEnvelope(nonce, epochId, key, encodeContext('D', step), body);
+  }
+
+  byte @Nullable [] openDigestStep(ByteString key, char step, byte[] envelope) {
+    return openEnvelope(key, encodeContext('D', step), envelope);
+  }
+
+  /** Returns the associated data of an envelope. */
+  private byte[] encodeContext(char type, long... fields) {
+    ByteBuffer context = ByteBuffer.allocate(1 + fields.length * Long.BYTES + nameBytes.length);
+    context.put((byte) type);
+    for (long field : fields) {
+      context.putLong(field);
+    }
+    return context.put(nameBytes).array();
+  }
+
+  private static byte[] sealEnvelope(
+      byte[] nonce, ByteString epochId, ByteString key, byte[] context, byte[] plaintext) {
     byte[] envelope = new byte[HEADER_BYTES + plaintext.length + TAG_BYTES];
-    System.arraycopy(deriveSecret("nonce", context, plaintext), 0, envelope, 0, NONCE_BYTES);
-    epochId.copyTo(envelope, NONCE_BYTES);
+    System.arraycopy(nonce, 0, envelope, 0, Post.NONCE_BYTES);
+    epochId.copyTo(envelope, Post.NONCE_BYTES);
     try {
       createCipher(Cipher.ENCRYPT_MODE, key, envelope, context)
           .doFinal(plaintext, 0, plaintext.length, envelope, HEADER_BYTES);
@@ -93,7 +145,7 @@ final class ChannelCrypto {
   }
 
   /** Returns null if {@code envelope}, which must have an epoch id, is not authentic. */
-  static byte @Nullable [] openEnvelope(ByteString key, byte[] context, byte[] envelope) {
+  private static byte @Nullable [] openEnvelope(ByteString key, byte[] context, byte[] envelope) {
     try {
       return createCipher(Cipher.DECRYPT_MODE, key, envelope, context)
           .doFinal(envelope, HEADER_BYTES, envelope.length - HEADER_BYTES);
@@ -105,17 +157,10 @@ final class ChannelCrypto {
   }
 
   /** Returns null if {@code envelope} is too short. */
-  static @Nullable ByteString findEpochId(byte[] envelope) {
-    return envelope.length < HEADER_BYTES + TAG_BYTES
+  static @Nullable ByteString findEpochId(ByteBuffer envelope) {
+    return envelope.remaining() < HEADER_BYTES + TAG_BYTES
         ? null
-        : ByteString.copyFrom(envelope, NONCE_BYTES, KeyEpoch.ID_BYTES);
-  }
-
-  /** Returns whether two own envelopes, of any epochs, have the same context and plaintext. */
-  static boolean hasSameNonce(ByteBuffer first, ByteBuffer second) {
-    return first.remaining() >= NONCE_BYTES
-        && ByteString.copyFrom(second.duplicate())
-            .startsWith(ByteString.copyFrom(first.duplicate(), NONCE_BYTES));
+        : ByteString.copyFrom(envelope.duplicate(), HEADER_BYTES).substring(Post.NONCE_BYTES);
   }
 
   private static Cipher createCipher(int mode, ByteString key, byte[] envelope, byte[] context)
@@ -124,7 +169,7 @@ final class ChannelCrypto {
     cipher.init(
         mode,
         new SecretKeySpec(key.toByteArray(), "AES"),
-        new GCMParameterSpec(TAG_BYTES * Byte.SIZE, envelope, 0, NONCE_BYTES));
+        new GCMParameterSpec(TAG_BYTES * Byte.SIZE, envelope, 0, Post.NONCE_BYTES));
     cipher.updateAAD(context);
     return cipher;
   }

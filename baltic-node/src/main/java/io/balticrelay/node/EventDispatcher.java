@@ -113,9 +113,7 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
   public void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {
     String name = followedChannels.findName(channel);
     if (name != null) {
-      if (isCaughtUp) {
-        engine.privateChannels.runIfPrivate(name, PrivateChannel::onCaughtUp);
-      }
+      engine.privateChannels.runIfPrivate(name, target -> target.setCaughtUp(isCaughtUp));
       dispatchEvent(listener -> listener.onCaughtUpChanged(name, isCaughtUp));
     }
   }

@@ -3,6 +3,7 @@ package io.balticrelay.node;
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -10,8 +11,7 @@ import java.util.List;
 
 /** The key of an epoch, encrypted for one member. A statement holds a list of grants. */
 record KeyGrant(ByteString epochId, MemberId recipient, ByteString wrappedKey) {
-  static final String KIND = "private grants 1";
-  static final int ENCODED_BYTES = KeyEpoch.ID_BYTES + Long.BYTES + KeyWrapper.WRAPPED_KEY_BYTES;
+  static final String KIND = StatementSet.GRANT_KIND;
   static final int MAX_COUNT_PER_STATEMENT = 128;
 
   /** Returns no grant if {@code statement} is malformed. */

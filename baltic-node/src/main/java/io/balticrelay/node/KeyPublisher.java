@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.SharedQuota;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
@@ -8,42 +9,40 @@ import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.SortedMap;
 
 /** Signs this device's statements in a private channel. Confined to the protocol thread. */
 final class KeyPublisher {
-  private static final String PUBLIC_KEY_KIND = "private public key 1";
-
-  /** An upper bound on the encoded size of a statement without its body. */
-  private static final int STATEMENT_OVERHEAD_BYTES = 224;
-
-  /** Leaves quota for roster changes, and for statements that a lost store has forgotten. */
-  private static final int OWN_EPOCH_QUOTA_BYTES = StatementSet.MAX_BYTES_PER_SIGNER * 7 / 8;
-
-  /** Granting the history must not take the quota that rotations need. */
-  private static final int OTHER_EPOCH_QUOTA_BYTES = StatementSet.MAX_BYTES_PER_SIGNER / 2;
+  /** More epochs are linked from a new one first, or their grants could evict one another. */
+  private static final int MAX_GRANTED_EPOCH_COUNT = 4;
 
   private final ChannelId channel;
   private final StatementSet statements;
   private final Authenticator authenticator;
+  private final ChannelCrypto crypto;
   private final KeyWrapper wrapper;
   private final MemberId self;
 
   KeyPublisher(
-      ChannelId channel, StatementSet statements, Authenticator authenticator, KeyWrapper wrapper) {
+      ChannelId channel,
+      StatementSet statements,
+      Authenticator authenticator,
+      ChannelCrypto crypto,
+      KeyWrapper wrapper) {
     this.channel = channel;
     this.statements = statements;
     this.authenticator = authenticator;
+    this.crypto = crypto;
     this.wrapper = wrapper;
     this.self = authenticator.getCredential().getMemberId();
   }
 
   void publishPublicKey() {
-    if (statements.getStatements(PUBLIC_KEY_KIND).stream().noneMatch(this::isOwn)) {
-      addStatement(PUBLIC_KEY_KIND, 0, 0, wrapper.getPublicKey());
+    if (statements.getStatements(ChannelRoster.PUBLIC_KEY_KIND).stream().noneMatch(this::isOwn)) {
+      addStatement(ChannelRoster.PUBLIC_KEY_KIND, 0, 0, wrapper.getPublicKey());
     }
   }
 
@@ -55,62 +54,75 @@ final class KeyPublisher {
         isMember ? ChannelRoster.ADDITION : ByteString.EMPTY);
   }
 
-  /** Declares an epoch, provided that the quota also covers {@code memberCount} grants. */
-  void publishEpoch(ByteString key, KeyEpoch.Scope scope, int memberCount) {
-    ByteString body = KeyEpoch.encodeBody(key, scope);
-    if (countPossibleGrants(OWN_EPOCH_QUOTA_BYTES - STATEMENT_OVERHEAD_BYTES - body.size())
-        < memberCount) {
-      throw createQuotaException("another member must post first, which rotates the key");
+  /**
+   * Declares an epoch that links the present heads. It has the roster's scope, unless the new
+   * exclusions exceed one statement; a further call then continues.
+   */
+  void publishEpoch(KeyRing keyRing) {
+    List<KeyEpoch> heads = keyRing.getHeads();
+    List<KeyEpoch> parents = heads.subList(0, Math.min(heads.size(), KeyEpoch.MAX_LINK_COUNT));
+    List<ByteString> parentIds = new ArrayList<>();
+    parents.forEach(parent -> parentIds.add(parent.id()));
+    KeyEpoch.Scope wholeScope = keyRing.getRoster().computeScope();
+    SortedMap<MemberId, Long> exclusions = keyRing.findNewExclusions(parentIds);
+    ByteString scopeHash =
+        exclusions.size() > KeyEpoch.MAX_EXCLUSION_COUNT
+            ? ByteString.EMPTY
+            : wholeScope.computeHash();
+    while (exclusions.size() > KeyEpoch.MAX_EXCLUSION_COUNT) {
+      exclusions.remove(exclusions.lastKey());
     }
-    addImmutableStatement(KeyEpoch.KIND, body);
+    KeyEpoch.Scope scope = new KeyEpoch.Scope(wholeScope.term(), exclusions);
+    ByteString key = KeyEpoch.deriveKey(crypto, scope, scopeHash, parentIds);
+    List<ByteString> links = new ArrayList<>();
+    parents.forEach(parent -> links.add(crypto.sealKey(key, parent.id(), keyRing.getKey(parent))));
+    addImmutableStatement(KeyEpoch.KIND, 0, KeyEpoch.encodeBody(key, scope, scopeHash, links));
   }
 
-  /** Signs the missing grants of the own epochs, or else those of the other members' epochs. */
-  void publishGrants(KeyRing keyRing, boolean isForOwnEpochs) {
-    int remainingCount =
-        countPossibleGrants(isForOwnEpochs ? OWN_EPOCH_QUOTA_BYTES : OTHER_EPOCH_QUOTA_BYTES);
-    Map<MemberId, ByteString> publicKeys = findPublicKeys();
-    List<ByteString> currentIds = keyRing.findCurrentEpochIds();
-    List<KeyEpoch> epochs = new ArrayList<>(keyRing.getEpochs());
-    epochs.removeIf(epoch -> epoch.creator().equals(self) != isForOwnEpochs);
-    epochs.sort(Comparator.comparing(epoch -> !currentIds.contains(epoch.id())));
-    List<KeyGrant> grants = new ArrayList<>();
+  /**
+   * Signs the grants of {@code epochs} that members with a known public key lack.
+   *
+   * @return true if it has declared an epoch that links them instead, which still needs its grants
+   */
+  boolean publishGrants(KeyRing keyRing, List<KeyEpoch> epochs) {
+    Map<MemberId, ByteString> publicKeys = keyRing.getRoster().getPublicKeys();
+    Map<ByteString, List<KeyGrant>> grantsByEpoch = new LinkedHashMap<>();
     for (KeyEpoch epoch : epochs) {
-      ByteString key = keyRing.findKey(epoch.id());
       for (Map.Entry<MemberId, ByteString> recipient : publicKeys.entrySet()) {
-        if (key != null
-            && grants.size() < remainingCount
-            && keyRing.needsGrant(epoch, recipient.getKey())) {
-          ByteString wrappedKey = wrapper.wrapKey(recipient.getValue(), epoch.id(), key);
-          if (wrappedKey != null) {
-            grants.add(new KeyGrant(epoch.id(), recipient.getKey(), wrappedKey));
-          }
+        ByteString wrappedKey =
+            keyRing.needsGrant(epoch, recipient.getKey())
+                ? wrapper.wrapKey(recipient.getValue(), epoch.id(), keyRing.getKey(epoch))
+                : null;
+        if (wrappedKey != null) {
+          grantsByEpoch
+              .computeIfAbsent(epoch.id(), id -> new ArrayList<>())
+              .add(new KeyGrant(epoch.id(), recipient.getKey(), wrappedKey));
         }
       }
-    }
-    for (int start = 0; start < grants.size(); start += KeyGrant.MAX_COUNT_PER_STATEMENT) {
-      int end = Math.min(grants.size(), start + KeyGrant.MAX_COUNT_PER_STATEMENT);
-      addImmutableStatement(KeyGrant.KIND, KeyGrant.encodeBody(grants.subList(start, end)));
-    }
-  }
-
-  private Map<MemberId, ByteString> findPublicKeys() {
-    Map<MemberId, ByteString> publicKeys = new TreeMap<>();
-    for (Statement statement : statements.getStatements(PUBLIC_KEY_KIND)) {
-      MemberId signer = statement.getSignerId();
-      if (signer != null && !signer.equals(self)) {
-        publicKeys.put(signer, statement.body());
+      if (grantsByEpoch.size() > MAX_GRANTED_EPOCH_COUNT) {
+        publishEpoch(keyRing);
+        return true;
       }
     }
-    return publicKeys;
+    for (List<KeyGrant> grants : grantsByEpoch.values()) {
+      for (int start = 0; start < grants.size(); start += KeyGrant.MAX_COUNT_PER_STATEMENT) {
+        int end = Math.min(grants.size(), start + KeyGrant.MAX_COUNT_PER_STATEMENT);
+        addImmutableStatement(
+            KeyGrant.KIND,
+            getLastGrantVersion() + 1,
+            KeyGrant.encodeBody(grants.subList(start, end)));
+      }
+    }
+    return false;
   }
 
-  private int countPossibleGrants(int quotaBytes) {
-    int freeBytes = quotaBytes - STATEMENT_OVERHEAD_BYTES;
-    for (Statement statement : statements.getItems(0, -1)) {
-      freeBytes -= isOwn(statement) ? STATEMENT_OVERHEAD_BYTES + statement.body().size() : 0;
-    }
-    return freeBytes / KeyGrant.ENCODED_BYTES;
+  /** Grants are numbered, so that the quota evicts the oldest. */
+  private long getLastGrantVersion() {
+    return statements.getStatements(KeyGrant.KIND).stream()
+        .filter(this::isOwn)
+        .mapToLong(Statement::version)
+        .max()
+        .orElse(0);
   }
 
   private boolean isOwn(Statement statement) {
@@ -118,28 +130,23 @@ final class KeyPublisher {
   }
 
   /** The key is the body's hash, so that a device with a lost store replaces nothing. */
-  private void addImmutableStatement(String kind, ByteString body) {
-    addStatement(kind, Identifiers.hashToLong(body.toByteArray()), 0, body);
+  private void addImmutableStatement(String kind, long version, ByteString body) {
+    addStatement(kind, Identifiers.hashToLong(body.toByteArray()), version, body);
   }
 
   private void addStatement(String kind, long key, long version, ByteString body) {
     Statement statement = Statement.sign(authenticator, channel, kind, key, version, body);
     StatementSet.AddResult result = statements.addStatement(statement);
     if (result == StatementSet.AddResult.OVER_QUOTA) {
-      throw createQuotaException("the authority can appoint another administrator");
+      throw new BalticException(
+          BalticException.Reason.KEY_UNAVAILABLE,
+          "this device has signed "
+              + SharedQuota.MAX_BYTES_PER_SIGNER
+              + " bytes of rosters and epochs; another member must rotate keys and administer");
     } else if (result == StatementSet.AddResult.FORGED) {
       throw new BalticException(
           BalticException.Reason.KEY_UNAVAILABLE,
           "device.key does not match this device's credential");
     }
-  }
-
-  private static BalticException createQuotaException(String remedy) {
-    return new BalticException(
-        BalticException.Reason.KEY_UNAVAILABLE,
-        "this device has used its quota of "
-            + StatementSet.MAX_BYTES_PER_SIGNER
-            + " statement bytes in the channel; "
-            + remedy);
   }
 }

@@ -3,130 +3,222 @@ package io.balticrelay.node;
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
-import io.balticrelay.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The epochs of a private channel, and the keys that this device has of them. Immutable. */
+/**
+ * The graph of a private channel's epochs, and the keys that this device has of them. Immutable.
+ *
+ * <p>An epoch is <i>shareable</i> if this device has its key and all its ancestors, and none of
+ * them excludes a device that this roster still has as a member. Only those are granted or linked,
+ * so a member that lacks a removal passes on no key that excludes the removed device.
+ */
 final class KeyRing {
+  private final MemberId self;
   private final ChannelRoster roster;
-  private final Map<ByteString, KeyEpoch> epochs =
-      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
-  private final Map<ByteString, ByteString> keys = new HashMap<>();
+  private final Map<ByteString, KeyEpoch> epochs;
+  private final Map<ByteString, ByteString> keys;
+  private final Map<ByteString, List<ByteString>> parentIds = new HashMap<>();
+  private final Map<ByteString, List<ByteString>> childIds = new HashMap<>();
 
-  /** The other recipients of each epoch's grants. */
-  private final Map<ByteString, Set<MemberId>> recipients = new HashMap<>();
+  /** The shareable epochs that no other one links. Their keys lead to all shareable keys. */
+  private final List<KeyEpoch> heads = new ArrayList<>();
 
-  /** Like {@link #recipients}, for the grants that present members have signed. */
-  private final Map<ByteString, Set<MemberId>> confirmedRecipients = new HashMap<>();
+  /** The own shareable epochs that no other own one links, so that no false grant hides them. */
+  private final List<KeyEpoch> ownHeads = new ArrayList<>();
 
-  /** Takes over the keys of {@code previous}, which saves decrypting them again. */
+  /** The shareable epochs that have exactly this roster's scope, heads first. */
+  private final List<KeyEpoch> currentEpochs = new ArrayList<>();
+
+  private final Set<ByteString> shareableIds = new LinkedHashSet<>();
+  private final Set<ByteString> awaitedIds;
+
+  /** The statement that this device relies on, for each epoch and recipient. */
+  private final Map<ByteString, Map<MemberId, Statement>> grants = new HashMap<>();
+
+  /** Takes the {@code linkedParentIds} of the epochs whose links this device has verified. */
   KeyRing(
       MemberId self,
       ChannelRoster roster,
-      StatementSet statements,
-      ChannelCrypto crypto,
-      KeyWrapper wrapper,
-      @Nullable KeyRing previous) {
+      Map<ByteString, KeyEpoch> epochs,
+      Map<ByteString, ByteString> keys,
+      Map<ByteString, List<ByteString>> linkedParentIds,
+      List<Statement> grantStatements) {
+    this.self = self;
     this.roster = roster;
-    for (Statement statement : statements.getStatements(KeyEpoch.KIND)) {
-      KeyEpoch epoch = KeyEpoch.parseStatement(statement);
-      if (epoch != null && roster.isListed(epoch.creator())) {
-        epochs.put(epoch.id(), epoch);
-        if (epoch.creator().equals(self)) {
-          addKey(epoch, deriveOwnKey(crypto, epoch.scope()));
-        } else if (previous != null) {
-          addKey(epoch, previous.findKey(epoch.id()));
+    this.epochs = epochs;
+    this.keys = keys;
+    Set<ByteString> restrictedIds = new HashSet<>();
+    Set<ByteString> grantableIds = new HashSet<>();
+    for (KeyEpoch epoch : epochs.values()) {
+      List<ByteString> ids = epoch.getParentIds();
+      parentIds.put(epoch.id(), ids);
+      ids.forEach(id -> childIds.computeIfAbsent(id, key -> new ArrayList<>(1)).add(epoch.id()));
+      if (!epochs.keySet().containsAll(ids) || !roster.isWithinScope(epoch.scope())) {
+        restrictedIds.add(epoch.id());
+      }
+      if (roster.isMember(epoch.creator())) {
+        grantableIds.add(epoch.id());
+      }
+    }
+    shareableIds.addAll(epochs.keySet());
+    shareableIds.retainAll(keys.keySet());
+    shareableIds.removeAll(findReachableIds(restrictedIds, childIds));
+    findHeads(linkedParentIds);
+    grantStatements.forEach(statement -> indexGrants(statement, grantableIds));
+    grantableIds.removeAll(keys.keySet());
+    awaitedIds = findReachableIds(grantableIds, parentIds);
+    awaitedIds.removeAll(keys.keySet());
+  }
+
+  private void findHeads(Map<ByteString, List<ByteString>> linkedParentIds) {
+    Set<ByteString> linkedIds = new HashSet<>();
+    Set<ByteString> ownLinkedIds = new HashSet<>();
+    for (ByteString id : shareableIds) {
+      List<ByteString> ids = linkedParentIds.getOrDefault(id, List.of());
+      linkedIds.addAll(ids);
+      if (getEpoch(id).creator().equals(self)) {
+        ownLinkedIds.addAll(ids);
+      }
+    }
+    Set<ByteString> ownAncestorIds = findReachableIds(ownLinkedIds, linkedParentIds);
+    ByteString scopeHash = roster.computeScope().computeHash();
+    for (ByteString id : shareableIds) {
+      KeyEpoch epoch = getEpoch(id);
+      boolean isOwn = epoch.creator().equals(self);
+      if (!linkedIds.contains(id)) {
+        heads.add(epoch);
+      }
+      if (isOwn && !ownAncestorIds.contains(id)) {
+        ownHeads.add(epoch);
+      }
+      if (epoch.scopeHash().equals(scopeHash) && (isOwn || roster.isMember(epoch.creator()))) {
+        currentEpochs.add(linkedIds.contains(id) ? currentEpochs.size() : 0, epoch);
+      }
+    }
+  }
+
+  /** Adds to {@code grantableIds} the epochs whose key another member has been granted. */
+  private void indexGrants(Statement statement, Set<ByteString> grantableIds) {
+    MemberId signer = statement.getSignerId();
+    for (KeyGrant grant : KeyGrant.parseStatement(statement)) {
+      KeyEpoch epoch = epochs.get(grant.epochId());
+      if (epoch == null) {
+        continue;
+      }
+      if (!grant.recipient().equals(self)
+          && roster.isMember(grant.recipient())
+          && roster.isListed(epoch.creator())) {
+        grantableIds.add(epoch.id());
+      }
+      // Another member's false grant must not suppress the creator's.
+      if (self.equals(signer) || (!epoch.creator().equals(self) && roster.isMember(signer))) {
+        boolean isPreferred = self.equals(signer) || epoch.creator().equals(signer);
+        grants
+            .computeIfAbsent(epoch.id(), id -> new TreeMap<>())
+            .merge(grant.recipient(), statement, (known, added) -> isPreferred ? added : known);
+      }
+    }
+  }
+
+  /** Returns {@code startIds} and all ids to which {@code edges} lead from them. */
+  private static Set<ByteString> findReachableIds(
+      Collection<ByteString> startIds, Map<ByteString, List<ByteString>> edges) {
+    Set<ByteString> reachedIds = new LinkedHashSet<>(startIds);
+    Deque<ByteString> pendingIds = new ArrayDeque<>(reachedIds);
+    while (!pendingIds.isEmpty()) {
+      for (ByteString id : edges.getOrDefault(pendingIds.remove(), List.of())) {
+        if (reachedIds.add(id)) {
+          pendingIds.add(id);
         }
       }
     }
-    for (Statement statement : statements.getStatements(KeyGrant.KIND)) {
-      for (KeyGrant grant : KeyGrant.parseStatement(statement)) {
-        KeyEpoch epoch = epochs.get(grant.epochId());
-        if (epoch == null || !roster.isListed(statement.getSignerId())) {
-          continue;
-        }
-        if (!grant.recipient().equals(self)) {
-          addRecipient(recipients, grant);
-        }
-        // Another member's false grant must not suppress the creator's.
-        MemberId signer = statement.getSignerId();
-        if (epoch.creator().equals(self) ? self.equals(signer) : roster.isMember(signer)) {
-          addRecipient(confirmedRecipients, grant);
-        }
-        if (grant.recipient().equals(self) && !keys.containsKey(epoch.id())) {
-          addKey(epoch, wrapper.unwrapKey(epoch.id(), grant.wrappedKey()));
-        }
-      }
-    }
+    return reachedIds;
   }
 
-  /** A creator derives its key, so it needs no grant, even after the loss of its store. */
-  static ByteString deriveOwnKey(ChannelCrypto crypto, KeyEpoch.Scope scope) {
-    return ByteString.copyFrom(
-        crypto.deriveSecret("epoch key", WireWriter.encodeValue(scope::writeTo)));
-  }
-
-  private void addKey(KeyEpoch epoch, @Nullable ByteString key) {
-    if (key != null && epoch.hasKey(key)) {
-      keys.put(epoch.id(), key);
-    }
-  }
-
-  private static void addRecipient(Map<ByteString, Set<MemberId>> index, KeyGrant grant) {
-    index.computeIfAbsent(grant.epochId(), id -> new HashSet<>()).add(grant.recipient());
+  private KeyEpoch getEpoch(ByteString id) {
+    return Objects.requireNonNull(epochs.get(id));
   }
 
   ChannelRoster getRoster() {
     return roster;
   }
 
-  Collection<KeyEpoch> getEpochs() {
-    return epochs.values();
+  List<KeyEpoch> getHeads() {
+    return heads;
+  }
+
+  List<KeyEpoch> getOwnHeads() {
+    return ownHeads;
   }
 
   @Nullable ByteString findKey(ByteString epochId) {
     return keys.get(epochId);
   }
 
-  /** Returns the epochs under which this device may encrypt now, ordered by id. */
-  List<ByteString> findCurrentEpochIds() {
-    KeyEpoch.Scope scope = roster.computeScope();
-    List<ByteString> ids = new ArrayList<>();
-    for (KeyEpoch epoch : epochs.values()) {
-      if (epoch.scope().equals(scope)
-          && roster.isMember(epoch.creator())
-          && keys.containsKey(epoch.id())) {
-        ids.add(epoch.id());
-      }
-    }
-    return ids;
+  ByteString getKey(KeyEpoch epoch) {
+    return Objects.requireNonNull(keys.get(epoch.id()));
   }
 
-  /** Returns whether this device lacks a key that some member can still grant. */
-  boolean isAwaited(ByteString epochId) {
-    KeyEpoch epoch = epochs.get(epochId);
-    return epoch != null
-        && !keys.containsKey(epochId)
-        && (roster.isMember(epoch.creator())
-            || recipients.getOrDefault(epochId, Set.of()).stream().anyMatch(roster::isMember));
+  /** Returns the epoch under which this device encrypts now, or null if it must rotate first. */
+  @Nullable KeyEpoch findCurrentEpoch() {
+    return currentEpochs.isEmpty() ? null : currentEpochs.get(0);
   }
 
-  int countAwaitedKeys() {
-    return (int) epochs.keySet().stream().filter(this::isAwaited).count();
+  boolean isCurrent(ByteString epochId) {
+    return currentEpochs.stream().anyMatch(epoch -> epoch.id().equals(epochId));
+  }
+
+  /** Returns the epochs whose key this device lacks, and some member can still grant. */
+  Set<ByteString> getAwaitedIds() {
+    return awaitedIds;
   }
 
   boolean needsGrant(KeyEpoch epoch, MemberId member) {
-    return roster.isInScope(member, epoch.scope())
+    return roster.isMember(member)
+        && !member.equals(self)
         && !member.equals(epoch.creator())
-        && !confirmedRecipients.getOrDefault(epoch.id(), Set.of()).contains(member);
+        && !grants.getOrDefault(epoch.id(), Map.of()).containsKey(member);
+  }
+
+  /** Returns the roster's exclusions that a child of {@code parents} would not inherit. */
+  SortedMap<MemberId, Long> findNewExclusions(List<ByteString> parents) {
+    KeyEpoch.Scope scope = roster.computeScope();
+    SortedMap<MemberId, Long> exclusions = new TreeMap<>(scope.exclusions());
+    for (ByteString id : findReachableIds(parents, parentIds)) {
+      KeyEpoch.Scope inherited = getEpoch(id).scope();
+      if (inherited.term() == scope.term()) {
+        inherited
+            .exclusions()
+            .forEach(
+                (member, version) ->
+                    exclusions.computeIfPresent(member, (key, own) -> own > version ? own : null));
+      }
+    }
+    return exclusions;
+  }
+
+  /** Returns the statements by which each member gets the keys of {@code epochIds}. */
+  List<Statement> findKeyStatements(Collection<ByteString> epochIds) {
+    List<Statement> statements = new ArrayList<>();
+    for (ByteString id : findReachableIds(epochIds, childIds)) {
+      if (shareableIds.contains(id) || (epochIds.contains(id) && epochs.containsKey(id))) {
+        statements.add(getEpoch(id).statement());
+        statements.addAll(new LinkedHashSet<>(grants.getOrDefault(id, Map.of()).values()));
+      }
+    }
+    return statements;
   }
 }

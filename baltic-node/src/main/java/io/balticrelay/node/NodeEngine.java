@@ -129,6 +129,7 @@ final class NodeEngine {
     Set<String> channelNames = new HashSet<>(followedChannels.getAll().keySet());
     settings.channels.forEach(
         (name, options) -> channelNames.add(followedChannels.resolveName(name, options)));
+    channelNames.forEach(this::checkChannelName);
     runtime.getDiskExecutor().execute(() -> preloadLogs(channelNames));
     MembershipConfig membershipConfig =
         new MembershipConfig(
@@ -149,6 +150,7 @@ final class NodeEngine {
     authenticator = new DeviceAuthenticator(identity, scheduler, runtime.getCryptoExecutor());
     authorNames = new AuthorNames(identity, authenticator);
     privateChannels = new PrivateChannels(this, identity.getMemberId(), settings.dataDirectory);
+    resources.push(privateChannels);
     revocations = new RevocationFile(settings.dataDirectory);
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
@@ -198,6 +200,13 @@ final class NodeEngine {
       identity.checkConsistency();
     } catch (IOException e) {
       LoggerFactory.getLogger(BalticNode.class).error("no link can form: {}", e.getMessage());
+    }
+  }
+
+  /** Refuses a mistyped name of an own private channel, unless that is already followed. */
+  void checkChannelName(String name) {
+    if (followedChannels.findName(ChannelId.fromName(name)) == null) {
+      PrivateChannelNames.checkOwnName(identity, name);
     }
   }
 

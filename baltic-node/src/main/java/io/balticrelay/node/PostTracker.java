@@ -393,7 +393,7 @@ final class PostTracker {
       postIds[index] = resolvePostId(channelName, channel, requests.get(index));
       messaging.postMessage(
           channel,
-          engine.privateChannels.sealPost(
+          engine.privateChannels.sealDraft(
               channelName, new Post(postIds[index], requests.get(index).post().payload())),
           failure -> {
             if (failure != null) {

@@ -2,33 +2,37 @@ package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.replication.ReplicateRequest;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
- * A followed private channel; see docs/private-channels.md. Confined to the protocol thread, apart
- * from the methods that say otherwise.
+ * The roster and the keys of a private channel that this device follows or has unsaved posts in;
+ * see docs/private-channels.md. Confined to the protocol thread, apart from {@link #getReader}.
  */
 final class PrivateChannel {
   /** Members other than an epoch's creator wait 1 to 5 times this long, so that few grant twice. */
   private static final int GRANT_DELAY_MILLIS = 500;
 
   private static final int RETRY_DELAY_MILLIS = 5_000;
-
-  /** How long the statement that adds an author may arrive after that author's message. */
-  private static final int STATEMENT_TIMEOUT_MILLIS = 30_000;
 
   private final NodeEngine engine;
   private final String name;
@@ -37,24 +41,22 @@ final class PrivateChannel {
   private final StatementSet statements;
   private final RosterFiles rosterFiles;
   private final ChannelCrypto crypto;
-  private final KeyWrapper wrapper;
+  private final KeyVault vault;
   private final KeyPublisher publisher;
+  private final PrivateReader reader;
   private final Alarm updateAlarm;
   private final Alarm grantAlarm;
-  private final AtomicBoolean isTimeoutRunning = new AtomicBoolean();
-
-  /** Former members whose undecryptable messages the application has chosen to skip. */
-  private final Set<MemberId> releasedAuthors = ConcurrentHashMap.newKeySet();
 
   private volatile KeyRing keyRing;
-  private volatile boolean hasBeenCaughtUp;
 
-  /** Messages up to this offset no longer wait for statements. */
-  private volatile long expiredOffset;
-
-  private List<Statement> persistedStatements = List.of();
+  private boolean hasLoadedRosterFile;
   private boolean isKeyRingStale;
   private boolean hasUnpublishedChanges = true;
+
+  /** The result of {@link #findRequiredStatements} for the present key ring, or null. */
+  private @Nullable List<Long> requiredStatements;
+
+  private @Nullable String loggedFailure;
   private @Nullable Digest sealedDigest;
 
   PrivateChannel(NodeEngine engine, String name, StatementSet statements, RosterFiles rosterFiles) {
@@ -65,13 +67,19 @@ final class PrivateChannel {
     this.statements = statements;
     this.rosterFiles = rosterFiles;
     crypto = new ChannelCrypto(engine.identity, name);
-    wrapper = new KeyWrapper(crypto.deriveSecret("hpke key"));
-    publisher = new KeyPublisher(id, statements, engine.authenticator, wrapper);
-    updateAlarm = new Alarm(engine.scheduler, () -> runWithRetry(this::applyChanges));
-    grantAlarm = new Alarm(engine.scheduler, () -> runWithRetry(this::grantOtherEpochs));
-    keyRing =
-        new KeyRing(self, readRoster(engine, name, statements), statements, crypto, wrapper, null);
-    statements.addListener(statement -> invalidateState());
+    KeyWrapper wrapper = new KeyWrapper(crypto.deriveSecret("hpke key"));
+    vault = new KeyVault(self, statements, engine.store.getChannelState(id), crypto, wrapper);
+    publisher = new KeyPublisher(id, statements, engine.authenticator, crypto, wrapper);
+    keyRing = vault.createKeyRing(readRoster(engine, name, statements));
+    reader = new PrivateReader(engine, id, crypto, this::getKeyRing);
+    updateAlarm = new Alarm(engine.scheduler, () -> runIfFollowed(this::applyChanges));
+    grantAlarm = new Alarm(engine.scheduler, () -> runIfFollowed(this::grantAllHeads));
+    statements.addListener(
+        statement -> {
+          if (statement.kind().startsWith(StatementSet.PRIVATE_KIND_PREFIX)) {
+            invalidateState();
+          }
+        });
     updateAlarm.scheduleWithin(0);
   }
 
@@ -80,29 +88,53 @@ final class PrivateChannel {
         PrivateChannelNames.getCreator(name), statements, engine.revocations::isRevoked);
   }
 
+  private KeyRing getKeyRing() {
+    return keyRing;
+  }
+
+  PrivateReader getReader() {
+    return reader;
+  }
+
+  StatementSet getStatements() {
+    return statements;
+  }
+
   /** Reports a new statement or revocation, or that the channel is followed again. */
   void invalidateState() {
     isKeyRingStale = true;
     hasUnpublishedChanges = true;
+    requiredStatements = null;
     updateAlarm.scheduleWithin(0);
   }
 
-  void onCaughtUp() {
+  void setCaughtUp(boolean isCaughtUp) {
     refreshKeyRing();
-    hasBeenCaughtUp = true;
+    reader.setCaughtUp(isCaughtUp);
     engine.subscriptions.onChannelChanged(id);
   }
 
-  private void runWithRetry(Runnable task) {
-    if (engine.followedChannels.findName(id) == null) {
-      return;
+  private void runIfFollowed(Runnable task) {
+    if (engine.followedChannels.findName(id) != null) {
+      tryTask(task);
     }
+  }
+
+  /** Returns false, and schedules another update, if the store or the quota fails {@code task}. */
+  private boolean tryTask(Runnable task) {
     try {
       task.run();
+      return true;
     } catch (StoreException e) {
       engine.storeMonitor.recordFailure(e);
-      updateAlarm.scheduleWithin(RETRY_DELAY_MILLIS);
+    } catch (BalticException e) {
+      if (!Objects.equals(e.getMessage(), loggedFailure)) {
+        loggedFailure = e.getMessage();
+        LoggerFactory.getLogger(BalticNode.class).error("channel {}: {}", id, loggedFailure);
+      }
     }
+    updateAlarm.scheduleWithin(RETRY_DELAY_MILLIS);
+    return false;
   }
 
   private void applyChanges() {
@@ -116,20 +148,26 @@ final class PrivateChannel {
     }
   }
 
-  private void grantOtherEpochs() {
+  private void grantAllHeads() {
     publishChanges();
-    if (isMember()) {
-      publisher.publishGrants(keyRing, false);
+    if (keyRing.getRoster().isMember(self)) {
+      publishGrants(KeyRing::getHeads);
     }
+  }
+
+  private void publishGrants(Function<KeyRing, List<KeyEpoch>> epochSelector) {
+    boolean hasLinkedEpochs;
+    do {
+      hasLinkedEpochs = publisher.publishGrants(keyRing, epochSelector.apply(keyRing));
+      refreshKeyRing();
+    } while (hasLinkedEpochs);
   }
 
   private void refreshKeyRing() {
     if (isKeyRingStale) {
-      keyRing =
-          new KeyRing(
-              self, readRoster(engine, name, statements), statements, crypto, wrapper, keyRing);
+      keyRing = vault.createKeyRing(readRoster(engine, name, statements));
       isKeyRingStale = false;
-      engine.subscriptions.onChannelChanged(id);
+      reader.onKeyRingChanged();
     }
   }
 
@@ -138,45 +176,52 @@ final class PrivateChannel {
     if (!hasUnpublishedChanges) {
       return;
     }
-    if (persistedStatements.isEmpty()) {
-      // A lost or restored store must not make this device forget a removal.
-      List<Statement> stored = rosterFiles.readOrCreateFile(name);
-      stored.forEach(statements::addStatement);
-      persistedStatements = stored;
-    }
-    refreshKeyRing();
-    List<Statement> rosterStatements = keyRing.getRoster().getStatements();
-    if (!rosterStatements.equals(persistedStatements)) {
-      rosterFiles.writeFile(name, rosterStatements);
-      persistedStatements = rosterStatements;
+    if (!hasLoadedRosterFile) {
+      // A lost or restored store must not make this device forget a removal or a public key.
+      rosterFiles.getStatements(name).forEach(statements::addStatement);
+      hasLoadedRosterFile = true;
     }
     publisher.publishPublicKey();
-    if (isMember()) {
-      publisher.publishGrants(keyRing, true);
-    }
     refreshKeyRing();
+    if (rosterFiles.setStatements(name, keyRing.getRoster().getStatements())) {
+      engine.runtime.getDiskExecutor().execute(this::writeRosterFile);
+    }
+    vault.storeKeys();
+    publishGrants(KeyRing::getOwnHeads);
     hasUnpublishedChanges = false;
   }
 
-  private boolean isMember() {
-    return keyRing.getRoster().isMember(self);
+  /** Runs on a disk thread. */
+  private void writeRosterFile() {
+    try {
+      rosterFiles.writeFile(name);
+    } catch (StoreException e) {
+      engine.storeMonitor.recordFailure(e);
+      engine.scheduler.execute(
+          () -> engine.scheduler.schedule(RETRY_DELAY_MILLIS, this::invalidateState));
+    } catch (BalticException e) {
+      LoggerFactory.getLogger(BalticNode.class).debug("the node has written its rosters", e);
+    }
   }
 
-  /** Returns whether this device is known not to be a member. Any thread may call it. */
-  boolean isExcluded() {
-    ChannelRoster roster = keyRing.getRoster();
-    return !roster.isMember(self) && (roster.isListed(self) || hasBeenCaughtUp);
+  ChannelAccess getAccess() {
+    refreshKeyRing();
+    return reader.getAccess();
   }
 
   ChannelMembers getMembers() {
     refreshKeyRing();
     ChannelRoster roster = keyRing.getRoster();
+    List<MemberId> unconfirmedMembers = roster.getMembers();
+    unconfirmedMembers.removeIf(
+        member -> member.equals(self) || roster.getPublicKeys().containsKey(member));
     return new ChannelMembers(
         roster.getAdministrator(),
         List.copyOf(roster.getMembers()),
         roster.getFormerMembers(),
         roster.getVersion(),
-        keyRing.countAwaitedKeys());
+        reader.countMissingKeys(),
+        List.copyOf(unconfirmedMembers));
   }
 
   void setMember(MemberId member, boolean isMember) {
@@ -220,86 +265,86 @@ final class PrivateChannel {
     }
   }
 
-  Post sealPost(Post post) {
-    byte[] context = crypto.encodePostContext(self, post.id());
-    return new Post(
-        post.id(), ByteBuffer.wrap(sealBytes(context, Message.copyBytes(post.payload()))));
+  /** Encrypts {@code post} for this device alone, until {@link #encryptDraft}. */
+  Post sealDraft(Post post) {
+    checkMembership();
+    return crypto.sealDraft(post);
   }
 
-  /** Rotates the key first, unless one excludes everybody who is known to have left. */
-  private byte[] sealBytes(byte[] context, byte[] plaintext) {
+  private void checkMembership() {
     publishChanges();
-    ChannelRoster roster = keyRing.getRoster();
-    if (!roster.isMember(self)) {
+    if (!keyRing.getRoster().isMember(self)) {
+      String cause =
+          switch (reader.getAccess()) {
+            case REVOKED -> "it is revoked";
+            case REMOVED -> "the administrator has removed it";
+            case NO_ROSTER -> "no roster has arrived; check the name and the connection";
+            default -> "it has not been added, or its addition has not arrived yet";
+          };
       throw new BalticException(
           BalticException.Reason.NOT_A_MEMBER,
-          "this device ("
-              + self
-              + ") is not a member of the private channel, or its addition has not arrived yet");
+          "this device (" + self + ") is not a member of the private channel: " + cause);
     }
-    List<ByteString> epochIds = keyRing.findCurrentEpochIds();
-    if (epochIds.isEmpty()) {
-      KeyEpoch.Scope scope = roster.computeScope();
-      publisher.publishEpoch(
-          KeyRing.deriveOwnKey(crypto, scope), scope, roster.getMembers().size());
-      publishChanges();
-      epochIds = keyRing.findCurrentEpochIds();
-    }
-    ByteString key = Objects.requireNonNull(keyRing.findKey(epochIds.get(0)));
-    return crypto.sealEnvelope(epochIds.get(0), key, context, plaintext);
-  }
-
-  /** Decrypts a post. {@code offset} is 0 if it is in no stream. Any thread may call it. */
-  Plaintext openPost(MemberId author, Post post, long offset) {
-    byte[] envelope = Message.copyBytes(post.payload());
-    ByteString epochId = ChannelCrypto.findEpochId(envelope);
-    if (epochId == null) {
-      return Plaintext.INVALID;
-    }
-    boolean isExpired = offset > 0 && offset <= expiredOffset;
-    KeyRing keys = keyRing;
-    ChannelRoster roster = keys.getRoster();
-    ByteString key = keys.findKey(epochId);
-    if (key != null && roster.isListed(author)) {
-      return Plaintext.fromBytes(
-          ChannelCrypto.openEnvelope(key, crypto.encodePostContext(author, post.id()), envelope));
-    } else if (!roster.isMember(self) || roster.isMember(author)) {
-      return Plaintext.PENDING;
-    } else if (releasedAuthors.contains(author)) {
-      return Plaintext.INVALID;
-    } else if (roster.isListed(author) && keys.isAwaited(epochId)) {
-      return Plaintext.PENDING;
-    } else if (isExpired) {
-      return Plaintext.INVALID;
-    }
-    if (isTimeoutRunning.compareAndSet(false, true)) {
-      engine.scheduler.execute(this::startStatementTimeout);
-    }
-    return Plaintext.PENDING;
   }
 
   /**
-   * Stops waiting for the keys of {@code author}, unless it is a member. Any thread may call it.
+   * Returns {@code draft} under the current key, or null after a failure. An author that has been
+   * removed since it stored the draft encrypts it for the remaining members.
    */
-  void releaseAuthor(MemberId author) {
-    ChannelRoster roster = keyRing.getRoster();
-    if (roster.isListed(author) && !roster.isMember(author) && releasedAuthors.add(author)) {
-      engine.subscriptions.onChannelChanged(id);
+  @Nullable Post encryptDraft(Post draft) {
+    KeyEpoch epoch = tryTask(this::rotateKeyIfNeeded) ? keyRing.findCurrentEpoch() : null;
+    byte[] plaintext = crypto.openDraft(draft);
+    if (epoch == null || plaintext == null) {
+      return null;
+    }
+    MessageHeader header = Objects.requireNonNull(draft.header());
+    MessageHeader encryptedHeader =
+        new MessageHeader(
+            header.timestampMillis(),
+            header.clock(),
+            header.dependencies(),
+            keyRing.getRoster().getVersion() + 1,
+            header.extension());
+    return crypto.sealPost(
+        epoch.id(),
+        keyRing.getKey(epoch),
+        new Post(draft.id(), encryptedHeader, ByteBuffer.wrap(plaintext)));
+  }
+
+  /** Declares a key that excludes everybody who is known to have left, unless there is one. */
+  private void rotateKeyIfNeeded() {
+    publishChanges();
+    while (keyRing.findCurrentEpoch() == null) {
+      publisher.publishEpoch(keyRing);
+      publishChanges();
     }
   }
 
-  private void startStatementTimeout() {
-    long lastOffset = engine.store.getReader(id).getMessageCount();
-    engine.scheduler.schedule(
-        STATEMENT_TIMEOUT_MILLIS,
-        () -> {
-          refreshKeyRing();
-          if (engine.protocol.getMessaging().getChannelStatus(id).isCaughtUp()) {
-            expiredOffset = lastOffset;
-          }
-          isTimeoutRunning.set(false);
-          engine.subscriptions.onChannelChanged(id);
-        });
+  /** Implements {@link PrivacyPolicy#findRequiredStatements}. */
+  @Nullable List<Long> findRequiredStatements() {
+    if (requiredStatements == null && tryTask(this::grantAllHeads)) {
+      Set<ByteString> epochIds = new LinkedHashSet<>();
+      for (Post post : engine.store.getOutbox().getPendingPosts(id)) {
+        ByteString epochId = ChannelCrypto.findEpochId(post.payload());
+        if (epochId != null) {
+          epochIds.add(epochId);
+        }
+      }
+      KeyEpoch current = keyRing.findCurrentEpoch();
+      if (current != null) {
+        epochIds.add(current.id());
+      }
+      List<Statement> keyStatements = keyRing.findKeyStatements(epochIds);
+      Set<MemberId> signers = new HashSet<>(List.of(self));
+      keyStatements.forEach(statement -> signers.add(statement.getSignerId()));
+      requiredStatements =
+          Stream.concat(
+                  keyRing.getRoster().findStatements(signers).stream(), keyStatements.stream())
+              .limit(ReplicateRequest.MAX_STATEMENT_COUNT)
+              .map(Statement::computeFingerprint)
+              .collect(Collectors.toList());
+    }
+    return requiredStatements;
   }
 
   /** Returns the digest to attach in place of {@code digest}. */
@@ -312,8 +357,16 @@ final class PrivateChannel {
     sealedDigest = null;
   }
 
+  /** Returns the epoch under which this member encrypts now, after a rotation if one is due. */
+  KeyEpoch prepareEpoch() {
+    checkMembership();
+    rotateKeyIfNeeded();
+    return Objects.requireNonNull(keyRing.findCurrentEpoch());
+  }
+
   byte[] sealDigestStep(char step, byte[] body) {
-    return sealBytes(crypto.encodeDigestContext(step), body);
+    KeyEpoch epoch = prepareEpoch();
+    return crypto.sealDigestStep(epoch.id(), keyRing.getKey(epoch), step, body, engine.random);
   }
 
   /**
@@ -321,13 +374,9 @@ final class PrivateChannel {
    */
   byte @Nullable [] openDigestStep(char step, byte[] envelope) {
     publishChanges();
-    ByteString epochId = ChannelCrypto.findEpochId(envelope);
+    ByteString epochId = ChannelCrypto.findEpochId(ByteBuffer.wrap(envelope));
     ByteString key =
-        epochId != null && keyRing.findCurrentEpochIds().contains(epochId)
-            ? keyRing.findKey(epochId)
-            : null;
-    return key == null
-        ? null
-        : ChannelCrypto.openEnvelope(key, crypto.encodeDigestContext(step), envelope);
+        epochId != null && keyRing.isCurrent(epochId) ? keyRing.findKey(epochId) : null;
+    return key == null ? null : crypto.openDigestStep(key, step, envelope);
   }
 }

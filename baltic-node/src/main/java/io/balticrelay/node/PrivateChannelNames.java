@@ -64,6 +64,18 @@ final class PrivateChannelNames {
     }
   }
 
+  /** Refuses a name that has the id of {@code device} and that it cannot have created. */
+  static void checkOwnName(DeviceIdentity device, String name) {
+    if (isPrivate(name)
+        && getCreator(name).equals(device.getMemberId())
+        && !deriveName(device, name.substring(LABEL_INDEX)).equals(name)) {
+      throw new IllegalArgumentException(
+          "this device has not created private channel '"
+              + name
+              + "'; use the exact name that its creation returned");
+    }
+  }
+
   static MemberId getCreator(String name) {
     return MemberId.parse(name.substring(PREFIX.length(), PREFIX.length() + ID_DIGIT_COUNT));
   }

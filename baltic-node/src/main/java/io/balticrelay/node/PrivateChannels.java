@@ -17,12 +17,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's private channels. Only its name decides whether a channel is private, so no missing
  * state can let a plaintext out. Any thread may read; changes run on the protocol thread.
  */
-final class PrivateChannels implements PrivacyPolicy {
+final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   private static final int MAX_CACHED_ALIAS_COUNT = 16_384;
 
   /** Fully constructed before the first channel is attached. */
@@ -33,10 +34,12 @@ final class PrivateChannels implements PrivacyPolicy {
   private final Map<String, PrivateChannel> channelsByName = new ConcurrentHashMap<>();
 
   /** Includes unfollowed channels, on whose messages later posts still depend. */
-  private final Map<ChannelId, ChannelId> ownAliases = new ConcurrentHashMap<>();
+  private final Map<ChannelId, KnownChannel> knownChannels = new ConcurrentHashMap<>();
 
   /** Replaced when it is full, and when a channel is attached. */
   private volatile Map<Alias, ChannelId> resolvedAliases = new ConcurrentHashMap<>();
+
+  private record KnownChannel(String name, ChannelId ownAlias) {}
 
   private record Alias(MemberId author, ChannelId id) {}
 
@@ -44,19 +47,31 @@ final class PrivateChannels implements PrivacyPolicy {
     this.engine = engine;
     this.self = self;
     rosterFiles = new RosterFiles(dataDirectory);
-    rosterFiles.readNames().forEach(this::addOwnAlias);
+    rosterFiles.getNames().forEach(this::addName);
   }
 
-  private void addOwnAlias(String name) {
-    ownAliases.put(ChannelId.fromName(name), PrivateChannelNames.computeAlias(name, self));
+  private void addName(String name) {
+    knownChannels.put(
+        ChannelId.fromName(name),
+        new KnownChannel(name, PrivateChannelNames.computeAlias(name, self)));
   }
 
   void attachChannel(String name, StatementSet statements) {
     if (PrivateChannelNames.isPrivate(name)) {
-      addOwnAlias(name);
-      channelsByName.put(name, new PrivateChannel(engine, name, statements, rosterFiles));
+      addName(name);
+      openChannel(ChannelId.fromName(name), statements);
+    }
+  }
+
+  private PrivateChannel openChannel(ChannelId id, StatementSet statements) {
+    String name = Objects.requireNonNull(knownChannels.get(id)).name();
+    PrivateChannel channel = channelsByName.get(name);
+    if (channel == null || !channel.getStatements().equals(statements)) {
+      channel = new PrivateChannel(engine, name, statements, rosterFiles);
+      channelsByName.put(name, channel);
       resolvedAliases = new ConcurrentHashMap<>();
     }
+    return channel;
   }
 
   /** Does nothing unless {@code name} is an attached private channel. */
@@ -68,7 +83,7 @@ final class PrivateChannels implements PrivacyPolicy {
   }
 
   void releaseAuthor(MemberId author) {
-    channelsByName.values().forEach(channel -> channel.releaseAuthor(author));
+    channelsByName.values().forEach(channel -> channel.getReader().releaseAuthor(author));
   }
 
   void onMemberRevoked() {
@@ -89,8 +104,24 @@ final class PrivateChannels implements PrivacyPolicy {
     return Objects.requireNonNull(channelsByName.get(name));
   }
 
-  Post sealPost(String name, Post post) {
-    return PrivateChannelNames.isPrivate(name) ? getChannel(name).sealPost(post) : post;
+  /** Runs on the protocol thread. */
+  ChannelAccess getAccess(String name) {
+    PrivateChannel channel = channelsByName.get(name);
+    if (channel != null) {
+      return channel.getAccess();
+    }
+    return PrivateChannelNames.isPrivate(name) ? ChannelAccess.NO_ROSTER : ChannelAccess.READABLE;
+  }
+
+  /** Blocks until the name and the roster are durable, if {@code name} is private. */
+  void writeRosterFile(String name) {
+    if (PrivateChannelNames.isPrivate(name)) {
+      rosterFiles.writeFile(name);
+    }
+  }
+
+  Post sealDraft(String name, Post post) {
+    return PrivateChannelNames.isPrivate(name) ? getChannel(name).sealDraft(post) : post;
   }
 
   Digest sealDigest(String name, Digest digest) {
@@ -103,7 +134,7 @@ final class PrivateChannels implements PrivacyPolicy {
       return Plaintext.fromBytes(Message.copyBytes(post.payload()));
     }
     PrivateChannel channel = channelsByName.get(name);
-    return channel == null ? Plaintext.PENDING : channel.openPost(author, post, offset);
+    return channel == null ? Plaintext.PENDING : channel.getReader().openPost(author, post, offset);
   }
 
   Plaintext openMessage(String name, StoredMessage message) {
@@ -114,10 +145,10 @@ final class PrivateChannels implements PrivacyPolicy {
     return PrivateChannelNames.isPrivate(name) && openMessage(name, message).isPending();
   }
 
-  /** Returns whether {@code name} is a private channel of which this device is not a member. */
-  boolean isExcluded(String name) {
+  /** Returns whether this device is known not to be among the readers of {@code message}. */
+  boolean isExcluded(String name, StoredMessage message) {
     PrivateChannel channel = channelsByName.get(name);
-    return channel != null && channel.isExcluded();
+    return channel != null && channel.getReader().isExcluded(message);
   }
 
   /** Returns {@code dependencies} with the ids of the known private channels for their aliases. */
@@ -149,16 +180,39 @@ final class PrivateChannels implements PrivacyPolicy {
 
   @Override
   public ChannelId getAlias(ChannelId channel) {
-    return ownAliases.getOrDefault(channel, channel);
+    KnownChannel known = knownChannels.get(channel);
+    return known == null ? channel : known.ownAlias();
   }
 
   @Override
   public boolean isPrivate(ChannelId channel) {
-    return ownAliases.containsKey(channel);
+    return knownChannels.containsKey(channel);
+  }
+
+  @Override
+  public boolean needsKey(ChannelId channel, Post draft) {
+    return isPrivate(channel) && ChannelCrypto.isDraft(draft);
+  }
+
+  @Override
+  public @Nullable Post encryptDraft(ChannelId channel, StatementSet statements, Post draft) {
+    return openChannel(channel, statements).encryptDraft(draft);
+  }
+
+  @Override
+  public @Nullable List<Long> findRequiredStatements(ChannelId channel, StatementSet statements) {
+    return isPrivate(channel)
+        ? openChannel(channel, statements).findRequiredStatements()
+        : List.of();
   }
 
   @Override
   public boolean isSamePayload(ChannelId channel, ByteBuffer first, ByteBuffer second) {
-    return isPrivate(channel) ? ChannelCrypto.hasSameNonce(first, second) : first.equals(second);
+    return isPrivate(channel) ? Post.haveSameNonce(first, second) : first.equals(second);
+  }
+
+  @Override
+  public void close() {
+    rosterFiles.close();
   }
 }

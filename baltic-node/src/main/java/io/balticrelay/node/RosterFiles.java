@@ -4,7 +4,6 @@ import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -16,67 +15,87 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The directory {@code identity/private-channels}: the name and the roster statements of each
- * private channel that the device has followed. It holds no key.
+ * The directory {@code identity/private-channels}: the name, the roster and the members' public
+ * keys of each private channel that the device has followed. It holds no secret key. Thread-safe;
+ * only the constructor, {@link #writeFile} and {@link #close} block.
  */
-final class RosterFiles {
+final class RosterFiles implements AutoCloseable {
   private final Path directory;
+  private final Map<String, List<Statement>> latestStatements = new ConcurrentHashMap<>();
+  private final Map<String, List<Statement>> durableStatements = new ConcurrentHashMap<>();
 
-  RosterFiles(Path dataDirectory) {
+  /** Guarded by this. */
+  private boolean isClosed;
+
+  RosterFiles(Path dataDirectory) throws IOException {
     directory = DeviceIdentity.getDirectory(dataDirectory).resolve("private-channels");
-  }
-
-  List<String> readNames() throws IOException {
-    List<String> names = new ArrayList<>();
     if (Files.exists(directory)) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "????????????????")) {
         for (Path file : files) {
           Contents contents = readFile(file);
           if (contents != null) {
-            names.add(contents.name());
+            durableStatements.put(contents.name(), contents.statements());
           }
         }
       }
     }
-    return names;
+    latestStatements.putAll(durableStatements);
   }
 
-  /** Returns the stored statements, whose signatures the caller checks. */
-  List<Statement> readOrCreateFile(String name) {
-    Contents contents = readFile(getFile(name));
-    if (contents == null) {
-      writeFile(name, List.of());
+  Set<String> getNames() {
+    return latestStatements.keySet();
+  }
+
+  /** Returns the latest statements, whose signatures the caller checks. */
+  List<Statement> getStatements(String name) {
+    return latestStatements.getOrDefault(name, List.of());
+  }
+
+  /** Sets what {@link #writeFile} writes. Returns whether that differs from the file. */
+  boolean setStatements(String name, List<Statement> statements) {
+    latestStatements.put(name, statements);
+    return !statements.equals(durableStatements.get(name));
+  }
+
+  /** Makes the name and the latest statements durable, unless they are. */
+  synchronized void writeFile(String name) {
+    List<Statement> statements = getStatements(name);
+    if (isClosed) {
+      throw ProtocolCalls.createClosedException();
+    } else if (statements.equals(durableStatements.get(name))) {
+      return;
     }
-    return contents == null ? List.of() : contents.statements();
-  }
-
-  void writeFile(String name, List<Statement> statements) {
-    byte[] bytes =
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException e) {
+      throw new StoreException("cannot create " + directory + ": " + e, false, e);
+    }
+    DurableFiles.replaceFile(
+        directory.resolve(ChannelId.fromName(name).toString()),
         WireWriter.encodeValue(
             writer -> {
               writer.writeBuffer(StandardCharsets.UTF_8.encode(name));
               writer.writeList(statements, Statement::writeTo);
-            });
-    Path file = getFile(name);
-    try {
-      if (Files.notExists(file) || !Arrays.equals(Files.readAllBytes(file), bytes)) {
-        Files.createDirectories(directory);
-        DurableFiles.replaceFile(file, bytes);
-      }
-    } catch (IOException e) {
-      throw new StoreException("cannot write " + file + ": " + e, false, e);
-    }
+            }));
+    durableStatements.put(name, statements);
   }
 
-  private Path getFile(String name) {
-    return directory.resolve(ChannelId.fromName(name).toString());
+  /** Writes what is outstanding, so that no write follows the release of the data directory. */
+  @Override
+  public synchronized void close() {
+    try {
+      getNames().forEach(this::writeFile);
+    } finally {
+      isClosed = true;
+    }
   }
 
   private static @Nullable Contents readFile(Path file) {
@@ -88,7 +107,7 @@ final class RosterFiles {
                   StandardCharsets.UTF_8
                       .decode(reader.readBuffer(ChannelNames.MAX_BYTES))
                       .toString(),
-                  reader.readList(StatementSet.MAX_BYTES_PER_SIGNER, Statement::readFrom)));
+                  reader.readList(Integer.MAX_VALUE, Statement::readFrom)));
     } catch (NoSuchFileException e) {
       return null;
     } catch (MalformedDataException e) {

@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.sync.Digest;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,11 @@ final class SealedDigest implements Digest {
   private final PrivateChannel channel;
   private final Digest digest;
 
+  /** The last summary is reused, because a new ciphertext would be pushed as a change. */
+  private @Nullable Summary lastSummary;
+
+  private record Summary(ByteString epochId, ByteString plaintext, ByteString envelope) {}
+
   SealedDigest(PrivateChannel channel, Digest digest) {
     this.channel = channel;
     this.digest = digest;
@@ -19,7 +25,15 @@ final class SealedDigest implements Digest {
 
   @Override
   public byte[] summarize() {
-    return channel.sealDigestStep(SUMMARY, digest.summarize());
+    ByteString epochId = channel.prepareEpoch().id();
+    ByteString plaintext = ByteString.copyFrom(digest.summarize());
+    if (lastSummary == null
+        || !lastSummary.epochId.equals(epochId)
+        || !lastSummary.plaintext.equals(plaintext)) {
+      byte[] envelope = channel.sealDigestStep(SUMMARY, plaintext.toByteArray());
+      lastSummary = new Summary(epochId, plaintext, ByteString.copyFrom(envelope));
+    }
+    return lastSummary.envelope.toByteArray();
   }
 
   @Override

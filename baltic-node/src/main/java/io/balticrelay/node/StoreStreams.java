@@ -22,6 +22,7 @@ final class StoreStreams implements ChannelStreams {
   private final Releases releases;
   private final PrivateChannels privateChannels;
   private final Set<ChannelId> channelsAwaitingKey = ConcurrentHashMap.newKeySet();
+  private final Map<ChannelId, StoredMessage> blockingMessages = new ConcurrentHashMap<>();
   private final Map<ChannelId, Long> versions = new ConcurrentHashMap<>();
 
   StoreStreams(
@@ -76,6 +77,8 @@ final class StoreStreams implements ChannelStreams {
         getReader(channel).read(afterOffset, maxCount, Subscription.MAX_BATCH_BYTES)) {
       if (name != null && privateChannels.isPending(name, message)) {
         channelsAwaitingKey.add(channel);
+        blockingMessages.put(channel, message);
+        invalidateChannel(channel);
         break;
       }
       StreamEntry entry =
@@ -98,6 +101,22 @@ final class StoreStreams implements ChannelStreams {
     return channelsAwaitingKey.contains(channel);
   }
 
+  /** Returns whether the message waits for a key as a non-member's, or in a paused channel. */
+  private boolean isUnreadable(String name, MemberId author, Dependency dependency) {
+    StoredMessage blocking = blockingMessages.get(dependency.channel());
+    if (blocking == null || !privateChannels.isPending(name, blocking)) {
+      return false;
+    }
+    ChannelReader reader = getReader(dependency.channel());
+    long offset = reader.findOffset(author, dependency.sequence(), dependency.tag());
+    long releaseSequence = offset == ABSENT ? releases.findRelease(author, dependency) : 0;
+    offset = releaseSequence > 0 ? reader.findOffset(author, releaseSequence) : offset;
+    return offset >= blocking.offset()
+        && (followedChannels.getPriority(name) == FetchPriority.PAUSED
+            || reader.read(offset - 1, 1, Integer.MAX_VALUE).stream()
+                .anyMatch(message -> privateChannels.isExcluded(name, message)));
+  }
+
   @Override
   public long findNextOffset(ChannelId channel, MemberId author, long afterOffset) {
     return getReader(channel).findNextOffset(author, afterOffset);
@@ -106,7 +125,7 @@ final class StoreStreams implements ChannelStreams {
   @Override
   public long findDependency(MemberId author, Dependency dependency) {
     String name = followedChannels.findName(dependency.channel());
-    if (name != null && privateChannels.isExcluded(name)) {
+    if (name != null && isUnreadable(name, author, dependency)) {
       return NOT_AWAITED;
     }
     ChannelReader reader = getReader(dependency.channel());

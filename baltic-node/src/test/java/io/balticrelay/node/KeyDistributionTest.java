@@ -1,18 +1,25 @@
 package io.balticrelay.node;
 
-import static io.balticrelay.node.TestDeployment.assertRefused;
 import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.identity.DeviceAuthenticator;
+import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -46,25 +53,160 @@ final class KeyDistributionTest {
   }
 
   @Test
-  void memberThatLacksTheRemovalDoesNotGrantTheNewKey() throws IOException {
+  void memberThatLacksTheRemovalNeitherGrantsNorLinksTheNewKey() throws IOException {
     NodeEngine stale = startMember("stale");
     NodeEngine removed = startMember("removed");
+    MemberId removedId = removed.identity.getMemberId();
     copyStatements(creator, stale, statement -> true);
-    awaitResult(
-        new BalticNode(creator).removeChannelMember(channel, removed.identity.getMemberId()));
-    awaitResult(new BalticNode(creator).postMessage(channel, new byte[1]).stored());
+    awaitResult(new BalticNode(creator).removeChannelMember(channel, removedId));
+    Post secret = encryptPost(creator);
     NodeEngine added = startEngine("added");
     awaitResult(new BalticNode(added).followChannel(channel));
     awaitResult(new BalticNode(creator).addChannelMember(channel, added.identity.getMemberId()));
 
-    copyStatements(
-        creator, stale, statement -> statement.key() != removed.identity.getMemberId().value());
+    copyStatements(creator, stale, statement -> statement.key() != removedId.value());
     copyStatements(added, stale, statement -> true);
+    Post stalePost = encryptPost(stale);
+    copyStatements(stale, removed, statement -> true);
 
-    waitUntil(() -> !findOwnGrants(stale).isEmpty());
-    assertThat(findOwnGrants(stale))
-        .extracting(KeyGrant::recipient)
-        .containsExactly(added.identity.getMemberId());
+    assertThat(isReadable(stale, creator, secret)).isTrue();
+    assertThat(isReadable(removed, stale, stalePost)).isTrue();
+    assertThat(isReadable(removed, creator, secret)).isFalse();
+    copyStatements(creator, stale, statement -> true);
+    waitUntil(
+        () -> {
+          copyStatements(stale, added, statement -> true);
+          return isReadable(added, creator, secret);
+        });
+    copyStatements(stale, removed, statement -> true);
+    assertThat(isReadable(removed, creator, secret)).isFalse();
+  }
+
+  @Test
+  void oneGrantGivesTheHistoryOfManyRotationsAndFormerMembersKeepTheirKeys() throws IOException {
+    NodeEngine former = startMember("former");
+    addSyntheticMembers(ChannelMembers.MAX_MEMBER_COUNT - 2);
+    List<Post> posts = new ArrayList<>(List.of(encryptPost(creator)));
+    copyStatements(creator, former, statement -> true);
+    setMember(former.identity.getMemberId(), false);
+    for (int index = 1; index <= 25; index++) {
+      setMember(new MemberId(index), true);
+      setMember(new MemberId(index), false);
+      posts.add(encryptPost(creator));
+    }
+    NodeEngine added = startMember("added");
+    waitUntil(() -> !findGrants(creator, added).isEmpty());
+    copyStatements(creator, added, statement -> true);
+    copyStatements(creator, former, statement -> true);
+    assertThat(findGrants(former, former)).as("grants that the quota has not evicted").isEmpty();
+    former.stopNode(true);
+    NodeEngine restarted = startEngine("former");
+
+    assertThat(findGrants(added, added)).hasSize(1);
+    assertThat(posts).allMatch(post -> isReadable(added, creator, post));
+    assertThat(posts)
+        .filteredOn(post -> isReadable(restarted, creator, post))
+        .containsExactly(posts.get(0));
+  }
+
+  @Test
+  void rotationExcludesMoreMembersThanOneEpochCanList() throws IOException {
+    NodeEngine member = startMember("member");
+    List<Statement> removals = new ArrayList<>();
+    for (int key = 1; key <= 2 * KeyEpoch.MAX_EXCLUSION_COUNT; key++) {
+      removals.add(signStatement(creator, ChannelRoster.MEMBER_KIND, key, key, ByteString.EMPTY));
+    }
+    addStatements(creator, removals);
+
+    Post post = encryptPost(creator);
+    copyStatements(creator, member, statement -> true);
+
+    assertThat(isReadable(member, creator, post)).isTrue();
+  }
+
+  @Test
+  void unlinkedEpochsOfAnEarlierBuildAreLinkedBeforeTheyAreGranted() throws IOException {
+    ChannelCrypto crypto = new ChannelCrypto(creator.identity, channel);
+    List<Post> posts = new ArrayList<>();
+    for (long version = 1; version <= 20; version++) {
+      KeyEpoch.Scope scope = new KeyEpoch.Scope(0, new TreeMap<>(Map.of(new MemberId(1), version)));
+      byte[] scopeBytes = WireWriter.encodeValue(scope::writeTo);
+      byte[] key = crypto.deriveSecret("epoch key", scopeBytes);
+      ByteString body =
+          ByteString.copyFrom(ChannelCrypto.computeMac(key, "commitment"))
+              .concat(ByteString.copyFrom(scopeBytes));
+      Statement epoch = signStatement(creator, KeyEpoch.UNLINKED_KIND, version, 0, body);
+      addStatements(creator, List.of(epoch));
+      ByteString id = Objects.requireNonNull(KeyEpoch.parseStatement(epoch)).id();
+      posts.add(crypto.sealPost(id, ByteString.copyFrom(key), new Post(1, ByteBuffer.allocate(1))));
+    }
+
+    NodeEngine added = startMember("added");
+    encryptPost(creator);
+    copyStatements(creator, added, statement -> true);
+
+    assertThat(findGrants(added, added)).hasSizeLessThan(3);
+    assertThat(posts).allMatch(post -> isReadable(added, creator, post));
+  }
+
+  @Test
+  void authorThatHasLostItsStoreStillGrantsItsKeyToEveryMember() throws IOException {
+    NodeEngine author = startMember("author");
+    NodeEngine reader = startMember("reader");
+    copyStatements(creator, author, statement -> true);
+    author.stopNode(true);
+    new TestDeployment(directory).deleteStore("author");
+    NodeEngine restored = startEngine("author");
+
+    Post post = encryptPost(restored);
+    List<Long> required =
+        awaitResult(
+            restored.calls.supplyResult(
+                () -> restored.privateChannels.getChannel(channel).findRequiredStatements()));
+    copyStatements(
+        restored, reader, statement -> required.contains(statement.computeFingerprint()));
+
+    assertThat(isReadable(reader, restored, post)).isTrue();
+  }
+
+  @Test
+  void deviceStreamSkipsAPrivateDependencyOnlyByARosterAsRecentAsItsAuthors() throws IOException {
+    NodeEngine reader = startMember("reader");
+    BalticNode node = new BalticNode(reader);
+    awaitResult(node.followChannel("open"));
+    setMember(reader.identity.getMemberId(), false);
+    copyStatements(creator, reader, statement -> true);
+    setMember(reader.identity.getMemberId(), true);
+    Post first = encryptPost(creator);
+    ChannelId alias = PrivateChannelNames.computeAlias(channel, creator.identity.getMemberId());
+    MessageHeader header =
+        new MessageHeader(2, 2, List.of(new Dependency(alias, 1, first.getTag())));
+    Subscription stream = node.subscribeAll(Cursor.START);
+
+    appendPost(reader, creator, "open", new Post(2, header, ByteBuffer.allocate(1)));
+    assertThat(awaitResult(stream.readAvailable())).isEmpty();
+    appendPost(reader, creator, channel, first);
+    PrivateChannel target = getChannel(reader);
+    awaitResult(reader.calls.runCall(() -> target.setCaughtUp(true)));
+    assertThat(awaitResult(stream.readAvailable())).isEmpty();
+    copyStatements(creator, reader, statement -> true);
+
+    assertThat(TestDeployment.readMessages(stream, 2))
+        .extracting(Message::channel)
+        .containsExactly(channel, "open");
+  }
+
+  @Test
+  void equalDigestStepsHaveDifferentNonces() {
+    PrivateChannel target = getChannel(creator);
+    List<ByteString> nonces = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      byte[] envelope =
+          awaitResult(creator.calls.supplyResult(() -> target.sealDigestStep('S', new byte[1])));
+      nonces.add(ByteString.copyFrom(envelope, 0, Post.NONCE_BYTES));
+    }
+
+    assertThat(nonces).doesNotHaveDuplicates();
   }
 
   @Test
@@ -74,10 +216,13 @@ final class KeyDistributionTest {
     BalticNode node = new BalticNode(creator);
     awaitResult(node.removeChannelMember(channel, removedId));
     long version = awaitResult(node.getChannelMembers(channel)).version();
+    KeyEpoch.Scope scope = new KeyEpoch.Scope(0, new TreeMap<>(Map.of(removedId, version)));
     ByteString body =
         KeyEpoch.encodeBody(
             ByteString.copyFrom(new byte[ChannelCrypto.KEY_BYTES]),
-            new KeyEpoch.Scope(0, new TreeMap<>(Map.of(removedId, version))));
+            scope,
+            scope.computeHash(),
+            List.of());
     Statement epoch =
         Statement.sign(
             removed.authenticator, ChannelId.fromName(channel), KeyEpoch.KIND, 0, 0, body);
@@ -99,15 +244,9 @@ final class KeyDistributionTest {
             Statement.sign(
                 removed.authenticator, ChannelId.fromName(channel), KeyGrant.KIND, 0, 0, grants)));
 
-    Post sealed =
-        awaitResult(
-            creator.calls.supplyResult(
-                () ->
-                    creator.privateChannels.sealPost(
-                        channel, new Post(1, ByteBuffer.allocate(1)))));
+    Post sealed = encryptPost(creator);
 
-    assertThat(ChannelCrypto.findEpochId(Message.copyBytes(sealed.payload())))
-        .isNotEqualTo(epochId);
+    assertThat(ChannelCrypto.findEpochId(sealed.payload())).isNotEqualTo(epochId);
     assertThat(creator.privateChannels.openPost(channel, node.getId(), sealed, 0).payload())
         .isEqualTo(ByteBuffer.allocate(1));
     assertThat(creator.privateChannels.openPost(channel, removedId, sealed, 0))
@@ -129,20 +268,21 @@ final class KeyDistributionTest {
         statement ->
             statement.kind().equals(ChannelRoster.MEMBER_KIND)
                 || !creator.identity.getMemberId().equals(statement.getSignerId()));
-    Post sealed =
-        awaitResult(
-            author.calls.supplyResult(
-                () ->
-                    author.privateChannels.sealPost(channel, new Post(1, ByteBuffer.allocate(1)))));
+    Post sealed = encryptPost(author);
     copyStatements(author, creator, statement -> true);
-    awaitResult(new BalticNode(creator).removeChannelMember(channel, authorId));
+    appendPost(creator, author, channel, sealed);
+    setMember(authorId, false);
     assertThat(creator.privateChannels.openPost(channel, authorId, sealed, 1))
         .isEqualTo(Plaintext.PENDING);
 
     awaitResult(new BalticNode(creator).releaseHeldMessages(authorId));
+    creator.stopNode(false);
+    creator = startEngine("creator");
 
     assertThat(creator.privateChannels.openPost(channel, authorId, sealed, 1))
         .isEqualTo(Plaintext.INVALID);
+    assertThat(creator.privateChannels.openPost(channel, authorId, sealed, 2))
+        .isEqualTo(Plaintext.PENDING);
   }
 
   @Test
@@ -171,25 +311,67 @@ final class KeyDistributionTest {
         .containsExactly(node.getId());
   }
 
-  @Test
-  void postFailsIfTheQuotaCannotCoverARotation() throws IOException {
-    NodeEngine member = startMember("member");
-    ByteString filler = ByteString.copyFrom(new byte[Statement.MAX_BODY_BYTES]);
-    for (int key = 0; key < 4; key++) {
-      addStatements(
-          creator,
-          List.of(
-              Statement.sign(
-                  creator.authenticator, ChannelId.fromName(channel), "filler 1", key, 0, filler)));
+  private PrivateChannel getChannel(NodeEngine engine) {
+    return awaitResult(engine.calls.supplyResult(() -> engine.privateChannels.getChannel(channel)));
+  }
+
+  /** Encrypts a post as the node does after a comparison. */
+  private Post encryptPost(NodeEngine author) {
+    PrivateChannel target = getChannel(author);
+    Post post = new Post(1, new MessageHeader(1, 1, List.of()), ByteBuffer.allocate(1));
+    return awaitResult(
+        author.calls.supplyResult(() -> target.encryptDraft(target.sealDraft(post))));
+  }
+
+  private boolean isReadable(NodeEngine reader, NodeEngine author, Post post) {
+    awaitResult(new BalticNode(reader).getChannelMembers(channel));
+    MemberId authorId = author.identity.getMemberId();
+    return reader.privateChannels.openPost(channel, authorId, post, 0).payload() != null;
+  }
+
+  /** Delivers {@code post} as the first message of {@code author} in the channel {@code name}. */
+  private static void appendPost(NodeEngine target, NodeEngine author, String name, Post post) {
+    ChannelId id = ChannelId.fromName(name);
+    VerifiedRange range = author.authenticator.signPost(id, 1, Hash.ZERO, post);
+    awaitResult(
+        target.calls.submitCall(
+            promise -> {
+              target.store.openLog(id).appendRange(range);
+              target.store.syncWrites(failure -> promise.setResult(null));
+            }));
+    awaitResult(new BalticNode(target).awaitMessageCount(name, 1));
+  }
+
+  private void setMember(MemberId member, boolean isMember) {
+    BalticNode node = new BalticNode(creator);
+    awaitResult(
+        isMember
+            ? node.addChannelMember(channel, member)
+            : node.removeChannelMember(channel, member));
+  }
+
+  /** Adds members that have published a public key and run no node. */
+  private void addSyntheticMembers(int memberCount) {
+    List<Statement> statements = new ArrayList<>();
+    Authority authority = Authority.fromSeed(1);
+    ByteString publicKey = new KeyWrapper(new byte[ChannelCrypto.KEY_BYTES]).getPublicKey();
+    for (int index = 0; index < memberCount; index++) {
+      DeviceIdentity identity = authority.enrollDevice(DeviceClass.PHONE);
+      Authenticator signer = new DeviceAuthenticator(identity, Runnable::run, Runnable::run);
+      long id = identity.getMemberId().value();
+      statements.add(
+          signStatement(creator, ChannelRoster.MEMBER_KIND, id, 1, ChannelRoster.ADDITION));
+      statements.add(
+          Statement.sign(
+              signer, ChannelId.fromName(channel), ChannelRoster.PUBLIC_KEY_KIND, 0, 0, publicKey));
     }
+    addStatements(creator, statements);
+  }
 
-    assertRefused(
-        new BalticNode(creator).postMessage(channel, new byte[1]).stored(), Reason.KEY_UNAVAILABLE);
-
-    copyStatements(creator, member, statement -> true);
-    awaitResult(new BalticNode(member).postMessage(channel, new byte[1]).stored());
-    copyStatements(member, creator, statement -> true);
-    awaitResult(new BalticNode(creator).postMessage(channel, new byte[1]).stored());
+  private Statement signStatement(
+      NodeEngine signer, String kind, long key, long version, ByteString body) {
+    return Statement.sign(
+        signer.authenticator, ChannelId.fromName(channel), kind, key, version, body);
   }
 
   private NodeEngine startEngine(String name) throws IOException {
@@ -203,17 +385,16 @@ final class KeyDistributionTest {
     NodeEngine engine = startEngine(name);
     awaitResult(new BalticNode(engine).followChannel(channel));
     awaitResult(new BalticNode(creator).addChannelMember(channel, engine.identity.getMemberId()));
+    waitUntil(() -> !readStatements(engine).isEmpty());
     copyStatements(engine, creator, statement -> true);
     return engine;
   }
 
-  private List<KeyGrant> findOwnGrants(NodeEngine engine) {
-    return readStatements(engine).stream()
-        .filter(
-            statement ->
-                statement.kind().equals(KeyGrant.KIND)
-                    && engine.identity.getMemberId().equals(statement.getSignerId()))
+  private List<KeyGrant> findGrants(NodeEngine holder, NodeEngine recipient) {
+    return readStatements(holder).stream()
+        .filter(statement -> statement.kind().equals(KeyGrant.KIND))
         .flatMap(statement -> KeyGrant.parseStatement(statement).stream())
+        .filter(grant -> grant.recipient().equals(recipient.identity.getMemberId()))
         .toList();
   }
 

@@ -113,7 +113,7 @@ final class PrivateChannelTest {
     waitUntil(() -> getMembers(removed).missingKeyCount() == 2);
     assertStreamHas(startFollower("absent"), "first", "second", "third");
     author.abort();
-    deleteStore("author");
+    deployment.deleteStore("author");
     assertStreamHas(startFollower("author"), "first", "second", "third");
     awaitResult(removed.awaitMessageCount(channel, 3));
     assertThat(readHistory(removed)).containsExactly("first");
@@ -130,7 +130,7 @@ final class PrivateChannelTest {
     assertStreamHas(removed, "first");
     removeMember(removed, member);
     creator.abort();
-    deleteStore("creator");
+    deployment.deleteStore("creator");
     creator =
         deployment.startNode(
             deployment.createBuilder("creator").addContact(contact).setOffline(true));
@@ -150,6 +150,68 @@ final class PrivateChannelTest {
     assertStreamHas(member, "first", "second");
     awaitResult(removed.awaitMessageCount(channel, 2));
     assertThat(readHistory(removed)).containsExactly("first");
+  }
+
+  @Test
+  void postsThatWereStoredOfflineExcludeMembersThatWereRemovedMeanwhile() throws IOException {
+    BalticNode author = startMember("author");
+    BalticNode removed = startMember("removed");
+    saveText(author, "first");
+    saveText(removed, "second");
+    assertStreamHas(removed, "first", "second");
+    awaitResult(author.disconnect());
+    awaitResult(removed.disconnect());
+    removeMember(removed, creator);
+    PostReceipt secret = author.postMessage(channel, encodeText("secret"));
+    PostReceipt farewell = removed.postMessage(channel, encodeText("last"));
+    awaitResult(farewell.stored());
+    awaitResult(secret.stored());
+    saveText(creator, "third");
+
+    awaitResult(author.connect());
+    awaitResult(secret.saved());
+    awaitResult(removed.connect());
+    awaitResult(farewell.saved());
+
+    assertStreamHas(creator, "first", "second", "third", "secret", "last");
+    awaitResult(removed.awaitMessageCount(channel, 5));
+    assertThat(readHistory(removed)).containsExactlyInAnyOrder("first", "second", "last");
+  }
+
+  @Test
+  void draftOfAnUnfollowedChannelIsEncryptedAndSavedAfterARestart() throws IOException {
+    BalticNode member = startMember("member");
+    awaitResult(member.disconnect());
+    awaitResult(member.postMessage(channel, encodeText("draft")).stored());
+    awaitResult(member.unfollowChannel(channel));
+    member.abort();
+
+    BalticNode restarted = deployment.startFollower("member", contact);
+
+    assertStreamHas(creator, "draft");
+    waitUntil(() -> awaitResult(restarted.getStoredPosts()).isEmpty());
+  }
+
+  @Test
+  void retryOnAnotherBranchAndUnderAnotherKeyIsDeliveredOnce() throws IOException {
+    BalticNode reader = startMember("reader");
+    BalticNode removed = startMember("removed");
+    awaitResult(creator.postMessage(channel, encodeText("first"), "key").saved());
+    assertStreamHas(reader, "first");
+    deployment.close();
+    for (String name : List.of("creator", "contact", "holder1", "holder2")) {
+      deployment.deleteStore(name);
+    }
+    contact = deployment.startHolders();
+    creator = startFollower("creator");
+    removeMember(removed, creator);
+    awaitResult(creator.postMessage(channel, encodeText("first"), "key").saved());
+    saveText(creator, "second");
+
+    BalticNode restarted = startFollower("reader");
+
+    assertStreamHas(restarted, "first", "second");
+    assertThat(readHistory(restarted)).containsExactly("second", "first");
   }
 
   @Test
@@ -195,7 +257,7 @@ final class PrivateChannelTest {
             deployment.createBuilder("faulty").addContact(contact).addChannel(channel));
     try {
       for (int size : List.of(1, 100)) {
-        Post post = new Post(size, ByteBuffer.allocate(size));
+        Post post = new Post(size, ByteBuffer.wrap(encodeText("x".repeat(size))));
         awaitResult(
             engine.calls.runCall(
                 () ->
@@ -209,6 +271,11 @@ final class PrivateChannelTest {
 
       assertStreamHas(creator, "genuine");
       assertThat(decodePayloads(readMessages(creator.subscribeAll(Cursor.START), 1)))
+          .containsExactly("genuine");
+
+      creator.abort();
+      creator = deployment.startNode(deployment.createBuilder("creator").setOffline(true));
+      assertThat(decodePayloads(awaitResult(creator.subscribeAll(Cursor.START).readAvailable())))
           .containsExactly("genuine");
     } finally {
       engine.stopNode(true);
@@ -287,6 +354,8 @@ final class PrivateChannelTest {
                 awaitResult(
                     creator.followChannel(channel.substring(0, 20) + channel.substring(21))))
         .hasMessageContaining("reserved");
+    assertThatThrownBy(() -> creator.followChannel(channel + "s"))
+        .hasMessageContaining("not created");
     assertThatThrownBy(() -> awaitResult(creator.addChannelMember("hr", new MemberId(1))))
         .hasMessageContaining("is open");
     assertThatThrownBy(() -> awaitResult(creator.removeChannelMember(channel, new MemberId(1))))
@@ -329,12 +398,6 @@ final class PrivateChannelTest {
     try (Subscription subscription = node.subscribe(channel, Cursor.START)) {
       assertThat(decodePayloads(readMessages(subscription, expectedTexts.length)))
           .containsExactlyInAnyOrder(expectedTexts);
-    }
-  }
-
-  private void deleteStore(String name) throws IOException {
-    for (Path path : listPaths(deployment.getDataDirectory(name).resolve("store"))) {
-      Files.delete(path);
     }
   }
 

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +79,14 @@ final class TestDeployment implements AutoCloseable {
       expected.load(reader);
     }
     return expected;
+  }
+
+  void deleteStore(String name) throws IOException {
+    try (Stream<Path> paths = Files.walk(getDataDirectory(name).resolve("store"))) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
   }
 
   /** Returns a builder for the device {@code name}, which is enrolled at the first call. */

@@ -69,6 +69,11 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
               + MAX_PENDING_BYTES
               + " bytes");
     }
+    replacePost(channel, post);
+  }
+
+  @Override
+  public void replacePost(ChannelId channel, Post post) {
     log.appendUpdate(encodeAdded(channel, post));
     applyAdded(channel, post);
   }
@@ -173,12 +178,11 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
 
   private void applyAdded(ChannelId channel, Post post) {
     Map<Long, Post> posts = pendingPosts.computeIfAbsent(channel, key -> new LinkedHashMap<>());
-    if (posts.putIfAbsent(post.id(), post) == null) {
-      pendingBytes += countBytes(post);
-      pendingPostIds
-          .computeIfAbsent(channel, key -> new TreeSet<>(Long::compareUnsigned))
-          .add(post.id());
-    }
+    Post replaced = posts.put(post.id(), post);
+    pendingBytes += countBytes(post) - (replaced == null ? 0 : countBytes(replaced));
+    pendingPostIds
+        .computeIfAbsent(channel, key -> new TreeSet<>(Long::compareUnsigned))
+        .add(post.id());
   }
 
   private void applySaved(ChannelId channel, long postId, List<MemberId> holders) {

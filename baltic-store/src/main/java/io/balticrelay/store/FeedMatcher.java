@@ -289,19 +289,18 @@ final class FeedMatcher {
     List<Post> posts = verified == null ? null : verified.range().posts();
     for (int other = 0; other < index; other++) {
       if (header.postIds()[other] == postId
-          && header.getPayloadDigest(other) == digest
-          && (posts == null || posts.get(other).payload().equals(posts.get(index).payload()))) {
+          && (posts == null
+              ? header.getPayloadDigest(other) == digest
+              : posts.get(other).hasSameContent(posts.get(index)))) {
         return true;
       }
     }
     for (PostRow other : records.getView().findPosts(feed.getAuthor().value(), postId, postId)) {
-      if (other.payloadDigest() == digest) {
-        RecordReader.Message copy = posts == null ? null : records.readMessage(other);
-        if (posts == null
-            || copy == null
-            || copy.getPost().payload().equals(posts.get(index).payload())) {
-          return true;
-        }
+      RecordReader.Message copy = posts == null ? null : records.readMessage(other);
+      if (posts == null || copy == null
+          ? other.payloadDigest() == digest
+          : copy.getPost().hasSameContent(posts.get(index))) {
+        return true;
       }
     }
     return false;

@@ -165,6 +165,6 @@ final class HistoryReader {
   /** Returns the message of {@code row} if it is readable and has the payload of {@code post}. */
   private @Nullable Message readCopy(PostRow row, Post post) throws IOException {
     Message copy = records.readMessage(row);
-    return copy != null && copy.getPost().payload().equals(post.payload()) ? copy : null;
+    return copy != null && copy.getPost().hasSameContent(post) ? copy : null;
   }
 }

@@ -26,6 +26,7 @@ public final class NodeContext {
   private final Map<Counter, long[]> counters = new EnumMap<>(Counter.class);
 
   private final NetworkClock networkClock;
+  private final SharedQuota sharedQuota = new SharedQuota();
   private final Alarm syncAlarm;
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private long lastSyncMillis;
@@ -71,6 +72,10 @@ public final class NodeContext {
 
   public void setMetered(boolean isMetered) {
     this.isMetered = isMetered;
+  }
+
+  public SharedQuota getSharedQuota() {
+    return sharedQuota;
   }
 
   public PrivacyPolicy getPrivacyPolicy() {

@@ -2,7 +2,10 @@ package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the protocol must know of the private channels in which this device posts. */
 public interface PrivacyPolicy {
@@ -19,6 +22,24 @@ public interface PrivacyPolicy {
   /** Returns the bytes by which payloads and digest steps may exceed their limits. */
   default int getOverheadBytes(ChannelId channel) {
     return isPrivate(channel) ? Post.MAX_ENVELOPE_OVERHEAD_BYTES : 0;
+  }
+
+  /** Returns whether {@code draft} is readable only by this device, and so must not be sent. */
+  default boolean needsKey(ChannelId channel, Post draft) {
+    return false;
+  }
+
+  /** Returns {@code draft} under the channel's current key, or null if it must be retried later. */
+  default @Nullable Post encryptDraft(ChannelId channel, StatementSet statements, Post draft) {
+    return draft;
+  }
+
+  /**
+   * Returns the fingerprints of the statements without which members could not read the unsaved
+   * posts, or null if these are not yet signed. A holder must have them before it acknowledges.
+   */
+  default @Nullable List<Long> findRequiredStatements(ChannelId channel, StatementSet statements) {
+    return List.of();
   }
 
   /** Returns whether two payloads of one own post id have the same plaintext. */

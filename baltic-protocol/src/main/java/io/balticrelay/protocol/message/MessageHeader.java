@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param timestampMillis the author's wall clock, which may be wrong
  * @param clock a hybrid logical clock, above that of every message that the author had seen
- * @param keyEpoch the key that encrypts the payload, or 0 for plaintext
+ * @param keyEpoch 0 for plaintext; otherwise 1 more than the roster version that the author knew
  * @param extension fields of later releases, which are signed, stored and forwarded unchanged
  */
 public record MessageHeader(

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.message;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.wire.WireReader;
@@ -19,6 +20,9 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
 
   /** The limit on what encryption adds to a payload in a private channel. */
   public static final int MAX_ENVELOPE_OVERHEAD_BYTES = 64;
+
+  /** An encrypted payload starts with a nonce that depends on its plaintext, and not on its key. */
+  public static final int NONCE_BYTES = 12;
 
   /** The limit on a payload as it is stored and sent. */
   public static final int MAX_STORED_PAYLOAD_BYTES =
@@ -52,6 +56,25 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
   /** Returns {@link #getTag} of a post; {@code timestampMillis} is 0 if it has no header. */
   public static int computeTag(long id, long timestampMillis) {
     return (int) Identifiers.mixBits(Identifiers.mixBits(id) + timestampMillis);
+  }
+
+  /** Returns whether {@code other}, which has the same author and id, has the same plaintext. */
+  public boolean hasSameContent(Post other) {
+    return isEncrypted() || other.isEncrypted()
+        ? haveSameNonce(payload, other.payload)
+        : payload.equals(other.payload);
+  }
+
+  private boolean isEncrypted() {
+    return header != null && header.keyEpoch() != 0;
+  }
+
+  /** Returns whether two encrypted payloads of one author and post id have the same plaintext. */
+  public static boolean haveSameNonce(ByteBuffer first, ByteBuffer second) {
+    int byteCount = Math.min(NONCE_BYTES, first.remaining());
+    return first.remaining() == second.remaining()
+        && ByteString.copyFrom(first.duplicate(), byteCount)
+            .equals(ByteString.copyFrom(second.duplicate(), byteCount));
   }
 
   /** Returns whether it depends on a message in {@code channel}, and so starts a range there. */

@@ -66,7 +66,7 @@ final class ChannelSession
     this.context = channel.getContext();
     this.shared = shared;
     tree = new Plumtree(channel, shared.childBudget(), shared.treeMode(), this);
-    statements = new StatementSet(channel.getId(), context.getStore(), context.getAuthenticator());
+    statements = new StatementSet(channel.getId(), context);
     floors = new FloorNegotiator(channel, statements, this);
     catchUp = new ChannelCatchUp(channel, shared.fetchScheduler(), floors, this);
 

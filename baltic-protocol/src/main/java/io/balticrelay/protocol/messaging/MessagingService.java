@@ -131,9 +131,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   @Override
   public StatementSet getStatements(ChannelId channel) {
     ChannelSession session = sessions.get(channel);
-    return session != null
-        ? session.getStatements()
-        : new StatementSet(channel, context.getStore(), context.getAuthenticator());
+    return session != null ? session.getStatements() : new StatementSet(channel, context);
   }
 
   @Override

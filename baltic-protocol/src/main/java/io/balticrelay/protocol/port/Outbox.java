@@ -10,6 +10,9 @@ public interface Outbox {
   /** Adds a post whose id is neither pending nor saved in {@code channel}. */
   void addPost(ChannelId channel, Post post);
 
+  /** Replaces the pending post that has the id of {@code post}, and keeps its index. */
+  void replacePost(ChannelId channel, Post post);
+
   /** Returns the channels that have pending posts, in a deterministic order. */
   List<ChannelId> getPendingChannels();
 

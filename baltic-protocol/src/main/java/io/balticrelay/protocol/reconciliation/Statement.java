@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.wire.MalformedDataException;
@@ -103,6 +104,11 @@ public record Statement(
     return signer == null
         ? authenticator.isSignedByAuthority(SIGNATURE_KIND, subject, signature.toByteArray())
         : authenticator.isSignedByMember(SIGNATURE_KIND, subject, signer, signature.toByteArray());
+  }
+
+  /** Returns the hash by which peers compare and name statements. */
+  public long computeFingerprint() {
+    return Identifiers.hashToLong(WireWriter.encodeValue(this::writeTo));
   }
 
   int getEncodedBytes() {

@@ -1,43 +1,61 @@
 package io.balticrelay.protocol.reconciliation;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.SharedQuota;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.PrefixIndex;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.port.Authenticator;
-import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A channel's signed statements: the latest version for each kind, signer and key. They are stored
  * in the channel's directory, all carriers replicate them, and retention never removes one.
+ *
+ * <p>Quotas keep a member from filling the others' heaps. At a quota its lowest versions are
+ * evicted, so all carriers keep the same statements, whatever the order of their arrival.
  */
 public final class StatementSet implements ReconciledSet<Statement> {
-  /** The limit on the statements of one member, so that it cannot fill the others' heaps. */
-  public static final int MAX_BYTES_PER_SIGNER = 256 * 1024;
+  /** The quota of one member in one channel, for each {@link Category}. */
+  public static final int QUOTA_BYTES = 256 * 1024;
+
+  /** The start of the kinds that describe the roster and the keys of a private channel. */
+  public static final String PRIVATE_KIND_PREFIX = "private ";
+
+  /** The kind of the grants of a private channel, which later grants make redundant. */
+  public static final String GRANT_KIND = PRIVATE_KIND_PREFIX + "grants 1";
 
   private static final String KEY_PREFIX = "statement-";
+
+  /** Equal versions are ordered by their fingerprints, so that all members keep the same one. */
+  private static final Comparator<Entry> VERSION_ORDER =
+      Comparator.comparingLong((Entry entry) -> entry.statement.version())
+          .thenComparingLong(Entry::fingerprint);
 
   private final ChannelId channel;
   private final StateStore state;
   private final Authenticator authenticator;
-  private final Map<String, Entry> entriesByStateKey = new TreeMap<>();
+  private final SharedQuota sharedQuota;
+  private final Map<String, Entry> entriesByStateKey = new HashMap<>();
   private final PrefixIndex<Entry> index =
       new PrefixIndex<>(Entry::fingerprint, Entry::fingerprint);
-  private final Map<@Nullable MemberId, Integer> bytesBySigner = new HashMap<>();
+  private final Map<QuotaKey, Usage> usages = new HashMap<>();
   private final List<Consumer<Statement>> listeners = new ArrayList<>();
 
   /** The outcome of {@link #addStatement}. */
@@ -49,25 +67,44 @@ public final class StatementSet implements ReconciledSet<Statement> {
     FORGED
   }
 
-  private record Entry(Statement statement, long fingerprint) {
-    /** Equal versions are ordered by their fingerprints, so that all members keep the same one. */
-    boolean replaces(Entry other) {
-      return statement.version() == other.statement.version()
-          ? fingerprint > other.fingerprint
-          : statement.version() > other.statement.version();
+  private enum Category {
+    GENERAL,
+    GRANT,
+    /** Never evicted, since the history needs all. Its excess counts in the {@link SharedQuota}. */
+    PERMANENT;
+
+    static Category fromKind(String kind) {
+      if (kind.equals(GRANT_KIND)) {
+        return GRANT;
+      }
+      return kind.startsWith(PRIVATE_KIND_PREFIX) ? PERMANENT : GENERAL;
     }
   }
 
+  private record QuotaKey(@Nullable MemberId signer, Category category) {
+    static QuotaKey fromStatement(Statement statement) {
+      return new QuotaKey(statement.getSignerId(), Category.fromKind(statement.kind()));
+    }
+  }
+
+  private static final class Usage {
+    final TreeSet<Entry> entries = new TreeSet<>(VERSION_ORDER);
+    int byteCount;
+  }
+
+  private record Entry(Statement statement, long fingerprint, int byteCount) {}
+
   /** Loads the stored statements. */
-  public StatementSet(ChannelId channel, MessageStore store, Authenticator authenticator) {
+  public StatementSet(ChannelId channel, NodeContext context) {
     this.channel = channel;
-    this.state = store.getChannelState(channel);
-    this.authenticator = authenticator;
+    this.state = context.getStore().getChannelState(channel);
+    this.authenticator = context.getAuthenticator();
+    this.sharedQuota = context.getSharedQuota();
     for (String stateKey : state.listKeys(KEY_PREFIX)) {
       byte[] bytes = state.readValue(stateKey);
       if (bytes != null) {
         Statement statement = WireReader.decodeValue(ByteBuffer.wrap(bytes), Statement::readFrom);
-        putEntry(stateKey, new Entry(statement, Identifiers.hashToLong(bytes)));
+        putEntry(stateKey, new Entry(statement, Identifiers.hashToLong(bytes), bytes.length));
       }
     }
   }
@@ -86,6 +123,16 @@ public final class StatementSet implements ReconciledSet<Statement> {
     return statements;
   }
 
+  /** Takes values of {@link Statement#computeFingerprint}. */
+  public boolean containsAll(List<Long> fingerprints) {
+    for (long fingerprint : fingerprints) {
+      if (index.getItems(fingerprint, fingerprint).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
    * Verifies and stores {@code statement}, which is durable after the store's next sync.
    *
@@ -93,22 +140,23 @@ public final class StatementSet implements ReconciledSet<Statement> {
    */
   public AddResult addStatement(Statement statement) {
     byte[] bytes = WireWriter.encodeValue(statement::writeTo);
-    Entry entry = new Entry(statement, Identifiers.hashToLong(bytes));
+    Entry entry = new Entry(statement, Identifiers.hashToLong(bytes), bytes.length);
     String stateKey = createStateKey(statement);
     Entry previous = entriesByStateKey.get(stateKey);
-    if (previous != null && !entry.replaces(previous)) {
+    if (previous != null && VERSION_ORDER.compare(entry, previous) <= 0) {
       return AddResult.KNOWN;
     }
-    int signerBytes =
-        bytesBySigner.getOrDefault(statement.getSignerId(), 0)
-            + bytes.length
-            - (previous == null ? 0 : previous.statement.getEncodedBytes());
-    if (statement.body().size() > Statement.MAX_BODY_BYTES
-        || (statement.signer() != null && signerBytes > MAX_BYTES_PER_SIGNER)) {
+    List<Entry> evictions = selectEvictions(entry, previous);
+    if (evictions == null || statement.body().size() > Statement.MAX_BODY_BYTES) {
       return AddResult.OVER_QUOTA;
     }
     if (!statement.isAuthentic(channel, authenticator)) {
       return AddResult.FORGED;
+    }
+    for (Entry evicted : evictions) {
+      String evictedKey = createStateKey(evicted.statement);
+      state.removeValue(evictedKey);
+      removeEntry(evictedKey);
     }
     state.writeValue(stateKey, bytes);
     putEntry(stateKey, entry);
@@ -116,15 +164,54 @@ public final class StatementSet implements ReconciledSet<Statement> {
     return AddResult.ADDED;
   }
 
-  private void putEntry(String stateKey, Entry entry) {
-    Entry previous = entriesByStateKey.put(stateKey, entry);
-    int addedBytes = entry.statement.getEncodedBytes();
-    if (previous != null) {
-      index.removeItem(previous);
-      addedBytes -= previous.statement.getEncodedBytes();
+  /** Returns the entries whose eviction makes {@code entry} fit, or null if it cannot fit. */
+  private @Nullable List<Entry> selectEvictions(Entry entry, @Nullable Entry previous) {
+    QuotaKey key = QuotaKey.fromStatement(entry.statement);
+    Usage usage = usages.get(key);
+    if (key.signer == null || usage == null) {
+      return List.of();
     }
+    int excessBytes =
+        usage.byteCount
+            + entry.byteCount
+            - (previous == null ? 0 : previous.byteCount)
+            - QUOTA_BYTES;
+    if (key.category == Category.PERMANENT) {
+      return sharedQuota.hasCapacity(key.signer, channel, excessBytes) ? List.of() : null;
+    }
+    List<Entry> evictions = new ArrayList<>();
+    Iterator<Entry> candidates = usage.entries.headSet(entry).iterator();
+    while (excessBytes > 0 && candidates.hasNext()) {
+      Entry candidate = candidates.next();
+      if (!candidate.equals(previous)) {
+        evictions.add(candidate);
+        excessBytes -= candidate.byteCount;
+      }
+    }
+    return excessBytes > 0 ? null : evictions;
+  }
+
+  private void putEntry(String stateKey, Entry entry) {
+    removeEntry(stateKey);
+    entriesByStateKey.put(stateKey, entry);
     index.addItem(entry);
-    bytesBySigner.merge(entry.statement.getSignerId(), addedBytes, Integer::sum);
+    QuotaKey key = QuotaKey.fromStatement(entry.statement);
+    Usage usage = usages.computeIfAbsent(key, unused -> new Usage());
+    usage.entries.add(entry);
+    usage.byteCount += entry.byteCount;
+    if (key.signer != null && key.category == Category.PERMANENT) {
+      sharedQuota.recordUse(key.signer, channel, usage.byteCount - QUOTA_BYTES);
+    }
+  }
+
+  private void removeEntry(String stateKey) {
+    Entry entry = entriesByStateKey.remove(stateKey);
+    if (entry != null) {
+      index.removeItem(entry);
+      Usage usage = Objects.requireNonNull(usages.get(QuotaKey.fromStatement(entry.statement)));
+      usage.entries.remove(entry);
+      usage.byteCount -= entry.byteCount;
+    }
   }
 
   private static String createStateKey(Statement statement) {

@@ -97,10 +97,7 @@ public final class ChannelReplication {
   }
 
   public void onAcknowledgement(ChannelPeer peer, Acknowledgement acknowledgement) {
-    // A ciphertext is lost without its key. An ignored acknowledgement is requested again.
-    if (writer.hasKeyStatements(peer)) {
-      writer.getSaves().onAcknowledgement(peer, acknowledgement);
-    }
+    writer.getSaves().onAcknowledgement(peer, acknowledgement);
     acknowledger.relayAcknowledgement(peer, acknowledgement);
   }
 

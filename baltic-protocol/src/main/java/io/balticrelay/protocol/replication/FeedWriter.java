@@ -50,6 +50,7 @@ final class FeedWriter {
   private final OwnFeed ownFeed;
   private final Watermark watermark;
   private final ForkGuard guard;
+  private final DraftEncryptor encryptor;
   private final SaveTracker saves;
   private final Releases releases;
   private final Alarm sequenceAlarm;
@@ -73,7 +74,8 @@ final class FeedWriter {
     this.ownFeed = new OwnFeed(channel);
     this.watermark = new Watermark(channel);
     this.guard = new ForkGuard(channel, ownFeed, watermark, archives);
-    this.saves = new SaveTracker(channel, watermark, this::onSaved);
+    this.encryptor = new DraftEncryptor(channel, host.getStatements(), guard);
+    this.saves = new SaveTracker(channel, host.getStatements(), watermark, this::onSaved);
     this.releases = new Releases(channel, host.getStatements(), host::onReleased);
     this.sequenceAlarm = context.createAlarm(this::sequencePosts);
     drafts.addAll(context.getStore().getOutbox().getPendingPosts(channel.getId()));
@@ -97,14 +99,6 @@ final class FeedWriter {
 
   Collection<Post> getDrafts() {
     return drafts;
-  }
-
-  /** Returns false if the channel is private and {@code peer} may lack some of its statements. */
-  boolean hasKeyStatements(ChannelPeer peer) {
-    StatusFrame status = peer.getStatus();
-    return !context.getPrivacyPolicy().isPrivate(channel.getId())
-        || (status != null
-            && status.statementHash() == host.getStatements().summarizeItems(0, -1).hash());
   }
 
   boolean hasPendingPosts() {
@@ -162,9 +156,9 @@ final class FeedWriter {
         || !channel.isWritable()) {
       return;
     }
-    if (!channel.getPeers().isEmpty() && channel.countPeers(this::hasKeyStatements) == 0) {
-      // Readers wait at a message whose key is missing, so the key goes first.
-      sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
+    if (encryptor.needsKey(drafts.getFirst())) {
+      int maxCount = Math.min(MAX_BATCH_COUNT, drafts.size() - unsyncedCount);
+      encryptor.encryptDrafts(drafts, maxCount, () -> sequenceAlarm.scheduleWithin(0));
       return;
     }
     long waitedMillis = context.getTimeMillis() - lastSequencedMillis;
@@ -226,7 +220,7 @@ final class FeedWriter {
                   .isSamePayload(channel.getId(), stored.payload(), draft.payload());
       payloadBytes += draft.payload().remaining();
       headerBytes += draft.getHeaderBytes();
-      if (position != null && stored == null) {
+      if ((position != null && stored == null) || encryptor.needsKey(draft)) {
         return;
       } else if (isKnown && newPosts.isEmpty()) {
         knownPosts.put(position, List.of(draft));
@@ -295,6 +289,7 @@ final class FeedWriter {
 
   void removePeer(ChannelPeer peer) {
     guard.onPeerRemoved();
+    encryptor.onPeerRemoved();
     saves.removePeer(peer);
   }
 

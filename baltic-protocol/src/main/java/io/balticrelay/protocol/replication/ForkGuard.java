@@ -90,7 +90,7 @@ final class ForkGuard {
         && (!isClaimed || claimWaitMillis > CLAIM_TIMEOUT_MILLIS);
   }
 
-  private boolean isComparisonConclusive() {
+  boolean isComparisonConclusive() {
     return !archives.hasUncomparedArchive()
         && (channel.isCaughtUp()
             || channel.countPeers(peer -> peer.isCompared() && peer.isCaughtUp()) > 0

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.replication;
 
+import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
@@ -22,13 +23,28 @@ final class ReplicaAcknowledger {
   private final ChannelReplication.Host host;
   private final Map<ChannelPeer, Set<FeedPosition>> awaitedPositions = new LinkedHashMap<>();
 
+  /** Each peer's latest request that names a missing statement. Its author repeats the others. */
+  private final Map<ChannelPeer, ReplicateRequest> deferredRequests = new LinkedHashMap<>();
+
   ReplicaAcknowledger(Channel channel, ChannelReplication.Host host) {
     this.channel = channel;
     this.context = channel.getContext();
     this.host = host;
+    Alarm deferralAlarm = context.createAlarm(this::retryDeferredRequests);
+    host.getStatements().addListener(statement -> deferralAlarm.scheduleWithin(0));
+  }
+
+  private void retryDeferredRequests() {
+    Map<ChannelPeer, ReplicateRequest> requests = new LinkedHashMap<>(deferredRequests);
+    deferredRequests.clear();
+    requests.forEach(this::onRequest);
   }
 
   void onRequest(ChannelPeer peer, ReplicateRequest request) {
+    if (!host.getStatements().containsAll(request.requiredStatements())) {
+      deferredRequests.put(peer, request);
+      return;
+    }
     List<FeedPosition> stored = new ArrayList<>();
     FeedPosition lastMissing = null;
     for (FeedPosition position : request.positions()) {
@@ -50,11 +66,12 @@ final class ReplicaAcknowledger {
       host.fetchPosition(peer, lastMissing);
     }
     if (request.isForwardable()) {
-      forwardRequest(peer, stored);
+      forwardRequest(peer, stored, request.requiredStatements());
     }
   }
 
-  private void forwardRequest(ChannelPeer author, List<FeedPosition> stored) {
+  private void forwardRequest(
+      ChannelPeer author, List<FeedPosition> stored, List<Long> requiredStatements) {
     List<FeedPosition> positions = new ArrayList<>(stored);
     positions.removeIf(position -> !position.author().equals(author.getId()));
     List<ChannelPeer> peers = new ArrayList<>(channel.getPeers());
@@ -62,7 +79,8 @@ final class ReplicaAcknowledger {
     Collections.shuffle(peers, context.getRandom());
     if (!positions.isEmpty()) {
       for (ChannelPeer peer : peers.subList(0, Math.min(Publisher.HOLDER_COUNT, peers.size()))) {
-        peer.sendFrame(new ReplicateRequest(channel.getId(), positions, true, false));
+        peer.sendFrame(
+            new ReplicateRequest(channel.getId(), positions, true, false, requiredStatements));
       }
     }
   }
@@ -104,6 +122,7 @@ final class ReplicaAcknowledger {
 
   void removePeer(ChannelPeer peer) {
     awaitedPositions.remove(peer);
+    deferredRequests.remove(peer);
   }
 
   private void acknowledgeAfterSync(ChannelPeer peer, List<FeedPosition> positions) {

@@ -15,18 +15,28 @@ import java.util.List;
  * @param isOffer whether the receiver fetches what it lacks from the sender; otherwise it waits for
  *     the tree
  * @param isForwardable whether the receiver also asks its own peers, and relays their answers
+ * @param requiredStatements the fingerprints of statements that the receiver must sync too
  */
 public record ReplicateRequest(
-    ChannelId channel, List<FeedPosition> positions, boolean isOffer, boolean isForwardable)
+    ChannelId channel,
+    List<FeedPosition> positions,
+    boolean isOffer,
+    boolean isForwardable,
+    List<Long> requiredStatements)
     implements ChannelFrame {
+  public static final int MAX_STATEMENT_COUNT = 1024;
+
   public static ReplicateRequest readFrom(ChannelId channel, WireReader reader) {
     ReplicationSchema.ReplicateRequest fields =
         reader.readProto(ReplicationSchema.ReplicateRequest.parser());
+    WireReader.requireCount(
+        "required_statements", fields.getRequiredStatementsCount(), MAX_STATEMENT_COUNT);
     return new ReplicateRequest(
         channel,
         FeedPosition.decodeList(fields.getPositions(), Acknowledgement.MAX_POSITION_COUNT),
         fields.getIsOffer(),
-        fields.getIsForwardable());
+        fields.getIsForwardable(),
+        fields.getRequiredStatementsList());
   }
 
   @Override
@@ -41,6 +51,7 @@ public record ReplicateRequest(
             .setPositions(FeedPosition.encodeList(positions))
             .setIsOffer(isOffer)
             .setIsForwardable(isForwardable)
+            .addAllRequiredStatements(requiredStatements)
             .build());
   }
 }

@@ -9,6 +9,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,6 +48,7 @@ final class SaveTracker {
 
   private final Channel channel;
   private final NodeContext context;
+  private final StatementSet statements;
   private final Watermark watermark;
   private final BiConsumer<Long, List<MemberId>> savedListener;
   private final Alarm retryAlarm;
@@ -81,9 +83,13 @@ final class SaveTracker {
 
   /** Takes the {@code savedListener} that receives the id and the holders of each saved post. */
   SaveTracker(
-      Channel channel, Watermark watermark, BiConsumer<Long, List<MemberId>> savedListener) {
+      Channel channel,
+      StatementSet statements,
+      Watermark watermark,
+      BiConsumer<Long, List<MemberId>> savedListener) {
     this.channel = channel;
     this.context = channel.getContext();
+    this.statements = statements;
     this.watermark = watermark;
     this.savedListener = savedListener;
     this.retryAlarm = context.createAlarm(this::retryBatches);
@@ -207,6 +213,13 @@ final class SaveTracker {
 
   private void requestAcknowledgements(
       List<FeedPosition> ends, List<ChannelPeer> peers, boolean isOffer, boolean isForwardable) {
+    List<Long> requiredStatements =
+        ends.isEmpty()
+            ? null
+            : context.getPrivacyPolicy().findRequiredStatements(channel.getId(), statements);
+    if (requiredStatements == null) {
+      return;
+    }
     for (ChannelPeer peer : peers) {
       List<FeedPosition> requested = new ArrayList<>(ends);
       requested.removeIf(
@@ -214,7 +227,9 @@ final class SaveTracker {
               !isForwardable
                   && !Objects.requireNonNull(batches.get(end)).needsHolder(peer.getId()));
       if (!requested.isEmpty() && !peer.getLink().isLiveLaneFull()) {
-        peer.sendFrame(new ReplicateRequest(channel.getId(), requested, isOffer, isForwardable));
+        peer.sendFrame(
+            new ReplicateRequest(
+                channel.getId(), requested, isOffer, isForwardable, requiredStatements));
       }
     }
     for (FeedPosition end : ends) {

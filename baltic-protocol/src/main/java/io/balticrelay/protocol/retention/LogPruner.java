@@ -114,8 +114,7 @@ public final class LogPruner {
     if (!host.isOpen(channel) && store.getLogBytes(channel) == 0) {
       return;
     }
-    RetentionPolicy policy =
-        RetentionPolicy.findPolicy(new StatementSet(channel, store, context.getAuthenticator()));
+    RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
     long periodMillis = policy == null ? 0 : policy.getPeriodMillis();
     if (periodMillis == 0 && !host.isOpen(channel)) {
       return;

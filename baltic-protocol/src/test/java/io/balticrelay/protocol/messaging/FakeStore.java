@@ -119,6 +119,11 @@ final class FakeStore implements MessageStore, Outbox {
   }
 
   @Override
+  public void replacePost(ChannelId channel, Post post) {
+    addPost(channel, post);
+  }
+
+  @Override
   public List<ChannelId> getPendingChannels() {
     return pendingPosts.keySet().stream().filter(id -> !getPending(id).isEmpty()).toList();
   }

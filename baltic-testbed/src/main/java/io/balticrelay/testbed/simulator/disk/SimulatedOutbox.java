@@ -36,6 +36,11 @@ final class SimulatedOutbox implements Outbox {
     if (isPending(channel, post.id()) || !getHolders(channel, post.id()).isEmpty()) {
       throw new IllegalArgumentException("post id " + post.id() + " is already in the outbox");
     }
+    replacePost(channel, post);
+  }
+
+  @Override
+  public void replacePost(ChannelId channel, Post post) {
     recordWrite(
         outbox ->
             outbox

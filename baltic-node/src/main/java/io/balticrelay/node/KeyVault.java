@@ -1,0 +1,157 @@
+package io.balticrelay.node;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds this device's keys in a private channel's statements, and decrypts each once. It stores
+ * those that were granted, because old grants are evicted and a removed member gets no new one.
+ * Confined to the protocol thread.
+ */
+final class KeyVault {
+  private static final String STATE_KEY_PREFIX = "epoch-key-";
+
+  private final MemberId self;
+  private final StatementSet statements;
+  private final StateStore state;
+  private final ChannelCrypto crypto;
+  private final KeyWrapper wrapper;
+  private final ByteString storageKey;
+  private final Map<Statement, Optional<KeyEpoch>> parsedEpochs = new IdentityHashMap<>();
+  private final Map<ByteString, ByteString> keys = new HashMap<>();
+
+  /** The parents whose links in an epoch have proved true, for each epoch without a false one. */
+  private final Map<ByteString, List<ByteString>> linkedParentIds = new HashMap<>();
+
+  private final Deque<ByteString> unstoredIds = new ArrayDeque<>();
+
+  KeyVault(
+      MemberId self,
+      StatementSet statements,
+      StateStore state,
+      ChannelCrypto crypto,
+      KeyWrapper wrapper) {
+    this.self = self;
+    this.statements = statements;
+    this.state = state;
+    this.crypto = crypto;
+    this.wrapper = wrapper;
+    storageKey = ByteString.copyFrom(crypto.deriveSecret("storage key"));
+    for (String stateKey : state.listKeys(STATE_KEY_PREFIX)) {
+      byte[] envelope = state.readValue(stateKey);
+      ByteString id =
+          envelope == null ? null : ChannelCrypto.findEpochId(ByteBuffer.wrap(envelope));
+      ByteString key =
+          id == null ? null : crypto.openKey(storageKey, ByteString.copyFrom(envelope));
+      if (id != null && key != null) {
+        keys.put(id, key);
+      }
+    }
+  }
+
+  /** Returns the present epochs, grants and keys. */
+  KeyRing createKeyRing(ChannelRoster roster) {
+    Map<ByteString, KeyEpoch> epochs =
+        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    List<Statement> grantStatements = new ArrayList<>();
+    for (Statement statement : statements.getItems(0, -1)) {
+      if (statement.kind().equals(KeyEpoch.KIND)
+          || statement.kind().equals(KeyEpoch.UNLINKED_KIND)) {
+        parsedEpochs
+            .computeIfAbsent(statement, key -> Optional.ofNullable(KeyEpoch.parseStatement(key)))
+            .ifPresent(epoch -> epochs.put(epoch.id(), epoch));
+      } else if (statement.kind().equals(KeyGrant.KIND)
+          && (roster.isListed(statement.getSignerId()) || self.equals(statement.getSignerId()))) {
+        grantStatements.add(statement);
+      }
+    }
+    if (parsedEpochs.size() > 2 * epochs.size()) {
+      parsedEpochs.clear(); // A faulty signer replaces its statements.
+    }
+    for (KeyEpoch epoch : epochs.values()) {
+      if (epoch.creator().equals(self) && !keys.containsKey(epoch.id())) {
+        addKey(epoch, epoch.deriveKey(crypto));
+      }
+      followLinks(epoch, epochs);
+    }
+    // The newest grant links most of the older keys, at a fraction of the cost of unwrapping them.
+    grantStatements.sort(Comparator.comparingLong(Statement::version).reversed());
+    for (Statement statement : grantStatements) {
+      for (KeyGrant grant : KeyGrant.parseStatement(statement)) {
+        KeyEpoch epoch = grant.recipient().equals(self) ? epochs.get(grant.epochId()) : null;
+        if (epoch != null
+            && roster.isListed(epoch.creator())
+            && !keys.containsKey(epoch.id())
+            && addKey(epoch, wrapper.unwrapKey(epoch.id(), grant.wrappedKey()))) {
+          unstoredIds.add(epoch.id());
+          followLinks(epoch, epochs);
+        }
+      }
+    }
+    return new KeyRing(
+        self, roster, epochs, new HashMap<>(keys), new HashMap<>(linkedParentIds), grantStatements);
+  }
+
+  private boolean addKey(KeyEpoch epoch, @Nullable ByteString key) {
+    if (key == null || !epoch.hasKey(key)) {
+      return false;
+    }
+    keys.put(epoch.id(), key);
+    return true;
+  }
+
+  /** Decrypts the keys of the ancestors of {@code start}, if this device has its key. */
+  private void followLinks(KeyEpoch start, Map<ByteString, KeyEpoch> epochs) {
+    Deque<KeyEpoch> pendingEpochs = new ArrayDeque<>();
+    pendingEpochs.add(start);
+    while (!pendingEpochs.isEmpty()) {
+      KeyEpoch epoch = pendingEpochs.remove();
+      ByteString key = keys.get(epoch.id());
+      if (key == null || linkedParentIds.containsKey(epoch.id())) {
+        continue;
+      }
+      List<ByteString> parentIds = epoch.getParentIds();
+      boolean hasTrueLinks = true;
+      for (int index = 0; index < parentIds.size(); index++) {
+        KeyEpoch parent = epochs.get(parentIds.get(index));
+        boolean wasKnown = keys.containsKey(parentIds.get(index));
+        if (parent == null || !addKey(parent, crypto.openKey(key, epoch.links().get(index)))) {
+          hasTrueLinks = false;
+        } else if (!wasKnown) {
+          pendingEpochs.add(parent);
+        }
+      }
+      if (hasTrueLinks) {
+        linkedParentIds.put(epoch.id(), parentIds);
+      }
+    }
+  }
+
+  /** Writes the keys that grants have delivered since the last call. */
+  void storeKeys() {
+    while (!unstoredIds.isEmpty()) {
+      ByteString id = unstoredIds.getFirst();
+      state.writeValue(
+          STATE_KEY_PREFIX + Identifiers.formatHex(id.asReadOnlyByteBuffer().getLong()),
+          crypto.sealKey(storageKey, id, Objects.requireNonNull(keys.get(id))).toByteArray());
+      unstoredIds.removeFirst();
+    }
+  }
+}

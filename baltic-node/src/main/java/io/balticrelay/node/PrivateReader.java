@@ -1,0 +1,211 @@
+package io.balticrelay.node;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.store.StoredMessage;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the streams of a private channel deliver a message, wait for it, or skip it. A
+ * skip is durable before any stream passes the message, so no restart takes it back.
+ *
+ * <p>Any thread may read; the methods that change state run on the protocol thread.
+ */
+final class PrivateReader {
+  /** How long the statement that adds an author may arrive after that author's message. */
+  private static final int STATEMENT_TIMEOUT_MILLIS = 30_000;
+
+  private static final String STATE_KEY_PREFIX = "skipped-";
+
+  private final NodeEngine engine;
+  private final ChannelId id;
+  private final MemberId self;
+  private final StateStore state;
+  private final ChannelCrypto crypto;
+  private final Supplier<KeyRing> keyRingSupplier;
+
+  /** The offset through which each author's undecryptable messages are skipped. */
+  private final Map<MemberId, Long> skippedOffsets = new ConcurrentHashMap<>();
+
+  /** The authors, none of them a member, for whose messages a timeout or a sync is running. */
+  private final Set<MemberId> awaitedAuthors = ConcurrentHashMap.newKeySet();
+
+  /** The epoch of the last message of a member at which a reader has had to wait. */
+  private volatile @Nullable ByteString blockingEpochId;
+
+  /** The messages through this offset arrived before the last comparison of statements ended. */
+  private volatile long comparedOffset;
+
+  /** Messages through this offset have outlasted the timeout. Confined to the protocol thread. */
+  private long expiredOffset;
+
+  PrivateReader(
+      NodeEngine engine, ChannelId id, ChannelCrypto crypto, Supplier<KeyRing> keyRingSupplier) {
+    this.engine = engine;
+    this.id = id;
+    this.self = engine.identity.getMemberId();
+    this.state = engine.store.getChannelState(id);
+    this.crypto = crypto;
+    this.keyRingSupplier = keyRingSupplier;
+    for (String stateKey : state.listKeys(STATE_KEY_PREFIX)) {
+      byte[] value = state.readValue(stateKey);
+      if (value != null) {
+        skippedOffsets.put(
+            MemberId.parse(stateKey.substring(STATE_KEY_PREFIX.length())),
+            WireReader.decodeValue(ByteBuffer.wrap(value), WireReader::readVarint));
+      }
+    }
+    setCaughtUp(isCaughtUp());
+  }
+
+  /** Decrypts a post. {@code offset} is 0 if it is in no stream. */
+  Plaintext openPost(MemberId author, Post post, long offset) {
+    ByteString epochId = ChannelCrypto.findEpochId(post.payload());
+    if (epochId == null) {
+      return Plaintext.INVALID;
+    } else if (author.equals(self) && ChannelCrypto.isDraft(post)) {
+      return Plaintext.fromBytes(crypto.openDraft(post));
+    }
+    KeyRing keyRing = keyRingSupplier.get();
+    ChannelRoster roster = keyRing.getRoster();
+    ByteString key = keyRing.findKey(epochId);
+    if (key != null && roster.isListed(author)) {
+      return Plaintext.fromBytes(crypto.openPost(key, author, post));
+    } else if (offset > 0 && offset <= skippedOffsets.getOrDefault(author, 0L)) {
+      return Plaintext.INVALID;
+    } else if (roster.isMember(author)) {
+      blockingEpochId = epochId;
+    } else if (offset > 0 && roster.isMember(self) && awaitedAuthors.add(author)) {
+      engine.scheduler.execute(() -> awaitStatements(author, offset));
+    }
+    return Plaintext.PENDING;
+  }
+
+  private void awaitStatements(MemberId author, long offset) {
+    long lastOffset = getMessageCount();
+    boolean isExpired = offset <= expiredOffset && isSkippable(author);
+    engine.scheduler.schedule(
+        isExpired ? 0 : STATEMENT_TIMEOUT_MILLIS,
+        () -> {
+          if (!isExpired && isCaughtUp()) {
+            expiredOffset = Math.max(expiredOffset, lastOffset);
+          }
+          try {
+            if (offset <= expiredOffset && isSkippable(author)) {
+              skipMessages(author, expiredOffset);
+            } else {
+              resumeStreams(author);
+            }
+          } catch (StoreException e) {
+            onSkipFailed(author, e);
+          }
+        });
+  }
+
+  /** A former member's messages may have been saved under a key that is still to arrive. */
+  private boolean isSkippable(MemberId author) {
+    KeyRing keyRing = keyRingSupplier.get();
+    ChannelRoster roster = keyRing.getRoster();
+    return !roster.isListed(author)
+        || (!roster.isMember(author) && keyRing.getAwaitedIds().isEmpty());
+  }
+
+  private void skipMessages(MemberId author, long lastOffset) {
+    long offset = Math.max(lastOffset, skippedOffsets.getOrDefault(author, 0L));
+    state.writeValue(
+        STATE_KEY_PREFIX + author, WireWriter.encodeValue(writer -> writer.writeVarint(offset)));
+    engine.store.syncWrites(
+        failure -> {
+          if (failure == null) {
+            skippedOffsets.merge(author, offset, Math::max);
+            resumeStreams(author);
+          } else {
+            onSkipFailed(author, failure);
+          }
+        });
+  }
+
+  private void onSkipFailed(MemberId author, StoreException failure) {
+    engine.storeMonitor.recordFailure(failure);
+    engine.scheduler.schedule(STATEMENT_TIMEOUT_MILLIS, () -> resumeStreams(author));
+  }
+
+  private void resumeStreams(MemberId author) {
+    awaitedAuthors.remove(author);
+    engine.subscriptions.onChannelChanged(id);
+  }
+
+  /** Skips the present messages of {@code author} that lack a key, if it is a former member. */
+  void releaseAuthor(MemberId author) {
+    ChannelRoster roster = keyRingSupplier.get().getRoster();
+    if (roster.isListed(author) && !roster.isMember(author)) {
+      skipMessages(author, getMessageCount());
+    }
+  }
+
+  void setCaughtUp(boolean isCaughtUp) {
+    comparedOffset = isCaughtUp ? Long.MAX_VALUE : getMessageCount();
+  }
+
+  /**
+   * Returns whether this device is no member, by a roster that is at least as recent as {@code
+   * message} and as its author's.
+   */
+  boolean isExcluded(StoredMessage message) {
+    ChannelRoster roster = keyRingSupplier.get().getRoster();
+    MessageHeader header = message.header();
+    return !roster.isMember(self)
+        && message.offset() <= comparedOffset
+        && (header == null || header.keyEpoch() - 1 <= roster.getHighestSignedVersion());
+  }
+
+  /** Returns the keys that this device lacks and that it, or a reader, waits for. */
+  int countMissingKeys() {
+    KeyRing keyRing = keyRingSupplier.get();
+    Set<ByteString> ids = new HashSet<>(keyRing.getAwaitedIds());
+    ByteString epochId = blockingEpochId;
+    if (epochId != null && keyRing.findKey(epochId) == null) {
+      ids.add(epochId);
+    }
+    return ids.size();
+  }
+
+  /** Forgets what readers waited for under an earlier roster. They then read again. */
+  void onKeyRingChanged() {
+    blockingEpochId = null;
+    engine.subscriptions.onChannelChanged(id);
+  }
+
+  ChannelAccess getAccess() {
+    ChannelRoster roster = keyRingSupplier.get().getRoster();
+    if (engine.revocations.isRevoked(self)) {
+      return ChannelAccess.REVOKED;
+    } else if (roster.isMember(self)) {
+      return countMissingKeys() > 0 ? ChannelAccess.AWAITING_KEY : ChannelAccess.READABLE;
+    } else if (roster.isListed(self)) {
+      return ChannelAccess.REMOVED;
+    }
+    return roster.getStatements().isEmpty() ? ChannelAccess.NO_ROSTER : ChannelAccess.NOT_A_MEMBER;
+  }
+
+  private long getMessageCount() {
+    return engine.store.getReader(id).getMessageCount();
+  }
+
+  private boolean isCaughtUp() {
+    return engine.protocol.getMessaging().getChannelStatus(id).isCaughtUp();
+  }
+}

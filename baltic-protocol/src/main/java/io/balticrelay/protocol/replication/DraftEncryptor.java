@@ -1,0 +1,121 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Gives the drafts of a private channel their key, once the device has learned of the removals that
+ * its peers know. The ciphertext replaces the draft in the outbox, and is durable before it is
+ * sequenced, so a post that may have left the device is never encrypted again.
+ */
+final class DraftEncryptor {
+  /** The longest wait for a peer that does not finish its comparison. */
+  private static final int COMPARISON_TIMEOUT_MILLIS = 30_000;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final StatementSet statements;
+  private final ForkGuard guard;
+
+  /** Whether the statements have been compared since the channel last had no peer. */
+  private boolean isCompared;
+
+  private long waitStartMillis = -1;
+  private long resumeCount;
+  private boolean isSyncing;
+
+  DraftEncryptor(Channel channel, StatementSet statements, ForkGuard guard) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.statements = statements;
+    this.guard = guard;
+  }
+
+  boolean needsKey(Post draft) {
+    return context.getPrivacyPolicy().needsKey(channel.getId(), draft);
+  }
+
+  /**
+   * Encrypts at most the first {@code maxCount} of {@code drafts}, unless they must still wait.
+   *
+   * @param onDurable runs when they have been replaced in {@code drafts}
+   */
+  void encryptDrafts(Deque<Post> drafts, int maxCount, Runnable onDurable) {
+    if (isSyncing || !checkComparison()) {
+      return;
+    }
+    Map<Long, Post> encryptedPosts = new HashMap<>();
+    context.tryStoreOperation(
+        () -> {
+          for (Post draft : drafts) {
+            Post encrypted =
+                encryptedPosts.size() < maxCount && needsKey(draft)
+                    ? context.getPrivacyPolicy().encryptDraft(channel.getId(), statements, draft)
+                    : null;
+            if (encrypted == null) {
+              return;
+            }
+            context.getStore().getOutbox().replacePost(channel.getId(), encrypted);
+            encryptedPosts.put(draft.id(), encrypted);
+          }
+        });
+    if (encryptedPosts.isEmpty()) {
+      return;
+    }
+    isSyncing = true;
+    context
+        .getStore()
+        .syncWrites(
+            failure -> {
+              isSyncing = false;
+              if (failure == null) {
+                replaceDrafts(drafts, encryptedPosts);
+                onDurable.run();
+              }
+            });
+  }
+
+  private static void replaceDrafts(Deque<Post> drafts, Map<Long, Post> replacements) {
+    Deque<Post> reversedPrefix = new ArrayDeque<>();
+    while (!replacements.isEmpty() && !drafts.isEmpty()) {
+      Post draft = drafts.removeFirst();
+      Post replacement = replacements.remove(draft.id());
+      reversedPrefix.addFirst(replacement == null ? draft : replacement);
+    }
+    reversedPrefix.forEach(drafts::addFirst);
+  }
+
+  /** Returns whether every carrier in reach has had the opportunity to report a removal. */
+  private boolean checkComparison() {
+    if (resumeCount != context.getOverlay().getResumeCount() || channel.countPeers() == 0) {
+      resetComparison();
+    }
+    if (channel.countPeers() == 0) {
+      return channel.getPeers().isEmpty() && guard.isComparisonConclusive();
+    }
+    waitStartMillis = waitStartMillis < 0 ? context.getTimeMillis() : waitStartMillis;
+    isCompared |=
+        (channel.countPeers(peer -> !peer.isCompared()) == 0
+                && (guard.isComparisonConclusive() || channel.isSettled()))
+            || context.getTimeMillis() - waitStartMillis > COMPARISON_TIMEOUT_MILLIS;
+    return isCompared;
+  }
+
+  void onPeerRemoved() {
+    if (channel.countPeers() == 0) {
+      resetComparison();
+    }
+  }
+
+  private void resetComparison() {
+    resumeCount = context.getOverlay().getResumeCount();
+    isCompared = false;
+    waitStartMillis = -1;
+  }
+}
