@@ -1,10 +1,10 @@
 package io.balticrelay.transport;
 
 import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.transport.packet.PunchPacket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,13 +13,12 @@ import java.util.List;
  * end from many sockets, and the cone end to random ports of the other. Whichever packet comes
  * second passes if the ports match.
  *
- * <p>Each socket and each probe occupies a mapping of its own NAT for about 30 s, and NATs limit
- * mappings, so both count against one budget. The symmetric end needs several links, and therefore
- * adds sockets in stages: against 768 probes, they succeed 68, 90 and 97 times in 100.
+ * <p>Each socket and each probe occupies a mapping of its own NAT, and is charged to a lease. The
+ * symmetric end needs several links, and therefore adds sockets in stages: against 640 probes, they
+ * succeed 61, 85 and 94 times in 100.
  */
 final class BirthdayPuncher {
-  private static final int MAX_MAPPING_COUNT = 768;
-  private static final long MAPPING_MICROS = 31_000_000;
+  private static final int MAX_PROBE_COUNT = 640;
   private static final int SOCKETS_PER_STAGE = 96;
   private static final int STAGE_COUNT = 3;
 
@@ -30,10 +29,7 @@ final class BirthdayPuncher {
   private static final int PROBES_PER_TICK = 32;
 
   /** The time that the peer needs for all its probes. */
-  private static final long STAGE_MICROS = TICK_MICROS * MAX_MAPPING_COUNT / PROBES_PER_TICK;
-
-  /** How long a punch may wait for its budget. */
-  private static final long TIMEOUT_MICROS = 10_000_000;
+  private static final long STAGE_MICROS = TICK_MICROS * MAX_PROBE_COUNT / PROBES_PER_TICK;
 
   /** Before a link is established, the peer starts when the answer has crossed the broker. */
   private static final long BROKER_DELAY_MICROS = 500_000;
@@ -46,35 +42,19 @@ final class BirthdayPuncher {
 
   private final PacedTransport transport;
   private final List<Punch> punches = new ArrayList<>();
-  private final ArrayDeque<Long> mappingExpiryMicros = new ArrayDeque<>();
+
   private int openSocketCount;
 
   BirthdayPuncher(PacedTransport transport) {
     this.transport = transport;
   }
 
-  /**
-   * Returns whether a further punch would start at once, and would probably not run out of
-   * mappings.
-   */
-  boolean hasCapacity(boolean isUrgent) {
-    expireMappings(transport.network.getTimeMicros());
-    int usedCount = mappingExpiryMicros.size();
-    for (Punch punch : punches) {
-      usedCount += punch instanceof PortPunch ? MAX_MAPPING_COUNT / 2 : SOCKETS_PER_STAGE / 2;
-    }
-    return usedCount <= (isUrgent ? 3 : 1) * MAX_MAPPING_COUNT / 4
-        && openSocketCount < MAX_OPEN_SOCKET_COUNT;
+  void openSockets(PacedConnection connection, InetSocketAddress conePeer, MappingLease lease) {
+    startPunch(new SocketPunch(connection, conePeer, lease), conePeer.getAddress());
   }
 
-  void openSockets(PacedConnection connection, InetSocketAddress conePeer) {
-    if (!conePeer.isUnresolved()) {
-      startPunch(new SocketPunch(connection, conePeer), conePeer.getAddress());
-    }
-  }
-
-  void probePorts(PacedConnection connection, InetAddress symmetricPeer) {
-    startPunch(new PortPunch(connection, symmetricPeer), symmetricPeer);
+  void probePorts(PacedConnection connection, InetAddress symmetricPeer, MappingLease lease) {
+    startPunch(new PortPunch(connection, symmetricPeer, lease), symmetricPeer);
   }
 
   private void startPunch(Punch punch, InetAddress target) {
@@ -92,26 +72,23 @@ final class BirthdayPuncher {
       }
       punches.add(punch);
       punch.connection.paths.allowPrompts();
-    }
-  }
-
-  private void expireMappings(long nowMicros) {
-    while (!mappingExpiryMicros.isEmpty() && mappingExpiryMicros.element() <= nowMicros) {
-      mappingExpiryMicros.remove();
+    } else {
+      punch.lease.release();
     }
   }
 
   private void runTick() {
     long nowMicros = transport.network.getTimeMicros();
-    expireMappings(nowMicros);
+
     for (Punch punch : new ArrayList<>(punches)) {
       boolean isNeeded =
           punch.connection.isEstablished()
               ? punch.connection.getPath().kind() != Candidate.Kind.DIRECT
               : punch.connection.isOpen();
-      if (!isNeeded || nowMicros >= punch.endMicros || !punch.advancePunch(nowMicros)) {
+      if (!isNeeded || !punch.advancePunch(nowMicros)) {
         punches.remove(punch);
         punch.endPunch();
+        punch.lease.release();
       }
     }
     if (!punches.isEmpty()) {
@@ -121,10 +98,11 @@ final class BirthdayPuncher {
 
   private abstract class Punch {
     final PacedConnection connection;
-    final long endMicros = transport.network.getTimeMicros() + TIMEOUT_MICROS;
+    final MappingLease lease;
 
-    Punch(PacedConnection connection) {
+    Punch(PacedConnection connection, MappingLease lease) {
       this.connection = connection;
+      this.lease = lease;
     }
 
     /** Sends what is due. Returns false if nothing is left to try. */
@@ -132,8 +110,7 @@ final class BirthdayPuncher {
 
     void endPunch() {}
 
-    final void sendPunch(Network.Socket socket, InetSocketAddress target, long nowMicros) {
-      mappingExpiryMicros.add(nowMicros + MAPPING_MICROS);
+    final void sendPunch(Network.Socket socket, InetSocketAddress target) {
       transport.sendPacket(
           new PunchPacket(ConnectionIds.toPeerId(connection.localId)), socket, target);
     }
@@ -144,24 +121,24 @@ final class BirthdayPuncher {
     private int portIndex = (int) ((transport.security.generateRandomLong() >>> 1) % PORT_COUNT);
     private int probeCount;
 
-    PortPunch(PacedConnection connection, InetAddress target) {
-      super(connection);
+    PortPunch(PacedConnection connection, InetAddress target, MappingLease lease) {
+      super(connection, lease);
       this.target = target;
     }
 
     @Override
     boolean advancePunch(long nowMicros) {
-      for (int index = 0;
-          index < PROBES_PER_TICK && mappingExpiryMicros.size() < MAX_MAPPING_COUNT;
-          index++) {
+      if (!lease.tryConsume(PROBES_PER_TICK)) {
+        return false;
+      }
+      for (int index = 0; index < PROBES_PER_TICK; index++) {
         portIndex = (portIndex + PORT_STRIDE) % PORT_COUNT;
         probeCount++;
         sendPunch(
             transport.network.getMainSocket(),
-            new InetSocketAddress(target, FIRST_PORT + portIndex),
-            nowMicros);
+            new InetSocketAddress(target, FIRST_PORT + portIndex));
       }
-      return probeCount < MAX_MAPPING_COUNT;
+      return probeCount < MAX_PROBE_COUNT;
     }
   }
 
@@ -171,8 +148,8 @@ final class BirthdayPuncher {
     private int stageCount;
     private long stageEndMicros;
 
-    SocketPunch(PacedConnection connection, InetSocketAddress target) {
-      super(connection);
+    SocketPunch(PacedConnection connection, InetSocketAddress target, MappingLease lease) {
+      super(connection, lease);
       this.target = target;
     }
 
@@ -181,13 +158,16 @@ final class BirthdayPuncher {
       if (nowMicros < stageEndMicros) {
         return true;
       }
-      if (stageCount == STAGE_COUNT
-          || mappingExpiryMicros.size() + SOCKETS_PER_STAGE > MAX_MAPPING_COUNT) {
-        return stageCount == 0;
-      }
+
       // The peer has finished its probes, so the earlier sockets have missed.
       closeUnusedSockets();
+      if (stageCount == STAGE_COUNT) {
+        return false;
+      }
       if (openSocketCount + SOCKETS_PER_STAGE <= MAX_OPEN_SOCKET_COUNT) {
+        if (!lease.tryConsume(SOCKETS_PER_STAGE)) {
+          return false;
+        }
         stageCount++;
         stageEndMicros =
             nowMicros
@@ -202,7 +182,7 @@ final class BirthdayPuncher {
           }
           openSocketCount++;
           sockets.add(socket);
-          sendPunch(socket, target, nowMicros);
+          sendPunch(socket, target);
         }
       }
       return true;

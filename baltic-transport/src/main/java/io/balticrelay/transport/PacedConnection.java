@@ -4,6 +4,7 @@ import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.wire.Frame;
@@ -201,13 +202,13 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   }
 
   @Override
-  public void openPunchSockets(InetSocketAddress conePeer) {
-    transport.puncher.openSockets(this, conePeer);
+  public void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {
+    transport.puncher.openSockets(this, conePeer, lease);
   }
 
   @Override
-  public void probePorts(InetAddress symmetricPeer) {
-    transport.puncher.probePorts(this, symmetricPeer);
+  public void probePorts(InetAddress symmetricPeer, MappingLease lease) {
+    transport.puncher.probePorts(this, symmetricPeer, lease);
   }
 
   @Override

@@ -200,11 +200,6 @@ public abstract class PacedTransport implements Transport {
   }
 
   @Override
-  public final boolean canPunch(boolean isUrgent) {
-    return puncher.hasCapacity(isUrgent);
-  }
-
-  @Override
   public final void closeRelays() {
     relays.closeRelays();
   }

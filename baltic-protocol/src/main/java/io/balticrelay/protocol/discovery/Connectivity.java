@@ -130,7 +130,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     prober.onTick();
     publishNatType();
     exchange.onTick(prober.getPublicAddresses());
-    tickets.onTick();
+
     client.onTick();
     directory.saveIfDue();
   }
@@ -149,6 +149,11 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     if (natType != self.getDescriptor().natType()) {
       listener.onNatTypeChanged(natType);
     }
+  }
+
+  /** Applies the punches' timeouts, and the links' present priorities. */
+  public void advancePunches() {
+    tickets.advancePunches();
   }
 
   public RouteDialer getDialer() {

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.PeerRanking;
@@ -10,6 +11,7 @@ import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.signaling.LinkPriority;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.Refusal;
 import io.balticrelay.protocol.signaling.Route;
@@ -111,6 +113,7 @@ final class HyParView {
   private final Runnable repairRequester;
   private final Map<ChannelId, Deficit> deficits = new HashMap<>();
   private final Map<ChannelId, Request> requests = new HashMap<>();
+  private final ExpiringSet<ChannelId> catchUpChannels;
   private long nextWalkMillis;
   private long nextShuffleMillis;
   private int attemptCount;
@@ -131,6 +134,8 @@ final class HyParView {
     this.passiveView = passiveView;
     this.dialer = dialer;
     this.repairRequester = repairRequester;
+    catchUpChannels =
+        new ExpiringSet<>(self.getPorts().scheduler(), PeerDescriptor.MAX_CHANNEL_COUNT);
   }
 
   /** Runs the periodic parts of the protocol. A resting phone starts no shuffle. */
@@ -379,6 +384,28 @@ final class HyParView {
         return;
       }
     }
+  }
+
+  /** Like {@link #requestLinks}, and gives the links of {@code channel} the priority CATCH_UP. */
+  void requestSources(ChannelId channel, int linkCount) {
+    if (!catchUpChannels.contains(channel)) {
+      repairRequester.run();
+    }
+    catchUpChannels.add(channel, REQUEST_LIFETIME_MILLIS);
+    requestLinks(channel, linkCount);
+  }
+
+  /** Returns the highest priority of the scopes that {@code peer} shares. */
+  LinkPriority getLinkPriority(PeerDescriptor peer) {
+    List<ChannelId> channels = Scopes.getSharedChannels(self.getDescriptor(), peer);
+    if (!activeView.hasAliveLink(Scopes.MEMBERSHIP)
+        || !channels.stream().allMatch(activeView::hasAliveLink)) {
+      return LinkPriority.ISOLATED;
+    }
+
+    return channels.stream().anyMatch(catchUpChannels::contains)
+        ? LinkPriority.CATCH_UP
+        : LinkPriority.UPGRADE;
   }
 
   private int getRequestedCount(ChannelId scope) {

@@ -24,8 +24,10 @@ import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RevocationStore;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.UplinkStatus;
+import io.balticrelay.protocol.signaling.LinkPriority;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.Refusal;
+import io.balticrelay.protocol.signaling.TicketExchange;
 import io.balticrelay.protocol.wire.Frame;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MembershipService implements Membership, Overlay {
   private static final int RETAIN_MILLIS = 10_000;
-  private static final int REJECTION_MILLIS = 60_000;
+
   private static final int MAX_REJECTED_COUNT = 1024;
 
   /** A contact proposes a member to several joiners at once. */
@@ -253,6 +255,7 @@ public final class MembershipService implements Membership, Overlay {
     if (state == State.OFFLINE) {
       return;
     }
+    connectivity.advancePunches();
     boolean needsFollowUp = connectivity.isNatTypePending() || hyParView.repairActiveView();
     needsFollowUp |= partitionRepair.sendSearches();
     if (needsFollowUp && repairTimer == null) {
@@ -408,7 +411,7 @@ public final class MembershipService implements Membership, Overlay {
 
   @Override
   public void requestSources(ChannelId channel, int linkCount) {
-    hyParView.requestLinks(channel, linkCount);
+    hyParView.requestSources(channel, linkCount);
   }
 
   @Override
@@ -430,7 +433,7 @@ public final class MembershipService implements Membership, Overlay {
 
   private void rejectSession(Session session, String reason) {
     self.incrementCounter(MembershipCounter.PEERS_REJECTED);
-    rejectedMembers.add(session.getPeer(), REJECTION_MILLIS);
+    rejectedMembers.add(session.getPeer(), TicketExchange.REJECTION_MILLIS);
     listener.onPeerRejected(session.getPeer(), reason);
     sessions.closeSession(session);
   }
@@ -592,6 +595,11 @@ public final class MembershipService implements Membership, Overlay {
     @Override
     public @Nullable Refusal checkOffer(Offer offer) {
       return hyParView.onNeighborRequest(offer, connectivity.countReservedSlots(peer -> true));
+    }
+
+    @Override
+    public LinkPriority getLinkPriority(PeerDescriptor peer) {
+      return hyParView.getLinkPriority(peer);
     }
 
     @Override

@@ -65,12 +65,12 @@ public interface Connection {
   /**
    * Starts the symmetric end's half of a birthday punch: sends to {@code conePeer} from many new
    * sockets. The connection moves if a probe of the peer reaches one. The transport bounds the
-   * sockets, the rate and the duration, and queues the punches of all connections.
+   * sockets, the rate and the duration, charges each socket to {@code lease}, and releases it.
    */
-  default void openPunchSockets(InetSocketAddress conePeer) {}
+  default void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {}
 
   /** Starts the cone end's half of a birthday punch: probes random ports of the peer's NAT. */
-  default void probePorts(InetAddress symmetricPeer) {}
+  default void probePorts(InetAddress symmetricPeer, MappingLease lease) {}
 
   /** Returns what is known to prevent the attempt, while it lasts and after it closed, or null. */
   default @Nullable Failure getFailure() {

@@ -64,16 +64,6 @@ public interface Transport {
    */
   boolean openRelay(long nonce);
 
-  /**
-   * Returns whether this device has the NAT mappings and the sockets for its half of a birthday
-   * punch now.
-   *
-   * @param isUrgent whether the punch may use the mappings that are held in reserve
-   */
-  default boolean canPunch(boolean isUrgent) {
-    return true;
-  }
-
   /** Stops forwarding the packets of every link that {@link #openRelay} has opened. */
   void closeRelays();
 

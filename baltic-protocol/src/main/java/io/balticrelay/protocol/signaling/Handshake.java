@@ -30,12 +30,6 @@ final class Handshake {
 
   long startMillis;
 
-  /** Whether this end has started a birthday punch, for lack of a relay. */
-  boolean isPunching;
-
-  /** Whether this end has sent its {@link PunchOffer}. */
-  boolean hasOfferedPunch;
-
   @Nullable Callback callback;
   Scheduler.@Nullable Timer timeout;
   Scheduler.@Nullable Timer relayTimer;

@@ -31,7 +31,8 @@ public final class Invites {
 
   private final LocalMember self;
   private final SessionTable sessions;
-  private final TicketExchange tickets;
+  private final HandshakeTable handshakes;
+  private final PathNegotiator negotiator;
   private final PathSelector paths;
   private final Predicate<MemberId> isBlocked;
   private final ExpiringSet<Long> usedNonces;
@@ -46,7 +47,8 @@ public final class Invites {
       Predicate<MemberId> isBlocked) {
     this.self = self;
     this.sessions = sessions;
-    this.tickets = tickets;
+    handshakes = tickets.handshakes;
+    negotiator = tickets.negotiator;
     this.paths = paths;
     this.isBlocked = isBlocked;
     usedNonces = new ExpiringSet<>(self.getPorts().scheduler(), MAX_USED_COUNT);
@@ -76,7 +78,7 @@ public final class Invites {
   public String acceptOffer(String text) {
     Offer offer = decodeFrame(OFFER_PREFIX, text, Offer::readFrom);
     requireOtherMember(offer.offerer().id());
-    if (usedNonces.contains(offer.nonce()) || tickets.findHandshake(offer.nonce()) != null) {
+    if (usedNonces.contains(offer.nonce()) || handshakes.findHandshake(offer.nonce()) != null) {
       throw new IllegalArgumentException("the offer has been used already");
     }
     usedNonces.add(offer.nonce(), LIFETIME_MILLIS);
@@ -99,15 +101,21 @@ public final class Invites {
   public void acceptAnswer(String text, Consumer<@Nullable String> onResult) {
     Answer answer = decodeFrame(ANSWER_PREFIX, text, Answer::readFrom);
     requireOtherMember(answer.answerer().id());
-    Handshake handshake = tickets.findHandshake(answer.nonce());
+    Handshake handshake = handshakes.findHandshake(answer.nonce());
     if (handshake == null || handshake.broker != null || handshake.peer != null) {
       throw new IllegalArgumentException(
           "the answer matches no open offer of this device: it is expired, used, or for another device");
     }
     handshake.peer = answer.answerer();
     handshake.remote = answer.endpoint();
-    tickets.addHandshake(handshake, Offer.MAX_TIMEOUT_MILLIS);
-    openConnection(handshake, onResult);
+    handshakes.addHandshake(handshake, Offer.MAX_TIMEOUT_MILLIS);
+    if (sessions.isLinked(answer.answerer().id())) {
+      // The answerer may have dropped the invite for that link. If not, the link may be stale.
+      openConnection(handshake, failure -> {});
+      onResult.accept(null);
+    } else {
+      openConnection(handshake, onResult);
+    }
   }
 
   private void openConnection(Handshake handshake, Consumer<@Nullable String> onResult) {
@@ -124,13 +132,13 @@ public final class Invites {
             MemberId peer = handshake.getPeerId();
             String failure =
                 "the invite gave no link to device " + peer + ": " + describeFailure(handshake);
-            boolean isSuperseded = sessions.isLinked(peer) || tickets.isLinkPending(peer);
+            boolean isSuperseded = sessions.isLinked(peer) || handshakes.isLinkPending(peer);
             lastFailure = isSuperseded ? null : failure;
             failureMillis = self.getTimeMillis();
             onResult.accept(sessions.isLinked(peer) ? null : failure);
           }
         };
-    tickets.openConnection(handshake);
+    negotiator.openConnection(handshake);
   }
 
   private String describeFailure(Handshake handshake) {
@@ -165,12 +173,12 @@ public final class Invites {
   }
 
   private Handshake addHandshake(Offer offer, boolean isOfferer) {
-    List<Handshake> invites = tickets.selectHandshakes(handshake -> handshake.broker == null);
+    List<Handshake> invites = handshakes.selectHandshakes(handshake -> handshake.broker == null);
     if (invites.size() >= MAX_PENDING_COUNT) {
-      tickets.failHandshake(invites.get(0), null);
+      handshakes.failHandshake(invites.get(0), null);
     }
     Handshake handshake = new Handshake(offer, isOfferer, null);
-    tickets.addHandshake(handshake, LIFETIME_MILLIS);
+    handshakes.addHandshake(handshake, LIFETIME_MILLIS);
     return handshake;
   }
 

@@ -208,6 +208,19 @@ public final class PathSelector {
     return new Relay(relay.getPeer(), getRelayAddresses(relay));
   }
 
+  /**
+   * Returns the external IPv4 address of {@code remote}, the broker's observation if it has one.
+   */
+  @Nullable InetSocketAddress findNatAddress(Endpoint remote) {
+    for (InetSocketAddress address : remote.mappedAddresses()) {
+      // Loopback has no NAT, and its random ports belong to other processes.
+      if (isIpv4(address) && !address.getAddress().isLoopbackAddress() && isDialable(address)) {
+        return address;
+      }
+    }
+    return null;
+  }
+
   List<InetAddress> getMappedHosts() {
     List<InetAddress> hosts = new ArrayList<>();
     nat.getMappedAddresses().forEach(address -> hosts.add(address.getAddress()));
@@ -283,7 +296,7 @@ public final class PathSelector {
     return !own.isEmpty() && !remote.mappedAddresses().isEmpty();
   }
 
-  boolean isDialable(InetSocketAddress address) {
+  private boolean isDialable(InetSocketAddress address) {
     List<InetSocketAddress> own = new ArrayList<>(getLocalAddresses());
     if (!isUnicast(address) || own.contains(address)) {
       return false;

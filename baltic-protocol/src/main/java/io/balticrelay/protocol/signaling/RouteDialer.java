@@ -25,12 +25,6 @@ public final class RouteDialer {
   private static final int MAX_AVOIDED_COUNT = 1024;
   private static final Backoff BACKOFF = new Backoff(2000, 64_000);
 
-  /**
-   * Attempts that overlap for this long without any link share a cause, such as slow brokers or
-   * relays, which further attempts only load. They are then allowed to end before the next starts.
-   */
-  private static final int MAX_ROUND_MILLIS = 30_000;
-
   /** Receives the result of {@link #startLink}, exactly once and never from within that call. */
   public interface Callback {
     default void onLinked(Session session) {}
@@ -48,6 +42,7 @@ public final class RouteDialer {
   private final LocalMember self;
   private final SessionTable sessions;
   private final TicketExchange tickets;
+  private final HandshakeTable handshakes;
   private final Brokers brokers;
   private final Predicate<MemberId> isBlocked;
   private final ExpiringSet<MemberId> avoidedMembers;
@@ -57,10 +52,6 @@ public final class RouteDialer {
 
   private final Map<MemberId, Integer> failureCounts = new HashMap<>();
   private final Map<MemberId, Attempt> attempts = new LinkedHashMap<>();
-  private long roundStartMillis;
-
-  /** The earliest start of the next round, if no attempt is under way. */
-  private long nextRoundMillis;
 
   public RouteDialer(
       LocalMember self,
@@ -71,6 +62,7 @@ public final class RouteDialer {
     this.self = self;
     this.sessions = sessions;
     this.tickets = tickets;
+    handshakes = tickets.handshakes;
     this.brokers = brokers;
     this.isBlocked = isBlocked;
     avoidedMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
@@ -89,7 +81,7 @@ public final class RouteDialer {
 
   /** Returns whether either end is setting up a link to {@code member}. */
   public boolean isLinking(MemberId member) {
-    return attempts.containsKey(member) || tickets.isLinkPending(member);
+    return attempts.containsKey(member) || handshakes.isLinkPending(member);
   }
 
   public boolean hasAttempts() {
@@ -112,7 +104,7 @@ public final class RouteDialer {
 
   /** Returns the smoothed duration of successful handshakes, or 0 if none is recent. */
   public long getSmoothedHandshakeMillis() {
-    return tickets.getSmoothedMillis();
+    return handshakes.getSmoothedMillis();
   }
 
   /** Makes no offer to {@code member} for {@code durationMillis}. */
@@ -125,7 +117,6 @@ public final class RouteDialer {
     avoidedMembers.clear();
     fullMembers.clear();
     failureCounts.clear();
-    roundStartMillis = self.getTimeMillis();
   }
 
   /**
@@ -133,14 +124,11 @@ public final class RouteDialer {
    * of the route is connected, or too many attempts are under way.
    */
   public boolean startLink(Route route, Offer.Purpose purpose, Callback callback) {
-    long nowMillis = self.getTimeMillis();
-    if (attempts.isEmpty() && nowMillis >= nextRoundMillis) {
-      roundStartMillis = nowMillis;
-    }
+
     boolean isOptional =
         purpose == Offer.Purpose.LOW_PRIORITY && self.getCongestion().isCongested();
     if (attempts.size() >= (isOptional ? CONGESTED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)
-        || nowMillis - roundStartMillis > MAX_ROUND_MILLIS
+        || !handshakes.canStartHandshake()
         || !isEligible(route.member().id(), purpose)) {
       return false;
     }
@@ -207,7 +195,7 @@ public final class RouteDialer {
     private void sendOffer(Session broker, @Nullable MemberId nextHop) {
       PeerDescriptor own = self.getDescriptor();
       currentBroker = broker;
-      dueMillis = self.getTimeMillis() + tickets.getExpectedMillis(broker);
+      dueMillis = self.getTimeMillis() + handshakes.getExpectedMillis(broker);
       if (nextHop == null) {
         tickets.sendOffer(
             broker, target, PathSelector.needsRelay(own, route.member()), purpose, this);
@@ -221,7 +209,7 @@ public final class RouteDialer {
       if (session.getRole() == Session.Role.LINK) {
         attempts.remove(target);
         failureCounts.remove(target);
-        roundStartMillis = self.getTimeMillis();
+
         callback.onLinked(session);
       } else if (isSuperseded() || !sendNextOffer()) {
         onFailed(null);
@@ -250,13 +238,12 @@ public final class RouteDialer {
         }
         int failureCount = failureCounts.merge(target, 1, Integer::sum);
         avoidMember(target, BACKOFF.getDelayMillis(failureCount, self.getRandom()));
-        nextRoundMillis = self.getTimeMillis() + BACKOFF.initialMillis();
       }
       callback.onFailed(refusal);
     }
 
     private boolean isSuperseded() {
-      return sessions.isLinked(target) || tickets.isLinkPending(target);
+      return sessions.isLinked(target) || handshakes.isLinkPending(target);
     }
   }
 }

@@ -18,8 +18,7 @@ public final class SignalingFrames {
       case RelayRequest.TYPE -> RelayRequest.readFrom(reader);
       case RelayOffer.TYPE -> RelayOffer.readFrom(reader);
       case AddressReport.TYPE -> AddressReport.readFrom(reader);
-      case PunchRequest.TYPE -> PunchRequest.readFrom(reader);
-      case PunchOffer.TYPE -> PunchOffer.readFrom(reader);
+      case PunchFrame.TYPE -> PunchFrame.readFrom(reader);
       default -> null;
     };
   }

@@ -8,6 +8,7 @@ import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.discovery.NetworkProblem;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Candidate;
@@ -16,7 +17,6 @@ import io.balticrelay.protocol.signaling.AddressReport;
 import io.balticrelay.protocol.signaling.Answer;
 import io.balticrelay.protocol.signaling.Endpoint;
 import io.balticrelay.protocol.signaling.Offer;
-import io.balticrelay.protocol.signaling.PunchRequest;
 import io.balticrelay.protocol.signaling.Relay;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -136,53 +136,45 @@ class PathSelectionTest {
     assertThat(phone.membership.getLinks()).anyMatch(link -> !link.channels().isEmpty());
   }
 
+  /** Members on the other side of a partial partition keep offering links that cannot open. */
   @Test
-  void probesPortsForAPendingTicketThatGetsNoRelay() {
-    network.allowsPortProbes = true;
-    network.addMembers(2, PUBLIC, LAPTOP).forEach(contact -> contact.transport.isRelayFull = true);
-    TestMember laptop = network.addMember(CONE, LAPTOP, "alpha");
+  void pausesWhileTheOffersThatItAnswersOpenNoLink() {
+    TestMember contact = network.addMember(PUBLIC, LAPTOP);
+    TestMember target = network.addMember(CONE, LAPTOP);
     network.runFor(5000);
 
-    TestMember phone = network.addMember(SYMMETRIC, PHONE, "alpha");
-    network.runFor(2000);
+    int pendingSeconds = 0;
+    for (int index = 0; index < 180; index++) {
+      PeerDescriptor offerer =
+          new PeerDescriptor(new MemberId(100 + index), PHONE, CONE, List.of());
+      Endpoint endpoint = new Endpoint(List.of(), List.of(), null, false);
+      contact.transport.injectFrame(
+          target,
+          new Offer(index, offerer, target.id, Offer.Purpose.HIGH_PRIORITY, 0, 12_000, endpoint));
+      network.runFor(1000);
+      pendingSeconds = target.membership.getPendingHandshakeCount() == 0 ? 0 : pendingSeconds + 1;
+      assertThat(pendingSeconds).isLessThan(50);
+    }
 
-    assertThat(laptop.transport.probedHosts).containsExactly(phone.address.getAddress());
+    assertThat(target.transport.openedTickets).hasSizeGreaterThan(120);
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true, 1", "true, false, 0", "false, true, 0"})
-  void punchesForAPendingTicketOnlyIfBothEndsHaveCapacity(
-      boolean hasConeCapacity, boolean hasSymmetricCapacity, int expectedPunchCount) {
-    network.allowsPortProbes = true;
-    network.addMembers(2, PUBLIC, LAPTOP).forEach(contact -> contact.transport.isRelayFull = true);
-    TestMember laptop = network.addMember(CONE, LAPTOP, "alpha");
-    laptop.transport.hasPunchCapacity = hasConeCapacity;
-    network.runFor(5000);
-    TestMember phone = network.addMember(SYMMETRIC, PHONE, "alpha");
-    phone.transport.hasPunchCapacity = hasSymmetricCapacity;
+  @CsvSource({"0", "20", "1000"})
+  void inviteSucceedsAsSoonAsAnotherTicketLinksItsEnds(int completionDelayMillis) {
+    TestMember contact = network.addMember(PUBLIC, LAPTOP);
+    TestMember inviter = network.addMember(CONE, PHONE, "alpha");
+    TestMember invitee = network.addMember(CONE, PHONE, "alpha");
+    String answer = invitee.membership.acceptInvite(inviter.membership.createInvite());
+    network.runUntil(() -> contact.getCounter("offers_brokered") > 0, 1000);
+    network.runFor(TestNetwork.DELAY_MILLIS + completionDelayMillis);
+    List<String> results = new ArrayList<>();
 
-    network.runFor(2000);
+    inviter.membership.completeInvite(answer, results::add);
+    network.runFor(500);
 
-    assertThat(phone.transport.socketPunchCount).isEqualTo(expectedPunchCount);
-    assertThat(laptop.transport.probedHosts).hasSize(expectedPunchCount);
-  }
-
-  @Test
-  void probesPortsAtABoundedRateHoweverOftenThePeerAsks() {
-    network.allowsPortProbes = true;
-    network.addMembers(2, PUBLIC, LAPTOP);
-    TestMember laptop = network.addMember(CONE, LAPTOP, "alpha");
-    network.runFor(5000);
-    TestMember phone = network.addMember(SYMMETRIC, PHONE, "alpha");
-    network.runFor(2000);
-    assertThat(laptop.transport.probedHosts).containsExactly(phone.address.getAddress());
-
-    for (int index = 0; index < 100; index++) {
-      phone.transport.injectFrame(laptop, new PunchRequest(PunchRequest.Step.PROBE));
-      network.runFor(100);
-    }
-
-    assertThat(laptop.transport.probedHosts).hasSizeLessThanOrEqualTo(2);
+    assertThat(results).singleElement().isNull();
+    assertThat(inviter.getPeers()).contains(invitee.id);
   }
 
   @Test

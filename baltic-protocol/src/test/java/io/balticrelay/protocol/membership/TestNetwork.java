@@ -47,9 +47,6 @@ final class TestNetwork {
   /** Whether even members behind cone NATs have no direct path to each other. */
   boolean hasClientIsolation;
 
-  /** Whether members may start birthday punches, none of which succeeds. */
-  boolean allowsPortProbes;
-
   /** Sees each frame with its sender, and drops it by returning false. */
   BiPredicate<TestMember, Frame> frameFilter = (sender, frame) -> true;
 

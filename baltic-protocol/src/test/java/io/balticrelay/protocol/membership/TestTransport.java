@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
@@ -27,8 +28,13 @@ final class TestTransport implements Transport {
   final List<Ticket> openedTickets = new ArrayList<>();
   final List<InetAddress> probedHosts = new ArrayList<>();
   boolean isRelayFull;
-  boolean hasPunchCapacity = true;
   int socketPunchCount;
+
+  /** The birthday punches that this process has started, and that the test is to run. */
+  final List<StartedPunch> startedPunches = new ArrayList<>();
+
+  record StartedPunch(long nonce, MappingLease lease) {}
+
   private final Map<Long, TestConnection> awaitedConnections = new HashMap<>();
   private final Set<Long> relayedNonces = new HashSet<>();
   private final TestMember owner;
@@ -80,6 +86,7 @@ final class TestTransport implements Transport {
   public Connection openLink(Ticket ticket) {
     openedTickets.add(ticket);
     TestConnection connection = new TestConnection();
+    connection.nonce = ticket.nonce();
     if (!ticket.isDialer()) {
       awaitedConnections.put(ticket.nonce(), connection);
       return connection;
@@ -121,11 +128,6 @@ final class TestTransport implements Transport {
   }
 
   @Override
-  public boolean canPunch(boolean isUrgent) {
-    return network.allowsPortProbes && hasPunchCapacity;
-  }
-
-  @Override
   public void closeRelays() {
     relayedNonces.clear();
   }
@@ -158,6 +160,7 @@ final class TestTransport implements Transport {
     private long lastArrivalMillis;
     private int measuredQueueMillis;
     private boolean hasFreshPort;
+    private long nonce;
     private Candidate relay;
     private Consumer<List<Candidate>> pathRacer = candidates -> {};
 
@@ -172,12 +175,14 @@ final class TestTransport implements Transport {
     }
 
     @Override
-    public void probePorts(InetAddress symmetricPeer) {
+    public void probePorts(InetAddress symmetricPeer, MappingLease lease) {
+      startedPunches.add(new StartedPunch(nonce, lease));
       probedHosts.add(symmetricPeer);
     }
 
     @Override
-    public void openPunchSockets(InetSocketAddress conePeer) {
+    public void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {
+      startedPunches.add(new StartedPunch(nonce, lease));
       socketPunchCount++;
     }
 

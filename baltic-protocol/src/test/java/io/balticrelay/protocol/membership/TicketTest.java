@@ -151,6 +151,7 @@ class TicketTest {
 
   @Test
   void targetsKeepNoTicketThatAFullRelayHasRefused() {
+    TestMember target = network.addMember(SYMMETRIC, LAPTOP);
     network.runFor(20_000);
     broker.transport.isRelayFull = true;
     TestMember joiner = network.addMember(SYMMETRIC, LAPTOP);
@@ -159,7 +160,7 @@ class TicketTest {
     int pendingSampleCount = 0;
     for (int index = 0; index < 300; index++) {
       network.runFor(100);
-      pendingSampleCount += ends.get(0).membership.getPendingHandshakeCount() > 0 ? 1 : 0;
+      pendingSampleCount += target.membership.getPendingHandshakeCount() > 0 ? 1 : 0;
     }
 
     assertThat(joiner.getCounter("handshakes_refused")).isPositive();

@@ -22,9 +22,13 @@ class SignalingFramesTest {
       assertThat(ProtoFields.encodeEnum(value))
           .isEqualTo(SignalingSchema.Refusal.Reason.valueOf(value.name()).getNumber());
     }
-    for (PunchRequest.Step value : PunchRequest.Step.values()) {
+    for (PunchFrame.Step value : PunchFrame.Step.values()) {
       assertThat(ProtoFields.encodeEnum(value))
-          .isEqualTo(SignalingSchema.PunchRequest.Step.valueOf(value.name()).getNumber());
+          .isEqualTo(SignalingSchema.Punch.Step.valueOf(value.name()).getNumber());
+    }
+    for (LinkPriority value : LinkPriority.values()) {
+      assertThat(ProtoFields.encodeEnum(value))
+          .isEqualTo(SignalingSchema.Punch.Priority.valueOf(value.name()).getNumber());
     }
     for (Join.Purpose value : Join.Purpose.values()) {
       assertThat(ProtoFields.encodeEnum(value))

@@ -155,7 +155,14 @@ final class DeviceRecorder implements DeviceObserver {
     Link open = openLinks.get(peer);
     if (open == null || !open.channels().equals(sorted)) {
       onLinkDown(nowMicros, peer);
-      openLinks.put(peer, new Link(peer, nowMicros, Micros.NEVER, nowMicros, sorted));
+      openLinks.put(
+          peer,
+          new Link(
+              peer,
+              nowMicros,
+              Micros.NEVER,
+              open == null ? nowMicros : open.lastFrameMicros(),
+              sorted));
     }
   }
 

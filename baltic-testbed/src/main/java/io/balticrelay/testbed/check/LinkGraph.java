@@ -167,11 +167,8 @@ final class LinkGraph {
               long limitMicros =
                   down < link.downMicros() ? REBIND_BEFORE_KILL_MICROS : REBIND_MICROS;
               for (long rebind : rebindTimes) {
-                if (link.upMicros() < rebind
-                    && rebind < down
-                    && link.lastFrameMicros() <= rebind + IN_FLIGHT_MICROS
-                    && link.downMicros() <= rebind + limitMicros) {
-                  down = rebind;
+                if (rebind < down && isBrokenByRebind(device, link, rebind, limitMicros)) {
+                  down = Math.max(link.upMicros(), rebind);
                 }
               }
               return new Link(
@@ -181,5 +178,28 @@ final class LinkGraph {
                   link.lastFrameMicros(),
                   link.channels());
             });
+  }
+
+  /** A change of the shared channels splits the report of one link, so all its parts count. */
+  private static boolean isBrokenByRebind(
+      DeviceRecord device, Link part, long rebindMicros, long limitMicros) {
+    Link first = part;
+    Link last = part;
+    List<Link> links = device.links();
+    for (int index = links.size() - 1; index >= 0; index--) {
+      first = isContinuation(links.get(index), first) ? links.get(index) : first;
+    }
+    for (Link other : links) {
+      last = isContinuation(last, other) ? other : last;
+    }
+    return first.upMicros() < rebindMicros
+        && last.lastFrameMicros() <= rebindMicros + IN_FLIGHT_MICROS
+        && last.downMicros() <= rebindMicros + limitMicros;
+  }
+
+  private static boolean isContinuation(Link earlier, Link later) {
+    return earlier.peer() == later.peer()
+        && earlier.downMicros() == later.upMicros()
+        && !earlier.channels().equals(later.channels());
   }
 }

@@ -58,7 +58,10 @@ final class DatagramTunnel {
         Math.max(1, firewall.network.natMappingLimit() / firewall.placement.siteDeviceCount());
     nat =
         new AddressTranslator(
-            firewall.behavior == NatBehavior.SYMMETRIC, mappingLimit, this::drawExternalPort);
+            firewall.behavior == NatBehavior.SYMMETRIC,
+            mappingLimit,
+            firewall.network.natMappingSeconds(),
+            this::drawExternalPort);
     bundler =
         new PacketBundler(
             context.alloc(),

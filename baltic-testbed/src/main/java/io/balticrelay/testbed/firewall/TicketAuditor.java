@@ -3,6 +3,7 @@ package io.balticrelay.testbed.firewall;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
@@ -141,11 +142,6 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
-  public boolean canPunch(boolean isUrgent) {
-    return transport.canPunch(isUrgent);
-  }
-
-  @Override
   public void closeRelays() {
     transport.closeRelays();
   }
@@ -250,13 +246,13 @@ public final class TicketAuditor implements Transport {
     }
 
     @Override
-    public void openPunchSockets(InetSocketAddress conePeer) {
-      inner.openPunchSockets(conePeer);
+    public void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {
+      inner.openPunchSockets(conePeer, lease);
     }
 
     @Override
-    public void probePorts(InetAddress symmetricPeer) {
-      inner.probePorts(symmetricPeer);
+    public void probePorts(InetAddress symmetricPeer, MappingLease lease) {
+      inner.probePorts(symmetricPeer, lease);
     }
 
     @Override

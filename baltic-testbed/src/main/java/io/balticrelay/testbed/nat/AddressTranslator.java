@@ -16,8 +16,6 @@ public final class AddressTranslator {
   /** The result for a packet that the NAT drops. */
   public static final int DROPPED = -1;
 
-  public static final long MAPPING_TIMEOUT_MICROS = 30 * Micros.SECOND;
-
   private static final int FIRST_PORT = 1_024;
   private static final int PORT_COUNT = 65_536 - FIRST_PORT;
   private static final long SWEEP_INTERVAL_MICROS = Micros.SECOND;
@@ -49,6 +47,7 @@ public final class AddressTranslator {
 
   private final boolean isSymmetric;
   private final int mappingLimit;
+  private final long timeoutMicros;
   private final IntSupplier ports;
   private final Map<Flow, Mapping> outboundMappings = new HashMap<>();
   private final Map<Flow, Mapping> inboundMappings = new HashMap<>();
@@ -59,7 +58,9 @@ public final class AddressTranslator {
   private long nextSweepMicros = Long.MIN_VALUE;
 
   /** {@code ports} draws the external port of each new mapping, usually with {@link #drawPort}. */
-  public AddressTranslator(boolean isSymmetric, int mappingLimit, IntSupplier ports) {
+  public AddressTranslator(
+      boolean isSymmetric, int mappingLimit, int timeoutSeconds, IntSupplier ports) {
+    timeoutMicros = timeoutSeconds * Micros.SECOND;
     this.isSymmetric = isSymmetric;
     this.mappingLimit = mappingLimit;
     this.ports = ports;
@@ -91,7 +92,7 @@ public final class AddressTranslator {
       outboundMappings.put(new Flow(socketId, remote), mapping);
       inboundMappings.put(new Flow(mapping.externalPort, remote), mapping);
     }
-    mapping.expiryMicros = nowMicros + MAPPING_TIMEOUT_MICROS;
+    mapping.expiryMicros = nowMicros + timeoutMicros;
     if (!isSymmetric) {
       lastMappingsBySocket.put(socketId, mapping);
     }

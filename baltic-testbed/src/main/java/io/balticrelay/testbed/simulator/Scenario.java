@@ -7,6 +7,7 @@ import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.History;
+import io.balticrelay.testbed.workload.LocalNetwork;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.WorkloadBuilder;
@@ -53,6 +54,16 @@ public final class Scenario {
       AccessLink link,
       boolean isOnline,
       String... channels) {
+    return addDevice(deviceClass, natType, link, isOnline, LocalNetwork.DEFAULT, channels);
+  }
+
+  public int addDevice(
+      DeviceClass deviceClass,
+      NatType natType,
+      AccessLink link,
+      boolean isOnline,
+      LocalNetwork network,
+      String... channels) {
     int index = builder.getDeviceCount();
     builder.addDevice(
         new Device(
@@ -63,7 +74,8 @@ public final class Scenario {
             Arrays.stream(channels).map(this::getChannel).toList(),
             link,
             isOnline,
-            isOnline ? 0 : Device.EMPTY_STORE));
+            isOnline ? 0 : Device.EMPTY_STORE,
+            network));
     return index;
   }
 

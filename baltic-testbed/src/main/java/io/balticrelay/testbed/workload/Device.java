@@ -59,6 +59,7 @@ public record Device(
         syncedUntilMicros,
         new LocalNetwork(
             gateway.network.natMappingLimit(),
+            gateway.network.natMappingSeconds(),
             network.isUdpBlocked() || gateway.network.isUdpBlocked(),
             network.site()));
   }

@@ -164,6 +164,9 @@ public final class WorkloadReader {
             fields.hasValue("nat_mapping_limit")
                 ? fields.getInt("nat_mapping_limit")
                 : LocalNetwork.DEFAULT.natMappingLimit(),
+            fields.hasValue("nat_mapping_timeout_s")
+                ? fields.getInt("nat_mapping_timeout_s")
+                : LocalNetwork.DEFAULT.natMappingSeconds(),
             fields.hasValue("udp_blocked") && fields.getBoolean("udp_blocked"),
             fields.hasValue("site") ? readSite(fields) : null));
   }

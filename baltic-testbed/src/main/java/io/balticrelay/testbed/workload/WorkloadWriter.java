@@ -81,6 +81,9 @@ public final class WorkloadWriter {
     if (network.natMappingLimit() != LocalNetwork.DEFAULT.natMappingLimit()) {
       node.put("nat_mapping_limit", network.natMappingLimit());
     }
+    if (network.natMappingSeconds() != LocalNetwork.DEFAULT.natMappingSeconds()) {
+      node.put("nat_mapping_timeout_s", network.natMappingSeconds());
+    }
     if (network.isUdpBlocked()) {
       node.put("udp_blocked", true);
     }

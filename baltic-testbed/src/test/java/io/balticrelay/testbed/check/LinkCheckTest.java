@@ -91,6 +91,18 @@ class LinkCheckTest {
   }
 
   @Test
+  void findsThatARebindBrokeALinkWhoseChannelsChangedAfterwards() {
+    ScriptedRun run = new ScriptedRun(builder.addEvent(new Event.Rebind(toMicros(10), 4)).build());
+    run.linkRule =
+        (device, peer, seconds, isPossible) ->
+            isPossible && ((device != 4 && peer != 4) || seconds < 22 || seconds >= 45);
+    run.addStep(
+        11, 4, observer -> observer.onLinkUp(toMicros(11), 3, new int[] {ScriptedRun.CHANNEL, 1}));
+
+    assertFindings(run.createReport(), "isolated_over_30_s");
+  }
+
+  @Test
   void exemptsAPausedMember() {
     builder.addEvent(new Event.Pause(toMicros(10), 4)).addEvent(new Event.Resume(toMicros(100), 4));
     JsonNode report = new ScriptedRun(builder.build()).createReport();

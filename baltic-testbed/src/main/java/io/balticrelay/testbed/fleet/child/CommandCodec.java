@@ -85,6 +85,7 @@ public final class CommandCodec {
     output.writeInt(start.mtuBytes());
     output.writeUTF(start.natType().name());
     output.writeInt(start.network().natMappingLimit());
+    output.writeInt(start.network().natMappingSeconds());
     output.writeBoolean(start.network().isUdpBlocked());
     writeAddresses(start.contacts(), output);
     writeLink(start.link(), output);
@@ -112,7 +113,7 @@ public final class CommandCodec {
         readPlacement(input),
         input.readInt(),
         NatType.valueOf(input.readUTF()),
-        new LocalNetwork(input.readInt(), input.readBoolean(), null),
+        new LocalNetwork(input.readInt(), input.readInt(), input.readBoolean(), null),
         readAddresses(input),
         readLink(input),
         PayloadKind.valueOf(input.readUTF()),

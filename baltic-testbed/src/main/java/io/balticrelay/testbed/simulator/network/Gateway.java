@@ -4,6 +4,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.nat.AddressTranslator;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.LinkQueue;
+import io.balticrelay.testbed.workload.LocalNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,14 +23,15 @@ final class Gateway {
   double lossProbability;
   int rebindCount;
 
-  Gateway(NatType natType, int mappingLimit, long seed) {
+  Gateway(NatType natType, LocalNetwork network, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     nat =
         natType == NatType.PUBLIC
             ? null
             : new AddressTranslator(
                 natType == NatType.SYMMETRIC,
-                mappingLimit,
+                network.natMappingLimit(),
+                network.natMappingSeconds(),
                 () -> AddressTranslator.drawPort(random));
   }
 

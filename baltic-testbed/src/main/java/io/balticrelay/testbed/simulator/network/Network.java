@@ -47,8 +47,7 @@ public final class Network {
   /** Adds a host. All hosts of a site must have the same {@code loop}, NAT and link. */
   public Host addHost(
       EventLoop loop, NatType natType, AccessLink link, LocalNetwork localNetwork, long seed) {
-    Supplier<Gateway> createGateway =
-        () -> new Gateway(natType, localNetwork.natMappingLimit(), ~seed);
+    Supplier<Gateway> createGateway = () -> new Gateway(natType, localNetwork, ~seed);
     String site = localNetwork.site();
     Gateway gateway =
         site == null

@@ -63,6 +63,9 @@ class RandomFaultRunTest {
     "960, a damaged post that was signed again was delivered twice",
     "1432, optional links used up the punches while no relay was online",
     "2065, only a root that a partial partition had cut off from the contacts probed them",
+    "4019, optional punches had used the mappings of an isolated member's peers",
+    "9043557, a link that a rebind broke counted as working after a change of its channels",
+    "9043803, both sides refused their only common broker for 60 s after a forged beacon",
     "4837, only a faulty root probed the contacts",
     "503991, injected damage left the only copy of a history on the faulty member"
   })

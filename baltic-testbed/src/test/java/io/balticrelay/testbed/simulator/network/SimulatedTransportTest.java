@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testbed.simulator.engine.Engine;
@@ -23,6 +24,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** All times here are virtual. */
 class SimulatedTransportTest {
+  private static final MappingLease UNLIMITED_LEASE =
+      new MappingLease() {
+        @Override
+        public boolean tryConsume(int mappingCount) {
+          return true;
+        }
+
+        @Override
+        public void release() {}
+      };
+
   private static final AccessLink LAPTOP = new AccessLink(100, 20, 10, 0);
   private static final int BULK_FRAME_BYTES = 50_000;
 
@@ -89,8 +101,8 @@ class SimulatedTransportTest {
       links.forEach(open -> open.sendFrame(new TestFrame(Lane.LIVE, 0, 10)));
       punches.add(
           () -> {
-            link.openPunchSockets(laptopAddress);
-            laptop.connections.get(1).probePorts(phoneAddress.getAddress());
+            link.openPunchSockets(laptopAddress, UNLIMITED_LEASE);
+            laptop.connections.get(1).probePorts(phoneAddress.getAddress(), UNLIMITED_LEASE);
           });
     }
 
@@ -115,11 +127,11 @@ class SimulatedTransportTest {
     phone
         .transport
         .openLink(new Ticket(1, laptop.transport.member, List.of(), isPhoneDialer))
-        .openPunchSockets(laptopAddress);
+        .openPunchSockets(laptopAddress, UNLIMITED_LEASE);
     laptop
         .transport
         .openLink(new Ticket(1, phone.transport.member, List.of(), !isPhoneDialer))
-        .probePorts(phoneAddress.getAddress());
+        .probePorts(phoneAddress.getAddress(), UNLIMITED_LEASE);
     runFor(3000);
 
     assertThat(phone.connections).hasSize(2);

@@ -1,0 +1,136 @@
+package io.balticrelay.protocol.signaling;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.port.Ticket;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives an answered ticket the paths that it races: its direct ones, a relay if the NAT types call
+ * for one or the connection is overdue, and a birthday punch if no relay works.
+ */
+final class PathNegotiator {
+  private static final int MAX_RELAY_COUNT = 4;
+
+  private final LocalMember self;
+  private final HandshakeTable handshakes;
+  private final PathSelector paths;
+  private final HolePuncher puncher;
+
+  PathNegotiator(
+      LocalMember self, HandshakeTable handshakes, PathSelector paths, HolePuncher puncher) {
+    this.self = self;
+    this.handshakes = handshakes;
+    this.paths = paths;
+    this.puncher = puncher;
+  }
+
+  /** Starts to race the direct paths and the relays of an answered ticket. */
+  void openConnection(Handshake handshake) {
+    List<Candidate> candidates =
+        paths.getDirectCandidates(Objects.requireNonNull(handshake.remote));
+    if (Objects.requireNonNull(handshake.peer).isPublic()) {
+      candidates = paths.addContactPaths(handshake.getPeerId(), candidates);
+    }
+    for (Relay relay : handshake.relays.values()) {
+      candidates.addAll(paths.getRelayCandidates(relay));
+    }
+    Ticket ticket =
+        new Ticket(
+            handshake.offer.nonce(),
+            handshake.getPeerId(),
+            paths.orderCandidates(candidates),
+            handshake.isOfferer);
+    handshake.connection = self.getPorts().transport().openLink(ticket);
+  }
+
+  @Nullable Relay allocateRelay(long nonce, @Nullable Endpoint remote, Set<MemberId> excluded) {
+    List<MemberId> pendingRelays = new ArrayList<>();
+    handshakes
+        .selectHandshakes(handshake -> true)
+        .forEach(handshake -> pendingRelays.addAll(handshake.relays.keySet()));
+    return paths.allocateRelay(nonce, remote, excluded, pendingRelays);
+  }
+
+  void addRelay(Handshake handshake, @Nullable Relay relay) {
+    if (relay != null
+        && handshake.relays.size() < MAX_RELAY_COUNT
+        && handshake.relays.putIfAbsent(relay.member(), relay) == null
+        && handshake.connection != null) {
+      handshake.connection.addCandidates(paths.getRelayCandidates(relay));
+    }
+  }
+
+  /** Returns whether the NAT types call for a relay, and the ticket has none. */
+  boolean lacksRelay(Handshake handshake) {
+    return handshake.relays.isEmpty()
+        && handshake.peer != null
+        && PathSelector.needsRelay(self.getDescriptor(), handshake.peer);
+  }
+
+  /** Returns whether a ticket that lacks a relay may connect without one. */
+  boolean hasAlternative(Handshake handshake) {
+    return paths.mayBypassNat(Objects.requireNonNull(handshake.remote))
+        || puncher.canPunch(handshake);
+  }
+
+  /** Adds a relay unless the handshake ends within {@code delayMillis}; at once if it cannot. */
+  void scheduleRelay(Handshake handshake, long delayMillis) {
+    if (lacksRelay(handshake)) {
+      offerRelay(handshake);
+    } else {
+      setRelayTimer(handshake, delayMillis);
+    }
+  }
+
+  private void setRelayTimer(Handshake handshake, long delayMillis) {
+    HandshakeTable.cancelTimer(handshake.relayTimer);
+    handshake.relayTimer =
+        self.getPorts().scheduler().schedule(delayMillis, () -> offerRelay(handshake));
+  }
+
+  /** Allocates a further relay for an answered ticket. The paths that it has keep racing. */
+  private void offerRelay(Handshake handshake) {
+    Session broker = Objects.requireNonNull(handshake.broker);
+    long nonce = handshake.offer.nonce();
+    Set<MemberId> excluded = new HashSet<>(handshake.relays.keySet());
+    excluded.add(handshake.getPeerId());
+    Relay relay = allocateRelay(nonce, handshake.remote, excluded);
+    if (relay != null) {
+      self.incrementCounter(MembershipCounter.RELAY_FALLBACKS);
+      addRelay(handshake, relay);
+      broker.sendFrame(new RelayOffer(nonce, handshake.getPeerId(), relay));
+      return;
+    }
+    boolean isRelayExpected = paths.requestRelay();
+    if (!isRelayExpected
+        || self.getTimeMillis() - handshake.startMillis > handshakes.getExpectedMillis(broker)) {
+      puncher.requestPunch(handshake);
+    }
+    if (!isRelayExpected && lacksRelay(handshake) && !hasAlternative(handshake)) {
+      // The other end would keep its slot until the timeout.
+      Refusal refusal = paths.createRelayRefusal(nonce, handshake.getPeerId());
+      broker.sendFrame(refusal);
+      handshakes.failHandshake(handshake, refusal);
+    } else if (isRelayExpected || lacksRelay(handshake)) {
+      setRelayTimer(handshake, HandshakeTable.RETRANSMISSION_MILLIS / (isRelayExpected ? 4 : 1));
+    }
+  }
+
+  void onRelayRefused(Handshake handshake, MemberId relay, int retryAfterMillis) {
+    if (handshake.relays.remove(relay) != null) {
+      paths.onRelayRefused(relay, Math.max(Refusal.MIN_RETRY_MILLIS, retryAfterMillis));
+      if (handshake.connection != null) {
+        offerRelay(handshake);
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.balticrelay.testbed.simulator;
+
+import static io.balticrelay.testbed.simulator.Simulations.CREW;
+import static io.balticrelay.testbed.simulator.Simulations.addLaptops;
+import static io.balticrelay.testbed.simulator.Simulations.createSimulation;
+import static io.balticrelay.testbed.simulator.Simulations.getCounter;
+import static io.balticrelay.testbed.simulator.Simulations.getLinkedDevices;
+import static io.balticrelay.testbed.simulator.Simulations.runUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.LocalNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links without a contact or a relay, and behind NATs that keep their mappings for minutes. */
+class ContactOutageTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void repairsFromThePassiveViewWhenAllContactsAndAThirdOfTheMembersVanish(long seed) {
+    Random random = new Random(seed);
+    Scenario scenario = new Scenario("no-contacts", seed, 60);
+    for (int index = 0; index < 3; index++) {
+      scenario.addOffline(10, scenario.addLaptop(NatType.PUBLIC), Event.OfflineMode.SILENT);
+    }
+    List<Integer> survivors = new ArrayList<>();
+    for (int index = 0; index < 150; index++) {
+      NatType natType = index % 5 == 0 ? NatType.SYMMETRIC : NatType.CONE;
+      String[] channels = {"a" + random.nextInt(3), "b" + random.nextInt(3)};
+      int device =
+          random.nextBoolean()
+              ? scenario.addLaptop(natType, channels)
+              : scenario.addPhone(natType, channels);
+      if (random.nextInt(10) < 3) {
+        scenario.addOffline(10 + random.nextDouble(5), device, Event.OfflineMode.SILENT);
+      } else if (natType == NatType.CONE) {
+        survivors.add(device);
+      }
+    }
+
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 60);
+
+      assertThat(survivors)
+          .allSatisfy(
+              device ->
+                  assertThat(getLinkedDevices(simulation, device)).hasSizeGreaterThanOrEqualTo(4));
+      assertThat(Problems.describeViolations(simulation.finishRun())).isEmpty();
+    }
+  }
+
+  /** Each return wants direct paths. A full NAT would drop the dials of the next. */
+  @ParameterizedTest
+  @ValueSource(ints = {120, 300})
+  void returnsAgainAndAgainBehindANatThatKeepsMappingsForMinutes(int mappingSeconds) {
+    Scenario scenario = new Scenario("slow-nat", 1, 320);
+    scenario.addLaptop(NatType.PUBLIC);
+    scenario.addLaptop(NatType.PUBLIC);
+    List<Integer> laptops = addLaptops(scenario, 20, CREW);
+    int phone =
+        scenario.addDevice(
+            DeviceClass.PHONE,
+            NatType.SYMMETRIC,
+            Scenario.PHONE_LINK,
+            false,
+            new LocalNetwork(1024, mappingSeconds, false, null),
+            CREW);
+    for (int seconds = 0; seconds < 300; seconds += 40) {
+      scenario.addOnline(seconds, phone, Event.Disk.INTACT);
+      scenario.addOffline(seconds + 30, phone, Event.OfflineMode.GRACEFUL);
+    }
+    scenario.addHistory(CREW, laptops, 500);
+
+    try (Simulation simulation = createSimulation(scenario)) {
+      for (int seconds = 0; seconds < 300; seconds += 40) {
+        runUntil(simulation, seconds + 2);
+        assertThat(getLinkedDevices(simulation, phone)).as("at %d s", seconds).isNotEmpty();
+      }
+      assertThat(getCounter(simulation, phone, "links_upgraded")).isPositive();
+    }
+  }
+}
