@@ -186,7 +186,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
         toMillis(roundTrip.getMinMicros()),
         (int) (roundTrip.getOutboundQueueMicros() / 1000),
         (int) (roundTrip.getInboundQueueMicros() / 1000),
-        sender.getBandwidth());
+        sender.getBandwidth(),
+        receiver.getPendingBulkBytes());
   }
 
   private static int toMillis(long micros) {

@@ -9,10 +9,27 @@ package io.balticrelay.protocol.port;
  * @param inboundQueueMillis the queueing delay in the network from the peer
  * @param bandwidthBytesPerSecond the highest recent delivery rate towards the peer, or 0. It is
  *     only a lower bound while the connection has had too little to send.
+ * @param pendingBulkBytes the bytes that have arrived on the bulk lane and complete no frame yet
  */
 public record PathStatistics(
     int roundTripMillis,
     int minRoundTripMillis,
     int outboundQueueMillis,
     int inboundQueueMillis,
-    long bandwidthBytesPerSecond) {}
+    long bandwidthBytesPerSecond,
+    long pendingBulkBytes) {
+  public PathStatistics(
+      int roundTripMillis,
+      int minRoundTripMillis,
+      int outboundQueueMillis,
+      int inboundQueueMillis,
+      long bandwidthBytesPerSecond) {
+    this(
+        roundTripMillis,
+        minRoundTripMillis,
+        outboundQueueMillis,
+        inboundQueueMillis,
+        bandwidthBytesPerSecond,
+        0);
+  }
+}

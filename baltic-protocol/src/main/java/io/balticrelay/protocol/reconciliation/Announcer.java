@@ -7,12 +7,13 @@ final class Announcer {
 
   private static final int RETRACTION_MEMORY_MILLIS = 60_000;
 
-  final long openedMillis;
   int offerCount;
   int expiredCount;
 
   /** No request goes to the peer before this time. */
   long retryMillis;
+
+  long meteredUntilMillis;
 
   /** Whether the peer has failed to deliver an offer that it maintains. */
   boolean isStalled;
@@ -31,8 +32,6 @@ final class Announcer {
   private int restartOfferCount = -1;
 
   Announcer(long nowMillis) {
-
-    openedMillis = nowMillis;
     lastDeliveryMillis = nowMillis;
   }
 

@@ -209,7 +209,8 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
       return;
     }
     if (!preview.onResponse(peer, response)) {
-      scheduler.getTracker().onResponse(peer, response);
+      RangeCompressor.Block block = frame.block();
+      scheduler.onResponse(peer, response, block == null ? 0 : block.getBytes().remaining());
     }
   }
 
@@ -227,7 +228,7 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
 
   /** Forgets a peer that the channel has closed. */
   public void removePeer(ChannelPeer peer) {
-    scheduler.getTracker().removePeer(peer);
+    scheduler.removePeer(peer);
     preview.removePeer(peer);
     state.removePeer(peer);
     missingFeeds.removePeer(peer);

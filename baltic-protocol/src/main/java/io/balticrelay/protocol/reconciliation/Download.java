@@ -15,6 +15,7 @@ final class Download {
   /** Neighbors on the LAN replace the other sources until they deliver nothing for this long. */
   private static final int LAN_TIMEOUT_MILLIS = 5_000;
 
+  private static final int METERED_MEMORY_MILLIS = 60_000;
   private static final int MIN_RETRY_MILLIS = 100;
   private static final int MAX_RETRY_MILLIS = 2_000;
 
@@ -69,6 +70,17 @@ final class Download {
     }
     return hasSupplier
         && channel.getContext().getTimeMillis() - lastDeliveryMillis < LAN_TIMEOUT_MILLIS;
+  }
+
+  /** Returns whether {@code peer} is known to serve a backlog only as a last resort. */
+  boolean isMetered(ChannelPeer peer) {
+    return channel.getContext().getTimeMillis()
+        < missingFeeds.getAnnouncer(peer).meteredUntilMillis;
+  }
+
+  void recordMetered(ChannelPeer peer) {
+    missingFeeds.getAnnouncer(peer).meteredUntilMillis =
+        channel.getContext().getTimeMillis() + METERED_MEMORY_MILLIS;
   }
 
   /** Ends a claim whose response is processed. A null {@code status} means that it was not read. */

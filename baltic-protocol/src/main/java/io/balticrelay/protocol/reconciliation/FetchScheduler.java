@@ -2,102 +2,93 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.overlay.CongestionLevel;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
- * Requests a device's missing messages from all neighbors in parallel. Small backlogs go first,
- * then those of high priority; the others share the window equally.
+ * Fills the request pipelines of a device's links. Each request goes to the least loaded pipeline.
+ * Small backlogs come first, then those of high priority; the others end together, so that all
+ * their sources stay in use.
  */
 public final class FetchScheduler {
-  /** The limit on a request that is answered on the live lane. */
-  private static final int MAX_REPAIR_MESSAGE_COUNT = 64;
+  /** A larger gap is fetched on the bulk lane. */
+  private static final int MAX_LIVE_GAP_BYTES = 1024 * 1024;
 
-  private static final int REPAIR_BYTES = 64 * 1024;
+  private static final int REPAIR_REQUEST_BYTES = 64 * 1024;
 
-  private static final int HEDGE_INTERVAL_MILLIS = 50;
-
-  /** A relayed byte costs two uplinks, which pays only if the direct sources would take long. */
-  private static final int MIN_RELAYED_BACKLOG_BYTES = 2 * 1024 * 1024;
-
-  private static final int SOURCE_CHECK_INTERVAL_MILLIS = 200;
+  /** While the device's own link is congested, a response is late and not lost. */
+  private static final int CONGESTED_TIMEOUT_FACTOR = 4;
 
   private final NodeContext context;
-  private final Set<Download> downloads = new LinkedHashSet<>();
-  private final FetchWindow window = new FetchWindow();
+  private final Map<Download, SourceTarget> downloads = new LinkedHashMap<>();
+  private final Map<Link, RequestPipeline> bulkPipelines = new LinkedHashMap<>();
+  private final Map<Link, RequestPipeline> repairPipelines = new LinkedHashMap<>();
   private final FetchMemory memory = new FetchMemory();
-  private final RequestTracker tracker;
-  private final SourcePlanner planner;
+  private final StallMonitor stalls;
+  private final DownlinkWindow window;
   private final Alarm alarm;
+  private final Comparator<Candidate> candidateOrder =
+      Comparator.comparingDouble(this::getCostMillis)
+          .thenComparingInt(
+              candidate -> candidate.peer().getLink().getNeighbor().getRoundTripMillis());
   private long lastRequestId;
-  private long nextSourceCheckMillis;
 
-  /** A channel's part in one round of requests. */
-  private record Turn(
-      Download download,
-      long dueBytes,
-      int messageBytes,
-      boolean isBulk,
-      boolean usesRelays,
-      ArrayDeque<ChannelPeer> peers) {
-    int getRank() {
-      if (dueBytes <= Download.SMALL_BACKLOG_BYTES) {
-        return 0;
-      }
-      return download.channel.getPriority() == FetchPriority.HIGH ? 1 : 2;
-    }
-
-    static int compareTurns(Turn left, Turn right) {
-      int order = Integer.compare(left.getRank(), right.getRank());
-      return order != 0
-          ? order
-          : Long.compare(left.download.requestedBytes, right.download.requestedBytes);
-    }
-  }
+  /** A peer that may get a request for one channel. The lowest {@code rank} is served first. */
+  private record Candidate(
+      Download download, ChannelPeer peer, RequestPipeline pipeline, long dueBytes, int rank) {}
 
   public FetchScheduler(NodeContext context) {
     this.context = context;
     this.alarm = context.createAlarm(this::sendRequests);
-    this.tracker = new RequestTracker(context, window, () -> scheduleRequests(0));
-    this.planner = new SourcePlanner(context, window, tracker);
+    this.stalls = new StallMonitor(context, this::onTick);
+    this.window = new DownlinkWindow(stalls);
   }
 
   public void removeLink(Link link) {
-    tracker.removeLink(link);
+    bulkPipelines.remove(link);
+    repairPipelines.remove(link);
   }
 
   /** Runs the tasks of each second. */
   public void runMaintenance() {
-    tracker.expireRequests();
-    for (Download download : downloads) {
+    // On a slow downlink, the device's other requests delay a correct peer's response.
+    long drainMillis = (long) window.rate.estimateMillis(2 * window.requestedBytes);
+    long timeoutMillis =
+        Announcer.PROGRESS_TIMEOUT_MILLIS * (isCongested() ? CONGESTED_TIMEOUT_FACTOR : 1L)
+            + Math.min(Announcer.PROGRESS_TIMEOUT_MILLIS, window.rate.isKnown() ? drainMillis : 0);
+    bulkPipelines.values().forEach(pipeline -> pipeline.expireRequests(timeoutMillis));
+    repairPipelines.values().forEach(pipeline -> pipeline.expireRequests(timeoutMillis));
+    for (Download download : downloads.keySet()) {
       if (!download.missingFeeds.isEmpty()) {
-        if (download.getDueBytes() > 0) {
+        if (download.requestedBytes == 0 && download.getDueBytes() > 0) {
+          // A fallback peer has skipped the feeds for which a regular source seemed available.
           download.missingFeeds.requeueOffers();
         }
         scheduleRequests(0);
       }
     }
+    updateSourceTargets();
   }
 
   void addDownload(Download download) {
-    downloads.add(download);
+    downloads.put(download, new SourceTarget(download, window));
   }
 
   void removeDownload(Download download) {
     downloads.remove(download);
   }
 
-  RequestTracker getTracker() {
-    return tracker;
+  void removePeer(ChannelPeer peer) {
+    getPipeline(peer, true).removePeer(peer);
+    getPipeline(peer, false).removePeer(peer);
   }
 
   FetchMemory getMemory() {
@@ -112,141 +103,133 @@ public final class FetchScheduler {
     alarm.scheduleWithin(delayMillis);
   }
 
-  private void sendRequests() {
-    long nowMillis = context.getTimeMillis();
-    long nextMillis = Long.MAX_VALUE;
-    long totalDueBytes = 0;
-    List<Turn> turns = new ArrayList<>();
-    for (Download download : downloads) {
-      if (!download.missingFeeds.isEmpty()) {
-        nextMillis = Math.min(nextMillis, download.missingFeeds.promoteDueFeeds());
-        if (download.channel.isWritable()) {
-          Turn turn = createTurn(download);
-          totalDueBytes += turn.dueBytes();
-          turns.add(turn);
-        }
+  /** Takes an uncompressed {@code response}, whose block had {@code compressedBytes} or else 0. */
+  void onResponse(ChannelPeer peer, ResponseFrame response, int compressedBytes) {
+    // A refusal arrives on the live lane, whatever the lane of its request.
+    for (RequestPipeline pipeline : List.of(getPipeline(peer, true), getPipeline(peer, false))) {
+      RangeRequest request = pipeline.findRequest(peer, response.requestId());
+      if (request != null) {
+        request.receiveResponse(pipeline, response, compressedBytes, () -> scheduleRequests(0));
       }
-    }
-    window.updateSlack(totalDueBytes, tracker.getQueueingDelayMillis(), nowMillis);
-    if (nowMillis >= nextSourceCheckMillis
-        && context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL) {
-      nextSourceCheckMillis = nowMillis + SOURCE_CHECK_INTERVAL_MILLIS;
-      turns.forEach(turn -> planner.requestSources(turn.download()));
-    }
-    boolean isPriorityBusy = false;
-    while (!turns.isEmpty()) {
-      Turn turn = Collections.min(turns, Turn::compareTurns);
-      ChannelPeer peer = turn.peers().poll();
-      if (peer == null || (turn.getRank() > 1 && isPriorityBusy && window.isDownlinkFull())) {
-        isPriorityBusy |=
-            turn.getRank() == 1
-                && turn.download().requestedBytes > 0
-                && turn.dueBytes() > turn.download().requestedBytes;
-        turns.removeIf(other -> other.download() == turn.download());
-      } else if (sendRequest(turn, peer)) {
-        turn.peers().add(peer);
-      }
-    }
-    if (tracker.hasOpenRequests()) {
-      nextMillis = Math.min(nextMillis, nowMillis + HEDGE_INTERVAL_MILLIS);
-    }
-    if (nextMillis != Long.MAX_VALUE) {
-      alarm.scheduleWithin(Math.max(0, nextMillis - nowMillis));
     }
   }
 
-  private Turn createTurn(Download download) {
+  private RequestPipeline getPipeline(ChannelPeer peer, boolean isBulk) {
+    return (isBulk ? bulkPipelines : repairPipelines)
+        .computeIfAbsent(
+            peer.getLink(),
+            link -> new RequestPipeline(context, link.getNeighbor(), isBulk, window, stalls));
+  }
+
+  private boolean isCongested() {
+    return context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL;
+  }
+
+  private void onTick() {
+    updateSourceTargets();
+    sendRequests();
+  }
+
+  private void updateSourceTargets() {
+    boolean isOverloaded = stalls.isCpuLimited() || isCongested();
+    downloads.values().forEach(target -> target.updateTarget(isOverloaded));
+  }
+
+  private void sendRequests() {
+    List<Candidate> candidates = new ArrayList<>();
+    long dueBytes = 0;
+    for (Download download : downloads.keySet()) {
+      if (!download.missingFeeds.isEmpty()) {
+        dueBytes += addCandidates(download, candidates);
+      }
+    }
+    long pendingBytes = 0;
+    for (RequestPipeline pipeline : bulkPipelines.values()) {
+      pendingBytes += pipeline.updatePendingBytes();
+    }
+    window.updateRate(dueBytes, pendingBytes, context.getTimeMillis());
+    candidates.removeIf(candidate -> !hasCapacity(candidate.pipeline()));
+    while (!candidates.isEmpty()) {
+      Candidate best = Collections.min(candidates, candidateOrder);
+      if (!sendRequest(best.download(), best.peer(), best.pipeline())) {
+        candidates.remove(best);
+      }
+      candidates.removeIf(candidate -> !hasCapacity(candidate.pipeline()));
+    }
+    if (window.getExcessBytes() >= 0) {
+      long excessBytes = Math.max(window.getExcessBytes(), window.getMaxRequestBytes() / 4);
+      scheduleRequests(Math.max(4, (long) window.rate.estimateMillis(excessBytes)));
+    }
+    if (window.requestedBytes + countRepairBytes() > 0) {
+      stalls.requestTick();
+    }
+  }
+
+  /** Returns the due bytes of {@code download}. */
+  private long addCandidates(Download download, List<Candidate> candidates) {
     MissingFeeds missingFeeds = download.missingFeeds;
+    missingFeeds.promoteDueFeeds();
     long dueBytes = download.getDueBytes();
-    boolean isLarge = dueBytes > Download.SMALL_BACKLOG_BYTES;
-    boolean isBulk =
-        isLarge
-            || missingFeeds.getDueCount() > MAX_REPAIR_MESSAGE_COUNT
-            || !download.channel.isCaughtUp();
-    List<ChannelPeer> peers = new ArrayList<>();
+    boolean hasPriority = download.channel.getPriority() == FetchPriority.HIGH;
+    int rank = dueBytes <= Download.SMALL_BACKLOG_BYTES ? 0 : hasPriority ? 1 : 2;
+    boolean isBulk = missingFeeds.hasBacklog() || dueBytes > MAX_LIVE_GAP_BYTES;
+    boolean isLanOnly = missingFeeds.hasBacklog() && download.hasLanSource();
     for (ChannelPeer peer : download.channel.getPeers()) {
       Announcer announcer = missingFeeds.getAnnouncer(peer);
       if (announcer.retryMillis > context.getTimeMillis()) {
         scheduleRequests(announcer.retryMillis - context.getTimeMillis());
-      } else if (announcer.offerCount > 0) {
-        peers.add(peer);
+      } else if (announcer.offerCount > 0
+          && download.channel.isWritable()
+          && (!isLanOnly || peer.getLink().getNeighbor().isOnLan())) {
+        // Expired offers do not count as due, so they may be of any size.
+        RequestPipeline pipeline = getPipeline(peer, isBulk || announcer.isStalled);
+        candidates.add(new Candidate(download, peer, pipeline, dueBytes, rank));
       }
     }
-    if (missingFeeds.hasBacklog() && download.hasLanSource()) {
-      peers.removeIf(peer -> !peer.getLink().getNeighbor().isOnLan());
-    }
-    peers.sort((left, right) -> compareSources(left, right, isLarge));
-    return new Turn(
-        download,
-        dueBytes,
-        missingFeeds.estimateMessageBytes(),
-        isBulk,
-        dueBytes >= MIN_RELAYED_BACKLOG_BYTES
-            && SourcePlanner.countDirectSources(download) < SourcePlanner.SUFFICIENT_DIRECT_COUNT,
-        new ArrayDeque<>(peers));
+    return dueBytes;
   }
 
   /**
-   * A large backlog goes to the source with the fewest open requests first, or else the nearest
-   * ones would take the whole window. The uplinks of public members are used last.
+   * Returns the time until the pipeline is empty, plus penalties in round trips. A channel thus
+   * gets the window only while the pipelines of all lower ranks are busy for longer than that.
    */
-  private int compareSources(ChannelPeer left, ChannelPeer right, boolean isLarge) {
-    int order =
-        isLarge
-            ? Integer.compare(
-                tracker.getSource(left).requests.size(), tracker.getSource(right).requests.size())
-            : 0;
-    order =
-        order != 0 ? order : Boolean.compare(left.getLink().isScarce(), right.getLink().isScarce());
-    if (order == 0 && isLarge) {
-      order =
-          Integer.compare(
-              tracker.getSource(right).getWindowBytes(0),
-              tracker.getSource(left).getWindowBytes(0));
+  private double getCostMillis(Candidate candidate) {
+    double penalty = candidate.rank() + (candidate.peer().getLink().isScarce() ? 0.25 : 0);
+    if (candidate.rank() == 2) {
+      double requestedShare = candidate.download().requestedBytes / (window.requestedBytes + 1.0);
+      penalty += Math.min(3, requestedShare * window.getDueBytes() / candidate.dueBytes());
     }
-    return order != 0
-        ? order
-        : Integer.compare(
-            left.getLink().getNeighbor().getRoundTripMillis(),
-            right.getLink().getNeighbor().getRoundTripMillis());
+    return candidate.pipeline().getDrainMillis() + 1.5 * penalty * window.getRoundTripMillis();
   }
 
-  private boolean isMetered(ChannelPeer peer) {
-    return context.getTimeMillis() < tracker.getSource(peer).meteredUntilMillis;
-  }
-
-  /** Returns whether {@code peer} is asked only for what no other peer can supply. */
-  private boolean isLastResort(Turn turn, ChannelPeer peer) {
-    return turn.isBulk()
-        && (isMetered(peer) || (peer.getLink().getNeighbor().isRelayed() && !turn.usesRelays()));
-  }
-
-  private boolean hasRegularSource(Turn turn, MissingFeed feed) {
-    for (MissingFeed.Offer offer : feed.offers) {
-      if (!offer.isExpired
-          && offer.refusedSinceMillis < 0
-          && !isLastResort(turn, offer.peer)
-          && tracker.getSource(offer.peer).isAvailable(true)) {
-        return true;
-      }
+  private long countRepairBytes() {
+    long byteCount = 0;
+    for (RequestPipeline pipeline : repairPipelines.values()) {
+      byteCount += pipeline.getRequestedBytes();
     }
-    return false;
+    return byteCount;
   }
 
-  private boolean sendRequest(Turn turn, ChannelPeer peer) {
-    Download download = turn.download();
-    Source source = tracker.getSource(peer);
-    int requestBytes = turn.isBulk() ? getBulkRequestBytes(source) : getRepairBytes();
-    if (requestBytes == 0 || !source.isAvailable(turn.isBulk())) {
-      return false;
+  private boolean hasCapacity(RequestPipeline pipeline) {
+    if (!pipeline.isBulk) {
+      // Repairs bypass the window, unless the access link could not carry the responses.
+      return pipeline.hasCapacity()
+          && (!isCongested() || window.requestedBytes + countRepairBytes() < REPAIR_REQUEST_BYTES);
     }
-    int maxMessageCount =
-        turn.isBulk() ? Math.max(1, requestBytes / turn.messageBytes()) : MAX_REPAIR_MESSAGE_COUNT;
+    // Requests that wait at slow sources must not keep another source idle.
+    return pipeline.hasCapacity()
+        && (window.getExcessBytes() < 0 || (pipeline.isEmpty() && window.isIdle()));
+  }
+
+  /** Returns false if {@code peer} offers nothing that is unclaimed. */
+  private boolean sendRequest(Download download, ChannelPeer peer, RequestPipeline pipeline) {
+    int requestBytes = pipeline.isBulk ? pipeline.getRequestBytes() : REPAIR_REQUEST_BYTES;
+    int maxMessageCount = Math.max(1, requestBytes / download.missingFeeds.estimateMessageBytes());
     // Only a feed that is much of a channel's backlog is worth a span that exceeds the request.
     long longFeedCount = download.missingFeeds.getDueCount() / 4;
-    boolean isLastResort = isLastResort(turn, peer);
+    boolean isFallback = pipeline.isBulk && isFallback(download, peer);
     boolean isPaused = download.channel.getPriority() == FetchPriority.PAUSED;
-    boolean canSplit = turn.isBulk() && memory.hasReorderCapacity(window.getRequestedBytes());
+    boolean canSplit = pipeline.isBulk && memory.hasReorderCapacity(window.requestedBytes);
     List<MissingFeed.Claim> claims =
         download.missingFeeds.claimSpans(
             peer,
@@ -257,67 +240,44 @@ public final class FetchScheduler {
                             && (feed.getMinSplitCount() <= maxMessageCount
                                 || feed.missingCount > longFeedCount)))
                     && (!isPaused || feed.isUrgent)
-                    && !(isLastResort && hasRegularSource(turn, feed)));
-    if (claims.isEmpty()) {
-      if (source.requests.isEmpty() || turn.getRank() == 0) {
-        tracker.hedgeSlowRequests(download, peer);
+                    && !(isFallback && hasRegularSource(download, feed)));
+    if (!claims.isEmpty()) {
+      pipeline.sendRequest(
+          new RangeRequest(
+              download,
+              peer,
+              createRequestId(),
+              pipeline.isBulk,
+              isFallback,
+              requestBytes,
+              claims));
+    } else if (pipeline.isEmpty()) {
+      for (ChannelPeer other : download.channel.getPeers()) {
+        if (other != peer) {
+          getPipeline(other, true).releaseLateRequests(download, peer, pipeline);
+          getPipeline(other, false).releaseLateRequests(download, peer, pipeline);
+        }
       }
-      return false;
     }
-    List<FeedSpan> spans = new ArrayList<>(claims.size());
-    long messageCount = 0;
-    for (MissingFeed.Claim claim : claims) {
-      spans.add(claim.span);
-      messageCount += claim.estimateMessageCount();
-      if (!turn.isBulk()) {
-        download.pushTimeout.recordRequest(claim.span.head());
-      }
-    }
-    int estimatedBytes =
-        (int) Math.min(messageCount * turn.messageBytes(), RequestFrame.MAX_RESPONSE_BYTES);
-    int maxBytes =
-        Math.min(
-            2 * Math.max(turn.isBulk() ? estimatedBytes : 0, requestBytes),
-            RequestFrame.MAX_RESPONSE_BYTES);
-    RequestFrame frame =
-        new RequestFrame(
-            download.channel.getId(),
-            createRequestId(),
-            turn.isBulk(),
-            isLastResort,
-            context.getCompressor().isAvailable(),
-            maxBytes,
-            spans);
-    tracker.addRequest(new RangeRequest(download, peer, frame, claims, estimatedBytes));
-    context.incrementCounter(
-        turn.isBulk() ? Counter.CATCH_UP_REQUESTS_SENT : Counter.REPAIR_REQUESTS_SENT);
-    context.getOverlay().retainLink(peer.getLink().getNeighbor());
-    peer.sendFrame(frame);
-    return true;
+    return !claims.isEmpty();
   }
 
-  /** Repairs bypass the windows, unless the access link could not carry the responses. */
-  private int getRepairBytes() {
-    boolean isBlocked =
-        context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL
-            && window.getRequestedBytes() >= REPAIR_BYTES;
-    return isBlocked ? 0 : REPAIR_BYTES;
+  /** Returns whether {@code peer} is asked only for what no other peer can supply. */
+  private boolean isFallback(Download download, ChannelPeer peer) {
+    SourceTarget target = downloads.get(download);
+    return download.isMetered(peer)
+        || (peer.getLink().getNeighbor().isRelayed() && target != null && !target.usesRelays());
   }
 
-  /** Returns the size of the next request to {@code source}, or 0 if a window is full. */
-  private int getBulkRequestBytes(Source source) {
-    int sourceLimit = source.getWindowBytes(window.getSlackMillis());
-    int deviceLimit = window.getLimitBytes(source);
-    // Requests that wait at slow sources must not keep a source idle that has been fast.
-    boolean isExempt =
-        source.requests.isEmpty()
-            && source.hasRate()
-            && sourceLimit >= deviceLimit / 8
-            && !window.isDownlinkFull()
-            && window.getRequestedBytes() < 2 * deviceLimit;
-    return source.requestedBytes < sourceLimit
-            && (isExempt || window.getRequestedBytes() < deviceLimit)
-        ? source.getRequestBytes(sourceLimit, deviceLimit, window.getDueBytes())
-        : 0;
+  private boolean hasRegularSource(Download download, MissingFeed feed) {
+    for (MissingFeed.Offer offer : feed.offers) {
+      if (!offer.isExpired
+          && offer.refusedSinceMillis < 0
+          && !isFallback(download, offer.peer)
+          && getPipeline(offer.peer, true).isAvailable()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -406,8 +406,8 @@ final class MissingFeeds {
     }
   }
 
-  /** Marks the feeds whose timeout has passed as due. Returns the next such time. */
-  long promoteDueFeeds() {
+  /** Marks the feeds whose timeout has passed as due, and sets the timer for the next one. */
+  void promoteDueFeeds() {
     if (context.getTimeMillis() >= nextDueMillis) {
       nextDueMillis = Long.MAX_VALUE;
       for (MissingFeed feed : new ArrayList<>(waitingFeeds)) {
@@ -419,7 +419,9 @@ final class MissingFeeds {
         }
       }
     }
-    return nextDueMillis;
+    if (nextDueMillis != Long.MAX_VALUE) {
+      requestTimer.accept(Math.max(0, nextDueMillis - context.getTimeMillis()));
+    }
   }
 
   /**

@@ -34,8 +34,19 @@ public final class ReliableReceiver {
     final TreeMap<Long, Chunk> earlyChunks = new TreeMap<>();
     long nextOffset;
 
-    LaneState(FrameReader reader) {
-      this.reader = reader;
+    /** The end of the chunk that has completed the last frame. */
+    long frameOffset;
+
+    long earlyBytes;
+
+    LaneState(Function<ByteBuffer, Frame> decoder, Consumer<Frame> consumer) {
+      reader =
+          new FrameReader(
+              decoder,
+              frame -> {
+                frameOffset = nextOffset;
+                consumer.accept(frame);
+              });
     }
   }
 
@@ -52,7 +63,7 @@ public final class ReliableReceiver {
       Budget budget, Function<ByteBuffer, Frame> decoder, Consumer<Frame> consumer) {
     this.budget = budget;
     for (int index = 0; index < lanes.length; index++) {
-      lanes[index] = new LaneState(new FrameReader(decoder, consumer));
+      lanes[index] = new LaneState(decoder, consumer);
     }
   }
 
@@ -124,6 +135,7 @@ public final class ReliableReceiver {
     deliverChunk(lane, chunk);
     while (!lane.earlyChunks.isEmpty() && lane.earlyChunks.firstKey() <= lane.nextOffset) {
       Chunk early = lane.earlyChunks.pollFirstEntry().getValue();
+      lane.earlyBytes -= early.length;
       addBufferedBytes(-early.length - CHUNK_OVERHEAD_BYTES);
       deliverChunk(lane, early);
     }
@@ -134,6 +146,7 @@ public final class ReliableReceiver {
     Chunk known = lane.earlyChunks.get(chunk.offset);
     if (known == null || known.length < chunk.length) {
       lane.earlyChunks.put(chunk.offset, chunk.retainChunk());
+      lane.earlyBytes += chunk.length - (known == null ? 0 : known.length);
       addBufferedBytes(
           known == null ? chunk.length + CHUNK_OVERHEAD_BYTES : chunk.length - known.length);
     }
@@ -150,6 +163,12 @@ public final class ReliableReceiver {
   private void addBufferedBytes(long byteCount) {
     bufferedBytes += byteCount;
     budget.usedBytes += byteCount;
+  }
+
+  /** Returns the bytes of the bulk lane that have arrived and are in no delivered frame. */
+  public long getPendingBulkBytes() {
+    LaneState lane = lanes[Chunk.BULK_LANE];
+    return lane.nextOffset - lane.frameOffset + lane.earlyBytes;
   }
 
   /** Returns when an acknowledgement must leave, or {@link Long#MAX_VALUE}. */

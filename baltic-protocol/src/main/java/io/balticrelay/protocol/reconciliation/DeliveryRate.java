@@ -1,0 +1,38 @@
+package io.balticrelay.protocol.reconciliation;
+
+/** A moving average of the delivery rate. Only the time in which a response was due counts. */
+final class DeliveryRate {
+  /** The rate to assume before the first sample: 1 Mbit/s. */
+  private static final int DEFAULT_BYTES_PER_MILLI = 125;
+
+  /** The average covers this many request latencies. */
+  private static final int PERIOD_LATENCY_COUNT = 3;
+
+  private double recentBytes;
+  private double recentMillis;
+  private double bytesPerMilli = DEFAULT_BYTES_PER_MILLI;
+  private long lastSampleMillis;
+
+  /** Adds {@code byteCount} bytes, none of which could arrive before {@code earliestMillis}. */
+  void addSample(long byteCount, long earliestMillis, long nowMillis, double latencyMillis) {
+    long elapsedMillis = Math.max(0, nowMillis - Math.max(lastSampleMillis, earliestMillis));
+    double decay = StrictMath.exp(-elapsedMillis / (PERIOD_LATENCY_COUNT * latencyMillis));
+    recentBytes = recentBytes * decay + byteCount;
+    recentMillis = recentMillis * decay + elapsedMillis;
+    // The first burst says little about the sustained rate.
+    bytesPerMilli = recentBytes / Math.max(recentMillis, latencyMillis / 8);
+    lastSampleMillis = nowMillis;
+  }
+
+  boolean isKnown() {
+    return recentBytes > 0;
+  }
+
+  double getBytesPerMilli() {
+    return bytesPerMilli;
+  }
+
+  double estimateMillis(long byteCount) {
+    return byteCount / bytesPerMilli;
+  }
+}

@@ -1,0 +1,166 @@
+package io.balticrelay.protocol.reconciliation;
+
+/**
+ * Limits the bulk bytes that are requested and have not arrived, over all pipelines, to the
+ * delivery rate times (round trip + queue time).
+ *
+ * <p>The queue time covers whatever delays a response besides the path, such as a busy source. It
+ * is steered so that the least queueing delay in a round trip stays at a target: the downlink is
+ * then never idle, and its queue is short. The process's own stalls never count as a queue.
+ * journal/request-pipelines.md has the measurements behind the constants.
+ */
+final class DownlinkWindow {
+  static final int MIN_REQUEST_BYTES = 16 * 1024;
+
+  private static final int INITIAL_BYTES = 512 * 1024;
+
+  /** With more in flight, the responses for a single long feed overflow the reorder buffer. */
+  private static final int MAX_BYTES = 6 * 1024 * 1024;
+
+  private static final int REQUESTS_PER_WINDOW = 6;
+  private static final int MIN_ROUND_TRIP_MILLIS = 20;
+  private static final int INITIAL_QUEUE_TIME_MILLIS = 120;
+  private static final int MAX_QUEUE_TIME_MILLIS = 2_000;
+
+  /** The target queueing delay as a part of the round trip. */
+  private static final double TARGET_DELAY_FRACTION = 0.4;
+
+  /** The queue time is at most this part of the remaining time, so all pipelines end together. */
+  private static final double REMAINING_FRACTION = 0.25;
+
+  /**
+   * The number of samples that an average covers, and of rounds for a factor of e in queue time.
+   */
+  private static final int SMOOTHING_COUNT = 8;
+
+  /** A smaller increase of the rate is noise. */
+  static final double MIN_RATE_GAIN = 1.1;
+
+  final DeliveryRate rate = new DeliveryRate();
+
+  /** The bulk bytes of the open requests, which the pipelines maintain. */
+  long requestedBytes;
+
+  private final StallMonitor stalls;
+  private long dueBytes;
+  private long pendingBytes;
+  private long deliveredBytes;
+  private long arrivedBytes;
+  private long busySinceMillis;
+  private double roundTripMillis = MIN_ROUND_TRIP_MILLIS;
+  private double queueTimeMillis = INITIAL_QUEUE_TIME_MILLIS;
+  private double meanDelayMillis;
+  private long roundStartMillis;
+  private double roundStartBytesPerMilli;
+  private int roundDelayMillis = Integer.MAX_VALUE;
+  private boolean isIdle;
+
+  DownlinkWindow(StallMonitor stalls) {
+    this.stalls = stalls;
+  }
+
+  /** Precedes a request on a path of {@code pathMillis}. */
+  void recordRequest(int pathMillis, long nowMillis) {
+    if (requestedBytes == 0) {
+      busySinceMillis = nowMillis + pathMillis;
+      roundTripMillis = Math.max(MIN_ROUND_TRIP_MILLIS, pathMillis);
+    }
+  }
+
+  /** Takes a frame that came over a path of {@code pathMillis}, behind {@code queueMillis}. */
+  void recordFrame(int byteCount, int pathMillis, int queueMillis, long nowMillis) {
+    deliveredBytes += byteCount;
+    int delayMillis = Math.max(0, queueMillis - stalls.getStallMillis());
+    roundTripMillis +=
+        (Math.max(MIN_ROUND_TRIP_MILLIS, pathMillis) - roundTripMillis) / SMOOTHING_COUNT;
+    meanDelayMillis += (delayMillis - meanDelayMillis) / SMOOTHING_COUNT;
+    roundDelayMillis = Math.min(roundDelayMillis, delayMillis);
+    if (nowMillis - roundStartMillis >= roundTripMillis) {
+      double error = Math.max(-2, 1 - roundDelayMillis / getTargetDelayMillis());
+      // While the rate rises the window grows with it, and its queue is yet to show.
+      if (rate.getBytesPerMilli() > MIN_RATE_GAIN * roundStartBytesPerMilli) {
+        error = Math.min(0, error);
+      }
+      double maxMillis =
+          Math.min(MAX_QUEUE_TIME_MILLIS, REMAINING_FRACTION * rate.estimateMillis(dueBytes));
+      queueTimeMillis *= StrictMath.exp(error / SMOOTHING_COUNT);
+      queueTimeMillis = Math.max(roundTripMillis, Math.min(queueTimeMillis, maxMillis));
+      isIdle = error > 0.75;
+      roundStartMillis = nowMillis;
+      roundStartBytesPerMilli = rate.getBytesPerMilli();
+      roundDelayMillis = Integer.MAX_VALUE;
+    }
+  }
+
+  /**
+   * Updates the rate. Counting whole frames only would make the requests come in bursts.
+   *
+   * @param newDueBytes the bytes that all channels have to fetch, the requested ones included
+   * @param newPendingBytes the requested bytes that have arrived and complete no frame yet
+   */
+  void updateRate(long newDueBytes, long newPendingBytes, long nowMillis) {
+    dueBytes = newDueBytes;
+    pendingBytes = newPendingBytes;
+    long byteCount = deliveredBytes + pendingBytes - arrivedBytes;
+    if (byteCount > 0) {
+      arrivedBytes += byteCount;
+      rate.addSample(byteCount, busySinceMillis, nowMillis, getLatencyMillis());
+    }
+    if (dueBytes == 0) {
+      queueTimeMillis = INITIAL_QUEUE_TIME_MILLIS;
+      meanDelayMillis = 0;
+      isIdle = false;
+    }
+  }
+
+  private double getTargetDelayMillis() {
+    return TARGET_DELAY_FRACTION * roundTripMillis;
+  }
+
+  /** Returns whether the responses pass a queue, which may also be at all of their sources. */
+  boolean isFull() {
+    return meanDelayMillis >= 0.75 * getTargetDelayMillis();
+  }
+
+  /** Returns whether the last round had a response without a queue, and no gain in rate. */
+  boolean isIdle() {
+    return isIdle;
+  }
+
+  int getMeanDelayMillis() {
+    return (int) meanDelayMillis;
+  }
+
+  double getRoundTripMillis() {
+    return roundTripMillis;
+  }
+
+  /** Returns the time that a request is meant to take. */
+  double getLatencyMillis() {
+    return roundTripMillis + queueTimeMillis + stalls.getStallMillis();
+  }
+
+  long getDueBytes() {
+    return dueBytes;
+  }
+
+  long getArrivedBytes() {
+    return arrivedBytes;
+  }
+
+  private int getLimitBytes() {
+    double limit =
+        deliveredBytes > 0 ? rate.getBytesPerMilli() * getLatencyMillis() : INITIAL_BYTES;
+    return (int) Math.max(2 * MIN_REQUEST_BYTES, Math.min(MAX_BYTES, limit));
+  }
+
+  /** Returns the bytes that must arrive before the next request. Below 0 it can be sent now. */
+  long getExcessBytes() {
+    return requestedBytes - pendingBytes - getLimitBytes();
+  }
+
+  /** Returns a size that shares the window among several sources, and fits in one frame. */
+  int getMaxRequestBytes() {
+    return Math.min(getLimitBytes() / REQUESTS_PER_WINDOW, ResponseFrame.MAX_BLOCK_BYTES * 7 / 8);
+  }
+}

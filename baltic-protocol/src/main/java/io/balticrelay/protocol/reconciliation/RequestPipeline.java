@@ -1,0 +1,243 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.port.PathStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open requests on one lane of one link, which the neighbor answers in order. The depth is the
+ * neighbor's delivery rate times a latency that all pipelines share.
+ *
+ * <p>Invariant: a request holds its claims, and counts in this pipeline, its channel and the
+ * window, until it is released or removed.
+ */
+final class RequestPipeline {
+  private static final int INITIAL_DEPTH_BYTES = 128 * 1024;
+
+  /** The depth covers this many latencies, so that the rate can grow. */
+  private static final int DEPTH_GAIN = 2;
+
+  /** An unanswered request is forgotten after this many timeouts, and can then be sent again. */
+  private static final int ABANDON_TIMEOUT_COUNT = 3;
+
+  final boolean isBulk;
+
+  private final NodeContext context;
+  private final Neighbor neighbor;
+  private final DownlinkWindow window;
+  private final StallMonitor stalls;
+  private final List<RangeRequest> requests = new ArrayList<>(0);
+  private final DeliveryRate rate = new DeliveryRate();
+
+  /** A link that opens behind the downlink's queue takes that queue for a part of its path. */
+  private final int baseRoundTripMillis;
+
+  private long requestedBytes;
+  private long pendingBytes;
+  private double compressionRatio = 1;
+  private int releasedCount;
+
+  /** The running time of the last frame for the oldest unanswered request. */
+  private long progressMillis;
+
+  RequestPipeline(
+      NodeContext context,
+      Neighbor neighbor,
+      boolean isBulk,
+      DownlinkWindow window,
+      StallMonitor stalls) {
+    this.context = context;
+    this.neighbor = neighbor;
+    this.isBulk = isBulk;
+    this.window = window;
+    this.stalls = stalls;
+    int minMillis = neighbor.getPathStatistics().minRoundTripMillis();
+    baseRoundTripMillis = Math.max(minMillis / 4, minMillis - window.getMeanDelayMillis());
+  }
+
+  boolean isEmpty() {
+    return requests.isEmpty();
+  }
+
+  long getRequestedBytes() {
+    return requestedBytes;
+  }
+
+  /** Returns false while the neighbor is late, since a further request would be later still. */
+  boolean isAvailable() {
+    return releasedCount == 0
+        && requests.size() < RequestFrame.MAX_OPEN_COUNT
+        && !neighbor.isSuspected();
+  }
+
+  /** Returns the requested bytes that have arrived and complete no frame yet. */
+  long updatePendingBytes() {
+    long wireBytes = requestedBytes == 0 ? 0 : neighbor.getPathStatistics().pendingBulkBytes();
+    pendingBytes = Math.min(requestedBytes, (long) (wireBytes * compressionRatio));
+    return pendingBytes;
+  }
+
+  private double getDepthBytes() {
+    return rate.isKnown()
+        ? rate.getBytesPerMilli() * DEPTH_GAIN * window.getLatencyMillis()
+        : INITIAL_DEPTH_BYTES;
+  }
+
+  boolean hasCapacity() {
+    return isAvailable() && requestedBytes - pendingBytes < getDepthBytes();
+  }
+
+  /** Returns how long the neighbor needs for the requested bytes that have not arrived. */
+  double getDrainMillis() {
+    return (requestedBytes - pendingBytes)
+        / getDepthBytes()
+        * DEPTH_GAIN
+        * window.getLatencyMillis();
+  }
+
+  int getRequestBytes() {
+    double byteCount = Math.min(getDepthBytes() / 2, window.getMaxRequestBytes());
+    return (int) Math.max(DownlinkWindow.MIN_REQUEST_BYTES, byteCount);
+  }
+
+  void sendRequest(RangeRequest request) {
+    request.sentMillis = context.getTimeMillis();
+    request.sentRunningMillis = stalls.getRunningMillis();
+    if (isBulk) {
+      window.recordRequest(neighbor.getPathStatistics().minRoundTripMillis(), request.sentMillis);
+    }
+    requests.add(request);
+    addRequestedBytes(request, request.estimatedBytes);
+    context.incrementCounter(
+        isBulk ? Counter.CATCH_UP_REQUESTS_SENT : Counter.REPAIR_REQUESTS_SENT);
+    context.getOverlay().retainLink(neighbor);
+    request.peer.sendFrame(request.frame);
+  }
+
+  private void addRequestedBytes(RangeRequest request, int byteCount) {
+    requestedBytes += byteCount;
+    window.requestedBytes += isBulk ? byteCount : 0;
+    request.download.requestedBytes += byteCount;
+  }
+
+  /** Returns the unanswered request {@code requestId} of {@code peer}, or null. */
+  @Nullable RangeRequest findRequest(ChannelPeer peer, long requestId) {
+    for (RangeRequest request : requests) {
+      if (request.frame.requestId() == requestId && request.peer == peer && !request.isAnswered()) {
+        return request;
+      }
+    }
+    return null;
+  }
+
+  /** Measures a frame of {@code byteCount} bytes, which had {@code compressedBytes} or else 0. */
+  void recordFrame(RangeRequest request, int byteCount, int compressedBytes) {
+    // Otherwise a peer could defer one request for ever by answering later ones.
+    if (countUnansweredBytes(request) == request.estimatedBytes) {
+      progressMillis = stalls.getRunningMillis();
+    }
+    if (isBulk) {
+      long nowMillis = context.getTimeMillis();
+      PathStatistics path = neighbor.getPathStatistics();
+      int pathMillis = Math.min(baseRoundTripMillis, path.minRoundTripMillis());
+      int queueMillis = path.inboundQueueMillis() + path.minRoundTripMillis() - pathMillis;
+      window.recordFrame(byteCount, pathMillis, queueMillis, nowMillis);
+      long earliestMillis = request.sentMillis + path.minRoundTripMillis();
+      rate.addSample(byteCount, earliestMillis, nowMillis, window.getLatencyMillis());
+      compressionRatio = compressedBytes == 0 ? 1 : (double) byteCount / compressedBytes;
+    }
+  }
+
+  /** Counts the bytes that arrive before the response to {@code last} is complete. */
+  private long countUnansweredBytes(RangeRequest last) {
+    long byteCount = 0;
+    for (RangeRequest request : requests.subList(0, requests.indexOf(last) + 1)) {
+      byteCount += request.isAnswered() ? 0 : request.estimatedBytes;
+    }
+    return byteCount;
+  }
+
+  private long getSilenceMillis(RangeRequest request) {
+    return request.isAnswered()
+        ? 0
+        : stalls.getRunningMillis() - Math.max(request.sentRunningMillis, progressMillis);
+  }
+
+  /**
+   * The end game: releases the requests of which {@code peer}, whose pipeline is {@code idle},
+   * would deliver a duplicate in less than half the time, even behind everything else on the
+   * downlink.
+   */
+  void releaseLateRequests(Download download, ChannelPeer peer, RequestPipeline idle) {
+    for (RangeRequest request : requests) {
+      if (request.download != download || request.isReleased || request.isAnswered()) {
+        continue;
+      }
+      // A late response is expected to take as long again as it is late.
+      long silenceMillis = getSilenceMillis(request);
+      double remainingMillis =
+          rate.isKnown()
+              ? Math.abs(rate.estimateMillis(countUnansweredBytes(request)) - silenceMillis)
+              : silenceMillis - neighbor.getRoundTripMillis();
+      double duplicateMillis =
+          idle.neighbor.getRoundTripMillis() + idle.rate.estimateMillis(request.estimatedBytes);
+      if (remainingMillis > 2 * duplicateMillis + window.rate.estimateMillis(window.requestedBytes)
+          && request.canBeServedBy(peer)) {
+        releaseRequest(request);
+      }
+    }
+  }
+
+  /**
+   * Releases the requests of a silent neighbor, and expires its offers at {@code timeoutMillis}.
+   */
+  void expireRequests(long timeoutMillis) {
+    for (RangeRequest request : new ArrayList<>(requests)) {
+      long silenceMillis = getSilenceMillis(request);
+      if (silenceMillis > timeoutMillis || neighbor.isSuspected()) {
+        releaseRequest(request);
+      }
+      if (silenceMillis > timeoutMillis) {
+        request.download.missingFeeds.setStalled(request.peer, true);
+      }
+      if (silenceMillis > ABANDON_TIMEOUT_COUNT * timeoutMillis) {
+        removeRequest(request);
+      }
+    }
+  }
+
+  /** Lets other peers claim the spans of {@code request}. Its response is still accepted. */
+  private void releaseRequest(RangeRequest request) {
+    if (!request.isReleased) {
+      context.incrementCounter(Counter.REQUESTS_OVERDUE);
+      request.isReleased = true;
+      releasedCount++;
+      addRequestedBytes(request, -request.estimatedBytes);
+      request.releaseClaims();
+    }
+  }
+
+  /** Returns false if {@code request} was removed before. */
+  boolean removeRequest(RangeRequest request) {
+    if (!requests.remove(request)) {
+      return false;
+    }
+    releasedCount -= request.isReleased ? 1 : 0;
+    addRequestedBytes(request, request.isReleased ? 0 : -request.estimatedBytes);
+    return true;
+  }
+
+  void removePeer(ChannelPeer peer) {
+    for (RangeRequest request : new ArrayList<>(requests)) {
+      if (request.peer == peer) {
+        removeRequest(request);
+        request.releaseClaims();
+      }
+    }
+  }
+}

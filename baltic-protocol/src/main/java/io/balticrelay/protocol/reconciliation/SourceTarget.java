@@ -1,0 +1,125 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.SyncState;
+
+/**
+ * The number of sources for one channel's backlog. It starts in proportion to the backlog, and is
+ * raised for as long as the device's delivery rate rises.
+ */
+final class SourceTarget {
+  /** With this many direct sources, relayed ones are not worth the relays' uplinks. */
+  private static final int MIN_DIRECT_COUNT = 3;
+
+  private static final int MAX_SOURCE_COUNT = 16;
+
+  /** A smaller backlog is worth neither a further link nor a relay's uplink. */
+  private static final int MIN_BACKLOG_BYTES = 2 * 1024 * 1024;
+
+  private static final int BACKLOG_BYTES_PER_INITIAL_SOURCE = 8 * 1024 * 1024;
+
+  /** A new source needs about this many round trips to deliver. */
+  private static final int PERIOD_ROUND_COUNT = 8;
+
+  /** A queue may be at all sources, so a backlog of this duration tries one more in any case. */
+  private static final int LONG_BACKLOG_MILLIS = 10_000;
+
+  /**
+   * Links that each deliver less in a round trip overflow the downlink with their least windows.
+   */
+  private static final int MIN_BYTES_PER_ROUND_TRIP = 9 * 1024;
+
+  private final Download download;
+  private final DownlinkWindow window;
+  private int sourceCount;
+  private boolean needsRelays;
+  private boolean usesRelays;
+  private boolean wasFull;
+  private long periodStartMillis = -1;
+  private long periodStartBytes;
+  private double maxBytesPerMilli;
+
+  SourceTarget(Download download, DownlinkWindow window) {
+    this.download = download;
+    this.window = window;
+  }
+
+  /** Returns whether relayed links serve the backlog like direct ones. */
+  boolean usesRelays() {
+    return usesRelays;
+  }
+
+  /** Requests links only for a verified backlog, so that a false head opens none. */
+  void updateTarget(boolean isOverloaded) {
+    Channel channel = download.channel;
+    long dueBytes = download.getDueBytes();
+    if (dueBytes <= Download.SMALL_BACKLOG_BYTES) {
+      sourceCount = 0;
+      maxBytesPerMilli = 0;
+      needsRelays = false;
+      usesRelays = false;
+    }
+    if (dueBytes < MIN_BACKLOG_BYTES) {
+      periodStartMillis = -1;
+      return;
+    }
+    int presentCount = countSources();
+    boolean usedRelays = usesRelays;
+    usesRelays = needsRelays || presentCount < MIN_DIRECT_COUNT;
+    if (usesRelays && !usedRelays) {
+      download.missingFeeds.requeueOffers();
+    }
+    if (channel.getSyncState() != SyncState.BEHIND || download.hasLanSource()) {
+      periodStartMillis = -1;
+      return;
+    }
+    if (isOverloaded) {
+      // This opens no link, but lets the membership punch the relayed ones.
+      channel.getContext().getOverlay().requestSources(channel.getId(), 0);
+      periodStartMillis = -1;
+      return;
+    }
+    long initialCount = Math.max(MIN_DIRECT_COUNT, dueBytes / BACKLOG_BYTES_PER_INITIAL_SOURCE);
+    int addedCount = probeRate(presentCount);
+    long count = Math.max(initialCount, addedCount == 0 ? 0 : presentCount + addedCount);
+    sourceCount = (int) Math.min(MAX_SOURCE_COUNT, Math.max(sourceCount, count));
+    int linkCount = Math.min(channel.countPeers() + sourceCount - presentCount, 2 * sourceCount);
+    channel.getContext().getOverlay().requestSources(channel.getId(), linkCount);
+  }
+
+  /** Returns the number of sources to add, which is 0 unless a period has ended with a gain. */
+  private int probeRate(int presentCount) {
+    long nowMillis = download.channel.getContext().getTimeMillis();
+    long elapsedMillis = nowMillis - periodStartMillis;
+    wasFull |= window.isFull();
+    int addedCount = 0;
+    if (periodStartMillis >= 0) {
+      if (elapsedMillis < PERIOD_ROUND_COUNT * Math.max(50, window.getRoundTripMillis())) {
+        return 0;
+      }
+      double bytesPerMilli = (double) (window.getArrivedBytes() - periodStartBytes) / elapsedMillis;
+      boolean isLong = window.getDueBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
+      int linkCount = download.channel.getContext().getLinks().size();
+      if (bytesPerMilli >= DownlinkWindow.MIN_RATE_GAIN * maxBytesPerMilli
+          && bytesPerMilli * window.getRoundTripMillis() > MIN_BYTES_PER_ROUND_TRIP * linkCount
+          && (isLong || !wasFull)) {
+        addedCount = 1 + (wasFull ? 0 : presentCount / 2);
+        needsRelays |= maxBytesPerMilli > 0;
+      }
+      maxBytesPerMilli = Math.max(maxBytesPerMilli, bytesPerMilli);
+    }
+    wasFull = false;
+    periodStartMillis = nowMillis;
+    periodStartBytes = window.getArrivedBytes();
+    return addedCount;
+  }
+
+  private int countSources() {
+    return download.channel.countPeers(
+        peer -> {
+          Announcer announcer = download.missingFeeds.getAnnouncer(peer);
+          return (needsRelays || !peer.getLink().getNeighbor().isRelayed())
+              && (!peer.isCompared() || announcer.offerCount > announcer.expiredCount);
+        });
+  }
+}

@@ -1,0 +1,63 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.channel.NodeContext;
+
+/**
+ * A periodic timer that measures its own lateness. It is late while the protocol thread is busy or
+ * waits for a core, and never because of a peer or a link.
+ */
+final class StallMonitor {
+  private static final int TICK_MILLIS = 40;
+  private static final int SMOOTHING_MILLIS = 2_000;
+  private static final double MAX_STALLED_FRACTION = 0.2;
+
+  private final NodeContext context;
+  private final Alarm alarm;
+  private final Runnable onTick;
+  private long dueMillis = Long.MAX_VALUE;
+  private long totalStallMillis;
+  private double recentStallMillis;
+  private double stalledFraction;
+
+  StallMonitor(NodeContext context, Runnable onTick) {
+    this.context = context;
+    this.alarm = context.createAlarm(this::runTick);
+    this.onTick = onTick;
+  }
+
+  /** Schedules one tick, unless one is pending. Stalls are measured only until that tick. */
+  void requestTick() {
+    if (dueMillis == Long.MAX_VALUE) {
+      dueMillis = context.getTimeMillis() + TICK_MILLIS;
+      alarm.scheduleWithin(TICK_MILLIS);
+    }
+  }
+
+  /** Returns a clock that stands still while the tick is overdue. */
+  long getRunningMillis() {
+    return Math.min(context.getTimeMillis(), dueMillis) - totalStallMillis;
+  }
+
+  /** Returns the decaying maximum of the stalls. */
+  int getStallMillis() {
+    return (int) recentStallMillis;
+  }
+
+  boolean isCpuLimited() {
+    return stalledFraction > MAX_STALLED_FRACTION;
+  }
+
+  private void runTick() {
+    long stallMillis = Math.max(0, context.getTimeMillis() - dueMillis);
+    dueMillis = Long.MAX_VALUE;
+    totalStallMillis += stallMillis;
+    double elapsedMillis = (double) (TICK_MILLIS + stallMillis);
+    double weight = Math.min(1, elapsedMillis / SMOOTHING_MILLIS);
+    stalledFraction += weight * (stallMillis / elapsedMillis - stalledFraction);
+    recentStallMillis =
+        Math.max(
+            (double) Math.min(stallMillis, SMOOTHING_MILLIS), recentStallMillis * (1 - weight));
+    onTick.run();
+  }
+}
