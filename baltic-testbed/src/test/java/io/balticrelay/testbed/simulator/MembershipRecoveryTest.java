@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.retention.ClockFrame;
 import io.balticrelay.protocol.signaling.LinkOpen;
 import io.balticrelay.testbed.workload.Event;
 import java.util.List;
@@ -44,9 +45,12 @@ class MembershipRecoveryTest {
     int phone = addOfflinePhone(scenario);
     scenario.addOnline(1, phone, Event.Disk.INTACT);
     try (Simulation simulation = createSimulation(scenario)) {
+      // A frame of the data plane, of which the clock is the first, opens the link too.
       simulation.setInterceptor(
-          (sender, receiver, frame) -> frame instanceof LinkOpen ? FrameInterceptor.DROP : 0);
+          (sender, receiver, frame) ->
+              frame instanceof LinkOpen || frame instanceof ClockFrame ? FrameInterceptor.DROP : 0);
       runUntil(simulation, 3);
+      assertThat(getLinkedDevices(simulation, 0)).isEmpty();
       assertThat(getLinkedDevices(simulation, phone)).hasSize(1);
 
       runUntil(simulation, 16);
