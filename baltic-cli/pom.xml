@@ -92,6 +92,7 @@
                     <exclude>META-INF/io.netty.versions.properties</exclude>
                     <exclude>META-INF/versions/**</exclude>
                     <exclude>META-INF/native/*.so</exclude>
+                    <exclude>META-INF/native/*.dll</exclude>
                     <exclude>module-info.class</exclude>
                     <exclude>io/balticrelay/cli/packaging/**</exclude>
                   </excludes>
@@ -145,7 +146,7 @@
         </executions>
       </plugin>
       <plugin>
-        <!-- The Linux libraries are files, so that no start has to extract them from the jar. -->
+        <!-- The Linux and Windows libraries are files, so that no start has to extract them from the jar. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <execution>
@@ -155,7 +156,7 @@
             </goals>
             <configuration>
               <includeGroupIds>io.netty,org.conscrypt</includeGroupIds>
-              <includes>META-INF/native/*.so</includes>
+              <includes>META-INF/native/*.so,META-INF/native/*.dll</includes>
               <outputDirectory>${project.build.directory}/baltic/lib/native</outputDirectory>
               <markersDirectory>${project.build.directory}/baltic/cache/markers</markersDirectory>
               <fileMappers>

@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""Converts the library to dex, and runs a node on Android's runtime in a fleet of JVM nodes on loopback.
+"""Shrinks the library with R8, and runs it in a fleet of JVM nodes on loopback: on Android's runtime, or else on a JVM.
 
-The node catches up on 36,000 messages, posts, is killed and resumes. Linux on x86-64 only. See docs/android.md.
+The node catches up on 36,000 messages, posts, is killed, resumes and uses a private channel. Linux on x86-64 only.
+See docs/android.md.
 """
 
 import argparse
 import os
 import re
 import select
+import shutil
 import subprocess
 import tempfile
 import time
@@ -119,12 +121,12 @@ def fetch_jar(artifact: str, output_directory: Path) -> Path:
 def get_library_jars() -> list[str]:
     """Returns baltic-node and its run-time dependencies."""
     target = REPOSITORY / "baltic-node/target"
-    node_jar = max(target.glob("baltic-node-*[0-9].jar"), key=os.path.getmtime)
+    node_jar = max(set(target.glob("baltic-node-*.jar")) - set(target.glob("*-tests.jar")), key=os.path.getmtime)
     return [str(node_jar), *(target / "classpath").read_text().split(os.pathsep)]
 
 
-def build_application(runtime_directory: Path, output_directory: Path) -> None:
-    """Writes ScriptedNode.class, dex.jar and the native libraries in jni/ to output_directory."""
+def build_application(runtime_directory: Path | None, output_directory: Path) -> None:
+    """Writes ScriptedNode.class, shrunk.jar and the native libraries in jni/ to output_directory."""
     classpath_arguments = ["dependency:build-classpath", "-DincludeScope=runtime", "-Dmdep.outputFile=target/classpath"]
     run_maven("-Dmaven.test.skip", "-Drelease.skip", "package", *classpath_arguments)
     r8_jar = fetch_jar(R8_ARTIFACT, output_directory)
@@ -132,9 +134,15 @@ def build_application(runtime_directory: Path, output_directory: Path) -> None:
     jars.append(str(fetch_jar(CONSCRYPT_ARTIFACT, output_directory)))
     source = REPOSITORY / "scripts/android/ScriptedNode.java"
     subprocess.run(["javac", "--release", "17", "-cp", os.pathsep.join(jars), "-d", output_directory, source], check=True)
-    d8_command = [*JAVA, "-cp", r8_jar, "com.android.tools.r8.D8", "--release", "--min-api", str(MIN_API_LEVEL)]
-    d8_command += ["--lib", runtime_directory / "core-classes.jar", "--output", output_directory / "dex.jar"]
-    subprocess.run([*d8_command, output_directory / "ScriptedNode.class", *jars], check=True)
+    rules = output_directory / "application.pro"
+    # An application is compiled against Android's framework, which core-classes.jar lacks.
+    rules.write_text("-keep class ScriptedNode { public static void main(java.lang.String[]); }\n-dontwarn android.**\n")
+    r8_command = ["java", "-cp", r8_jar, "com.android.tools.r8.R8", "--release", "--pg-conf", rules]
+    if runtime_directory:
+        r8_command += ["--min-api", str(MIN_API_LEVEL), "--lib", runtime_directory / "core-classes.jar"]
+    else:
+        r8_command += ["--classfile", "--lib", Path(shutil.which("javac")).resolve().parent.parent]
+    subprocess.run([*r8_command, "--output", output_directory / "shrunk.jar", output_directory / "ScriptedNode.class", *jars], check=True)
     (output_directory / "jni").mkdir(exist_ok=True)
     for jar in jars:
         with zipfile.ZipFile(jar) as archive:
@@ -187,11 +195,24 @@ def check_recovery(phone: NodeProcess, fleet: list[NodeProcess]) -> None:
         phone.close_node()
 
 
-def run_checks(runtime_directory: Path, output_directory: Path, repeat_count: int) -> None:
+def check_private_channel(phone: NodeProcess, member: NodeProcess) -> None:
+    with phone.run_process():
+        phone.run_command("connect")
+        channel = phone.run_command("create-private", member.run_command("get-id"))
+        phone.run_command("post-private", channel, "question")
+        member.require_reply("question", "read-private", channel, 0)
+        member.run_command("post-private", channel, "answer")
+        phone.require_reply("answer", "read-private", channel, 1)
+        phone.report_phase("create a private channel, post and read")
+        phone.close_node()
+
+
+def run_checks(runtime_directory: Path | None, output_directory: Path, repeat_count: int) -> None:
     jvm_command = [*JAVA, "-Xmx256m", "-cp", os.pathsep.join([str(output_directory), *get_library_jars()])]
     with tempfile.TemporaryDirectory() as work_directory, ExitStack() as processes:
-        art_command = [str(runtime_directory / "dalvikvm.sh"), "-cp", str(output_directory / "dex.jar")]
-        art_command += [f"-Djava.io.tmpdir={work_directory}", f"-Djava.library.path={output_directory / 'jni'}"]
+        shrunk_command = [str(runtime_directory / "dalvikvm.sh")] if runtime_directory else [*JAVA, "-Xmx256m"]
+        shrunk_command += ["-cp", str(output_directory / "shrunk.jar")]
+        shrunk_command += [f"-Djava.io.tmpdir={work_directory}", f"-Djava.library.path={output_directory / 'jni'}"]
         run_cli("deployment", "create", Path(work_directory, "authority"))
         contact = find_free_address()
 
@@ -207,25 +228,27 @@ def run_checks(runtime_directory: Path, output_directory: Path, repeat_count: in
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda node, count: node.save_posts(0, count, node is fleet[-1]), fleet, AUTHOR_POST_COUNTS))
         for run_index in range(repeat_count):
-            for runtime, command in (("ART", art_command), ("JVM", jvm_command)):
-                print(f"Catch-up on {runtime}, at a load average of {os.getloadavg()[0]:.0f}", flush=True)
+            for runtime, command in (("shrunk", shrunk_command), ("plain", jvm_command)):
+                print(f"Catch-up of the {runtime} build, at a load average of {os.getloadavg()[0]:.0f}", flush=True)
                 check_catch_up(create_node(f"{runtime}{run_index}", command, is_phone=True))
-        print("Recovery on ART", flush=True)
-        check_recovery(create_node("recovery", art_command, is_phone=True), fleet)
+        print("Recovery and a private channel in the shrunk build", flush=True)
+        phone = create_node("recovery", shrunk_command, is_phone=True)
+        check_recovery(phone, fleet)
+        check_private_channel(phone, fleet[0])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("runtime_directory", type=Path, help="contains dalvikvm.sh and core-classes.jar")
+    parser.add_argument("runtime_directory", type=lambda text: Path(text).resolve(), nargs="?", help="contains dalvikvm.sh and core-classes.jar")
     parser.add_argument("--repeat-count", type=int, default=1, help="catch-ups on each runtime (default: 1)")
     parser.add_argument("--skip-build", action="store_true", help="use the previous run's build")
     options = parser.parse_args()
-    runtime_directory, output_directory = options.runtime_directory.resolve(), REPOSITORY / "target/android"
-    for name in ("dalvikvm.sh", "core-classes.jar"):
+    runtime_directory, output_directory = options.runtime_directory, REPOSITORY / "target/android"
+    for name in ("dalvikvm.sh", "core-classes.jar") if runtime_directory else ():
         require_condition((runtime_directory / name).is_file(), f"runtime_directory {runtime_directory} has no {name}")
     if not options.skip_build:
         build_application(runtime_directory, output_directory)
-    require_condition((output_directory / "dex.jar").is_file(), f"{output_directory} has no dex.jar; omit --skip-build")
+    require_condition((output_directory / "shrunk.jar").is_file(), f"{output_directory} has no shrunk.jar; omit --skip-build")
     run_checks(runtime_directory, output_directory, options.repeat_count)
     print("passed")
 

@@ -5,6 +5,7 @@ import io.balticrelay.node.Message;
 import io.balticrelay.node.NodeBuilder;
 import io.balticrelay.node.StoredPost;
 import io.balticrelay.node.Subscription;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -99,6 +100,22 @@ public final class ScriptedNode {
       }
       case "count-messages" -> {
         return node.getStatus().join().channels().get(CHANNEL).messageCount();
+      }
+      case "get-id" -> {
+        return node.getId();
+      }
+      case "create-private" -> {
+        String channel = node.createPrivateChannel("leads").join();
+        node.addChannelMember(channel, MemberId.parse(words[1])).join();
+        return channel;
+      }
+      case "post-private" ->
+          node.postMessage(words[1], words[2].getBytes(StandardCharsets.UTF_8)).saved().join();
+      case "read-private" -> {
+        node.followChannel(words[1]).join();
+        try (Subscription messages = node.subscribe(words[1], Long.parseLong(words[2]))) {
+          return new String(messages.readNext().join().get(0).copyPayload(), StandardCharsets.UTF_8);
+        }
       }
       case "read" -> {
         return readMessages(Long.parseLong(words[1]));

@@ -20,5 +20,9 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>src/main/release/baltic.cmd</source>
+      <outputDirectory>bin</outputDirectory>
+    </file>
   </files>
 </assembly>

@@ -1,14 +1,17 @@
 package io.balticrelay.cli;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Recovers the text of the arguments. A JVM on Windows reads them in the ANSI code page, which
  * replaces other characters, so {@code baltic.cmd} passes them in the environment instead.
  */
 final class ProcessArguments {
-  private static final String VARIABLE_PREFIX = "BALTIC_ARGUMENT_";
+  private static final String COMMAND_LINE_VARIABLE = "BALTIC_COMMAND_LINE";
 
   private ProcessArguments() {}
 
@@ -20,11 +23,9 @@ final class ProcessArguments {
    */
   static String[] readArguments(
       String[] arguments, Map<String, String> environment, boolean hasAnsiArguments) {
-    String count = environment.get(VARIABLE_PREFIX + "COUNT");
-    if (count != null) {
-      return IntStream.rangeClosed(1, Integer.parseInt(count))
-          .mapToObj(index -> environment.getOrDefault(VARIABLE_PREFIX + index, ""))
-          .toArray(String[]::new);
+    String commandLine = environment.get(COMMAND_LINE_VARIABLE);
+    if (commandLine != null) {
+      return splitCommandLine(commandLine);
     }
     for (String argument : arguments) {
       if (argument.indexOf('\uFFFD') >= 0) {
@@ -40,5 +41,34 @@ final class ProcessArguments {
       }
     }
     return arguments;
+  }
+
+  /** Splits as the C runtime of Windows does, where backslashes escape only before a quote. */
+  private static String[] splitCommandLine(String line) {
+    List<StringBuilder> arguments = new ArrayList<>();
+    StringBuilder argument = null;
+    boolean isQuoted = false;
+    Matcher token = Pattern.compile("(?s)(\\\\*+)(\"\"?)|([ \\t])|\\\\++|.").matcher(line);
+    while (token.find()) {
+      if (token.group(3) != null && !isQuoted) {
+        argument = null;
+        continue;
+      } else if (argument == null) {
+        argument = new StringBuilder();
+        arguments.add(argument);
+      }
+      if (token.group(2) == null) {
+        argument.append(token.group());
+        continue;
+      }
+      int backslashCount = token.group(1).length();
+      boolean isEscaped = backslashCount % 2 == 1;
+      boolean isDoubled = token.group(2).length() == 2;
+      argument
+          .append("\\".repeat(backslashCount / 2))
+          .append(isEscaped || (isDoubled && isQuoted) ? "\"" : "");
+      isQuoted ^= isEscaped == isDoubled;
+    }
+    return arguments.stream().map(StringBuilder::toString).toArray(String[]::new);
   }
 }

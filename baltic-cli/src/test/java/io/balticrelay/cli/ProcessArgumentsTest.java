@@ -9,17 +9,12 @@ import org.junit.jupiter.api.Test;
 class ProcessArgumentsTest {
   @Test
   void readsTheLaunchersArgumentsFromTheEnvironment() {
-    Map<String, String> environment =
-        Map.of(
-            "BALTIC_ARGUMENT_COUNT",
-            "3",
-            "BALTIC_ARGUMENT_1",
-            "post",
-            "BALTIC_ARGUMENT_3",
-            "Rīga?");
+    String line = "post  \"\" \"Rīga? a,b\" C:\\data \"C:\\a b\\\\\" \"say \\\"x\\\"\" \"y\"\"z\"";
 
-    assertThat(ProcessArguments.readArguments(new String[0], environment, true))
-        .containsExactly("post", "", "Rīga?");
+    assertThat(
+            ProcessArguments.readArguments(
+                new String[0], Map.of("BALTIC_COMMAND_LINE", line), true))
+        .containsExactly("post", "", "Rīga? a,b", "C:\\data", "C:\\a b\\", "say \"x\"", "y\"z");
   }
 
   @Test

@@ -82,6 +82,10 @@ final class NodeEngine {
     } catch (IOException | RuntimeException e) {
       releaseResources(resources);
       throw e;
+    } catch (LinkageError e) {
+      releaseResources(resources);
+      Crypto.requireNativeProvider();
+      throw e;
     }
   }
 
@@ -267,6 +271,7 @@ final class NodeEngine {
                 keys)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
+      Crypto.requireNativeProvider();
       throw new IOException(binding.cause().getMessage(), binding.cause());
     }
     resources.push(() -> binding.getNow().close().awaitUninterruptibly());

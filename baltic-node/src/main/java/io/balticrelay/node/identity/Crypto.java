@@ -1,6 +1,7 @@
 package io.balticrelay.node.identity;
 
 import io.balticrelay.protocol.identity.Credential;
+import java.io.IOException;
 
 /** The process's cryptography provider, which is loaded at its first use. */
 public final class Crypto {
@@ -15,6 +16,17 @@ public final class Crypto {
     CryptoProvider provider = getProvider();
     provider.verifySignature(
         zeros, provider.createSha256().digest(), new byte[Credential.SIGNATURE_BYTES]);
+  }
+
+  /** Throws if Conscrypt, without which a node has no TLS, cannot be loaded on this platform. */
+  public static void requireNativeProvider() throws IOException {
+    if (!ConscryptProvider.isAvailable()) {
+      throw new IOException(
+          "a node needs Conscrypt's native library, and none can be loaded on "
+              + System.getProperty("os.name")
+              + " for "
+              + System.getProperty("os.arch"));
+    }
   }
 
   static CryptoProvider getProvider() {
