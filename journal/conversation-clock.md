@@ -20,8 +20,10 @@ All but the last two were rejected on paper.
 | The author takes the median of its neighbors' clocks | Chosen as well. It alone helps a device that went offline before the wrong post. |
 
 The median needs two neighbors that agree. An author that has had fewer since its start still signs its wrong clock, and then only
-the half-speed rule applies. The samples are kept against the monotonic clock, so they survive a step of the own clock, and are
-dropped at a resumption, where that clock has stood still.
+the half-speed rule applies. The samples are kept against the monotonic clock, so they survive a step back of the own clock. A step
+forward may be a suspension, where that clock has stood still, so it drops them until the neighbors have answered again. My first
+version dropped them at the tick that detects a resumption. The random histories found a post 0.3 s after a wake-up that sorted days
+back, and samples that outvoted a clock which the whole fleet had corrected. Each use now checks for a step, and a step is announced.
 
 ## Messages of 0.1.0
 

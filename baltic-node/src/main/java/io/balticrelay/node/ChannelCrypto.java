@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.node.identity.Crypto;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
@@ -165,7 +166,7 @@ final class ChannelCrypto {
 
   private static Cipher createCipher(int mode, ByteString key, byte[] envelope, byte[] context)
       throws GeneralSecurityException {
-    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    Cipher cipher = Crypto.createAesGcmCipher();
     cipher.init(
         mode,
         new SecretKeySpec(key.toByteArray(), "AES"),

@@ -2,6 +2,8 @@ package io.balticrelay.node.identity;
 
 import io.balticrelay.protocol.identity.Credential;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
+import javax.crypto.Cipher;
 
 /** The process's cryptography provider, which is loaded at its first use. */
 public final class Crypto {
@@ -27,6 +29,13 @@ public final class Crypto {
               + " for "
               + System.getProperty("os.arch"));
     }
+  }
+
+  /**
+   * Returns Conscrypt's cipher. The platform's is slower on a JVM, and may be refused on Android.
+   */
+  public static Cipher createAesGcmCipher() throws GeneralSecurityException {
+    return Cipher.getInstance("AES/GCM/NoPadding", ((ConscryptProvider) getProvider()).provider);
   }
 
   static CryptoProvider getProvider() {

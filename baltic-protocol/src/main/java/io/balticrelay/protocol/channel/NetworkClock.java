@@ -24,11 +24,16 @@ public final class NetworkClock {
   /** Each neighbor's wall time less this device's monotonic time, oldest sample first. */
   private final Map<MemberId, Long> offsetsMillis = new LinkedHashMap<>();
 
+  private long ownOffsetMillis;
+  private boolean hasStepped;
+
   NetworkClock(Scheduler scheduler) {
     this.scheduler = scheduler;
+    this.ownOffsetMillis = scheduler.getWallTimeMillis() - scheduler.getTimeMillis();
   }
 
   public void addSample(MemberId neighbor, long wallTimeMillis) {
+    detectStep();
     offsetsMillis.remove(neighbor);
     offsetsMillis.put(neighbor, wallTimeMillis - scheduler.getTimeMillis());
     if (offsetsMillis.size() > MAX_SAMPLE_COUNT) {
@@ -36,13 +41,27 @@ public final class NetworkClock {
     }
   }
 
-  /** Must follow a resumption, before which the monotonic clock may have stood still. */
-  public void clearSamples() {
-    offsetsMillis.clear();
+  /** Returns whether the own clock has stepped since the last call, which outdates its samples. */
+  public boolean takeStep() {
+    detectStep();
+    boolean result = hasStepped;
+    hasStepped = false;
+    return result;
+  }
+
+  /** A step forward may be a suspension, in which the monotonic clock has stood still. */
+  private void detectStep() {
+    long stepMillis = scheduler.getWallTimeMillis() - scheduler.getTimeMillis() - ownOffsetMillis;
+    ownOffsetMillis += stepMillis;
+    hasStepped |= Math.abs(stepMillis) > TOLERANCE_MILLIS;
+    if (stepMillis > TOLERANCE_MILLIS) {
+      offsetsMillis.clear();
+    }
   }
 
   /** Returns the network's time at {@code timestampMillis} of the own clock, and at most now. */
   long correctTimestamp(long timestampMillis) {
+    detectStep();
     long wallTimeMillis = MessageHeader.clampTimestamp(scheduler.getWallTimeMillis());
     List<Long> errorsMillis = new ArrayList<>(List.of(0L));
     offsetsMillis

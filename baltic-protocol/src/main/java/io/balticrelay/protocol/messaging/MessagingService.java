@@ -213,8 +213,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   public void onNeighborUp(Neighbor neighbor) {
     Link link = context.addLink(neighbor);
     table.updateLink(link);
-    link.sendFrame(
-        new ClockFrame(false, MessageHeader.clampTimestamp(context.getWallTimeMillis())));
+    sendClock(link);
   }
 
   @Override
@@ -264,6 +263,11 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
     }
   }
 
+  private void sendClock(Link link) {
+    link.sendFrame(
+        new ClockFrame(false, MessageHeader.clampTimestamp(context.getWallTimeMillis())));
+  }
+
   private void onLogDamaged(ChannelId channel) {
     ChannelSession session = sessions.get(channel);
     if (session != null) {
@@ -299,6 +303,12 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
 
   @Override
   public void onTick() {
+    if (context.getNetworkClock().takeStep()) {
+      for (Link link : context.getLinks()) {
+        sendClock(link);
+        link.sendFrame(new ClockFrame(true, 0));
+      }
+    }
 
     shared.fetchScheduler().runMaintenance();
     sessions.values().forEach(ChannelSession::runMaintenance);
@@ -333,8 +343,6 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
 
   @Override
   public void onResumed() {
-    context.getNetworkClock().clearSamples();
-    context.getLinks().forEach(link -> link.sendFrame(new ClockFrame(true, 0)));
     sessions.values().forEach(ChannelSession::onResumed);
   }
 

@@ -24,6 +24,7 @@ class ConversationOrderTest {
   @ValueSource(longs = {HOUR_MILLIS, DECADE_MILLIS, -HOUR_MILLIS, -DECADE_MILLIS})
   void wrongClockChangesOnlyTheTimestamp(long errorMillis) {
     skewedAuthor.wallClockOffsetMillis = errorMillis;
+    fleet.advanceTime(1_200);
     long nowMillis = fleet.scheduler.getWallTimeMillis() + START_MILLIS;
 
     MessageHeader header = postMessage(skewedAuthor);
@@ -48,7 +49,16 @@ class ConversationOrderTest {
   @Test
   void suspensionIsNoClockError() {
     fleet.wallClockOffsetMillis += HOUR_MILLIS;
-    busyAuthor.service.onResumed();
+
+    MessageHeader header = postMessage(busyAuthor);
+
+    assertThat(header.clock()).isEqualTo(header.timestampMillis());
+  }
+
+  @Test
+  void correctionOfAllClocksReplacesTheSamples() {
+    fleet.wallClockOffsetMillis -= HOUR_MILLIS;
+    fleet.advanceTime(1_200);
 
     MessageHeader header = postMessage(busyAuthor);
 
