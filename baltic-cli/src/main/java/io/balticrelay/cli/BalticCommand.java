@@ -12,6 +12,7 @@ import io.balticrelay.cli.device.PostCommand;
 import io.balticrelay.cli.device.PostsCommand;
 import io.balticrelay.cli.device.StatusCommand;
 import io.balticrelay.cli.device.TailCommand;
+import io.balticrelay.cli.http.Version;
 import io.balticrelay.cli.testbed.BenchCommand;
 import io.balticrelay.cli.testbed.DemoCommand;
 import io.balticrelay.cli.testbed.ExperimentCommand;
@@ -105,7 +106,7 @@ final class BalticCommand {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"baltic " + Main.class.getPackage().getImplementationVersion()};
+      return new String[] {"baltic " + Version.getVersion()};
     }
   }
 }

@@ -82,6 +82,27 @@ class PrivateChannelIT {
           .containsExactly("secret-1");
       assertThat(fleet.runCommand("post", "--data", "contact", channel, "secret-3").error())
           .contains("not a member", "403");
+      assertThat(fleet.runCommand("doctor", "--data", "contact").output())
+          .contains("the administrator has removed this device");
+      assertThat(contact.client().sendRequest("GET", "/metrics").body())
+          .containsPattern("baltic_channel_unreadable\\{.*access=\"removed\"} 1")
+          .containsPattern("baltic_build_info\\{version=\"\\d");
+      assertThat(contact.client().getStatus().path("version").asText()).matches("\\d.*");
+      String unknownId = "0123456789abcdef";
+      for (String command : List.of("add-member", "set-administrator")) {
+        Result refusal =
+            fleet.runCommand(
+                "channel",
+                command,
+                channel,
+                unknownId,
+                "--data",
+                "phone2",
+                "--deployment",
+                "authority");
+        assertThat(refusal.exitCode()).isEqualTo(2);
+        assertThat(refusal.error()).contains("not enrolled");
+      }
       fleet.runSuccessfully(
           "channel",
           "set-administrator",
@@ -91,8 +112,13 @@ class PrivateChannelIT {
           "phone2",
           "--deployment",
           "authority");
+      assertThat(
+              fleet
+                  .runCommand("channel", "add-member", channel, unknownId, "--data", "phone2")
+                  .error())
+          .contains("no device with id " + unknownId);
       assertThat(fleet.runSuccessfully("channel", "list", "--data", "phone2"))
-          .contains(channel + "  administrator " + member.id());
+          .contains(channel + "  administrator " + member.id(), "(Anna)", unknownId + " (has not");
     }
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {

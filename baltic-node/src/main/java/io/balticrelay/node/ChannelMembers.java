@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import io.balticrelay.protocol.identity.MemberId;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The roster of a private channel, as far as this device knows it.
@@ -13,6 +14,7 @@ import java.util.List;
  *     streams may wait and history pages may be incomplete.
  * @param unconfirmedMembers the members that are not known to have followed the channel, and so
  *     have no key. A mistyped id stays here.
+ * @param names the display names of the members that have one and have posted
  */
 public record ChannelMembers(
     MemberId administrator,
@@ -20,17 +22,18 @@ public record ChannelMembers(
     List<MemberId> formerMembers,
     long version,
     int missingKeyCount,
-    List<MemberId> unconfirmedMembers) {
+    List<MemberId> unconfirmedMembers,
+    Map<MemberId, String> names) {
   /** The limit on the members of a private channel. A rotation encrypts the key for each. */
   public static final int MAX_MEMBER_COUNT = 128;
 
-  /** Creates a roster without unconfirmed members. */
+  /** Creates a roster without unconfirmed members and names. */
   public ChannelMembers(
       MemberId administrator,
       List<MemberId> members,
       List<MemberId> formerMembers,
       long version,
       int missingKeyCount) {
-    this(administrator, members, formerMembers, version, missingKeyCount, List.of());
+    this(administrator, members, formerMembers, version, missingKeyCount, List.of(), Map.of());
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param confirmedAgeMillis the age of the last comparison with a peer, or null if there was none
  * @param eagerPeers the neighbors on the broadcast tree
  * @param lazyPeers the neighbors that exchange only announcements
+ * @param access whether this device can read the messages, which {@code syncState} does not tell
  */
 public record ChannelProgress(
     long messageCount,
@@ -30,7 +31,8 @@ public record ChannelProgress(
     @Nullable Long confirmedAgeMillis,
     FetchPriority priority,
     List<MemberId> eagerPeers,
-    List<MemberId> lazyPeers) {
+    List<MemberId> lazyPeers,
+    ChannelAccess access) {
   /** The constructor of release 0.1.0. */
   public ChannelProgress(
       long messageCount,
@@ -50,7 +52,8 @@ public record ChannelProgress(
         null,
         FetchPriority.NORMAL,
         eagerPeers,
-        lazyPeers);
+        lazyPeers,
+        ChannelAccess.READABLE);
   }
 
   /** Returns whether the state is {@link SyncState#CURRENT}. */

@@ -13,11 +13,14 @@ import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.ReplicateRequest;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -215,13 +218,18 @@ final class PrivateChannel {
     List<MemberId> unconfirmedMembers = roster.getMembers();
     unconfirmedMembers.removeIf(
         member -> member.equals(self) || roster.getPublicKeys().containsKey(member));
+    Map<MemberId, String> names = new TreeMap<>();
+    for (MemberId member : roster.getMembers()) {
+      names.compute(member, (key, absent) -> engine.authorNames.findName(member));
+    }
     return new ChannelMembers(
         roster.getAdministrator(),
         List.copyOf(roster.getMembers()),
         roster.getFormerMembers(),
         roster.getVersion(),
         reader.countMissingKeys(),
-        List.copyOf(unconfirmedMembers));
+        List.copyOf(unconfirmedMembers),
+        Collections.unmodifiableMap(names));
   }
 
   void setMember(MemberId member, boolean isMember) {

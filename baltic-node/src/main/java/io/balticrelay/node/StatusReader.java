@@ -59,6 +59,7 @@ final class StatusReader {
         status.confirmedAgeMillis() < 0 ? null : status.confirmedAgeMillis(),
         engine.followedChannels.getPriority(name),
         List.copyOf(status.eagerPeers()),
-        List.copyOf(status.lazyPeers()));
+        List.copyOf(status.lazyPeers()),
+        engine.privateChannels.getAccess(name));
   }
 }

@@ -197,6 +197,33 @@ final class KeyDistributionTest {
   }
 
   @Test
+  void statusSaysWhyTheChannelCannotBeRead() throws IOException {
+    NodeEngine reader = startEngine("reader");
+    BalticNode node = new BalticNode(reader);
+    awaitResult(node.followChannel(channel));
+    assertThat(getAccess(node)).isEqualTo(ChannelAccess.NO_ROSTER);
+    encryptPost(creator);
+    copyStatements(creator, reader, statement -> true);
+    assertThat(getAccess(node)).isEqualTo(ChannelAccess.NOT_A_MEMBER);
+    setMember(node.getId(), true);
+    copyStatements(creator, reader, statement -> true);
+    assertThat(getAccess(node)).isEqualTo(ChannelAccess.AWAITING_KEY);
+    copyStatements(reader, creator, statement -> true);
+    waitUntil(() -> !findGrants(creator, reader).isEmpty());
+    copyStatements(creator, reader, statement -> true);
+    assertThat(getAccess(node)).isEqualTo(ChannelAccess.READABLE);
+    setMember(node.getId(), false);
+    copyStatements(creator, reader, statement -> true);
+    assertThat(getAccess(node)).isEqualTo(ChannelAccess.REMOVED);
+    awaitResult(node.applyRevocation(Authority.fromSeed(1).revokeDevice(node.getId())));
+    assertThat(getAccess(node)).isEqualTo(ChannelAccess.REVOKED);
+  }
+
+  private ChannelAccess getAccess(BalticNode node) {
+    return awaitResult(node.getStatus()).channels().get(channel).access();
+  }
+
+  @Test
   void equalDigestStepsHaveDifferentNonces() {
     PrivateChannel target = getChannel(creator);
     List<ByteString> nonces = new ArrayList<>();

@@ -8,8 +8,11 @@ import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.MemberId;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,17 +54,66 @@ public final class ChannelCommand {
 
   @Command(
       name = "add-member",
-      description = "Add a member to a private channel. It gets the history once it follows.",
+      description = {
+        "Add a member to a private channel. It gets the history once it follows.",
+        "Only the authority knows which ids are enrolled, so pass --deployment if you have it."
+      },
       footer = {
         "",
         "Example:",
         "  baltic channel add-member --data laptop1 CHANNEL 5f0c6a1e9b3d2c47"
       })
-  void addMember(@Mixin DataOption data, @Mixin MemberArguments target, @Mixin JsonOption json)
+  void addMember(
+      @Mixin DataOption data,
+      @Mixin MemberArguments target,
+      @Option(
+              names = "--deployment",
+              paramLabel = "AUTHORITY_DIR",
+              description = "Refuse an id that this authority has not enrolled, or has revoked.")
+          @Nullable Path authorityDirectory,
+      @Mixin JsonOption json)
       throws IOException {
-    String path = target.getMemberPath();
-    ApiClient.forDataDirectory(data.directory).sendRequest("PUT", path);
-    json.printResult("added member " + target.memberId, target.describeArguments());
+    MemberId member = MemberId.parse(target.memberId);
+    if (authorityDirectory != null) {
+      checkEnrollment(Authority.loadKey(authorityDirectory), member, false, "omit --deployment");
+    }
+    ApiClient client = ApiClient.forDataDirectory(data.directory);
+    client.sendRequest("PUT", target.getMemberPath());
+    boolean isConfirmed = isConfirmed(fetchRoster(client, target.channel), member);
+    Map<String, Object> result = target.describeArguments();
+    result.put("confirmed", isConfirmed);
+    json.printResult("added member " + target.memberId, result);
+    if (!isConfirmed && authorityDirectory == null) {
+      System.err.println(
+          "baltic: no device with id "
+              + member
+              + " is known to follow this channel, so it has no key yet. If the id is wrong, run"
+              + " 'baltic channel remove-member'.");
+    }
+  }
+
+  private static boolean isConfirmed(ChannelMembers roster, MemberId member) {
+    return roster.members().contains(member) && !roster.unconfirmedMembers().contains(member);
+  }
+
+  /**
+   * Refuses a revoked id, and an id that is missing from the authority's roster unless {@code
+   * hasCredential}.
+   */
+  private static void checkEnrollment(
+      Authority authority, MemberId member, boolean hasCredential, String legacyAdvice)
+      throws IOException {
+    if (authority.listDevices().stream()
+        .anyMatch(device -> device.id().equals(member) && device.isRevoked())) {
+      throw new IllegalArgumentException("member " + member + " is revoked");
+    } else if (!hasCredential && !authority.hasDevice(member)) {
+      throw new IllegalArgumentException(
+          "member "
+              + member
+              + " is not enrolled; check the id with 'baltic device list'. For a device that"
+              + " release 0.1.0 enrolled, "
+              + legacyAdvice);
+    }
   }
 
   @Command(
@@ -95,12 +147,16 @@ public final class ChannelCommand {
       @Mixin DeviceCommand.DeploymentOption deployment,
       @Mixin DataOption data,
       @Mixin MemberArguments target,
+      @Option(names = "--force", description = "Appoint an id that is not in the roster.")
+          boolean isForced,
       @Mixin JsonOption json)
       throws IOException {
     MemberId administrator = MemberId.parse(target.memberId);
     Authority authority = Authority.loadKey(deployment.directory);
     ApiClient client = ApiClient.forDataDirectory(data.directory);
     ChannelMembers roster = fetchRoster(client, target.channel);
+    checkEnrollment(
+        authority, administrator, isForced || isConfirmed(roster, administrator), "use --force");
     client.postText(
         ApiClient.getChannelPath(target.channel) + "/administrator",
         Appointments.signAppointment(authority, target.channel, administrator, roster));
@@ -122,34 +178,48 @@ public final class ChannelCommand {
         continue;
       }
       ChannelMembers roster = fetchRoster(client, name);
-      MemberId administrator = roster.administrator();
-      List<MemberId> members = roster.members();
-      int missingKeyCount = roster.missingKeyCount();
+      String access = channel.getValue().path("access").asText();
       json.printResult(
           name
               + "  administrator "
-              + administrator
+              + describeMember(roster, roster.administrator())
               + ", members "
-              + members
+              + roster.members().stream().map(member -> describeMember(roster, member)).toList()
               + ", missing keys "
-              + missingKeyCount,
+              + roster.missingKeyCount()
+              + ", "
+              + access.replace('_', ' '),
           Json.createObject(
               "channel", name,
               "private", true,
-              "administrator", administrator,
-              "members", members,
-              "missingKeyCount", missingKeyCount));
+              "administrator", roster.administrator(),
+              "members", roster.members(),
+              "unconfirmedMembers", roster.unconfirmedMembers(),
+              "names", roster.names(),
+              "missingKeyCount", roster.missingKeyCount(),
+              "access", access));
     }
+  }
+
+  private static String describeMember(ChannelMembers roster, MemberId member) {
+    String name = roster.names().get(member);
+    return member
+        + (name == null ? "" : " (" + name + ")")
+        + (roster.unconfirmedMembers().contains(member) ? " (has not followed)" : "");
   }
 
   private static ChannelMembers fetchRoster(ApiClient client, String channel) throws IOException {
     JsonNode roster = client.sendRequest("GET", ApiClient.getChannelPath(channel) + "/members");
+    Map<MemberId, String> names = new TreeMap<>();
+    roster.path("names").forEachEntry((id, name) -> names.put(MemberId.parse(id), name.asText()));
     return new ChannelMembers(
         MemberId.parse(roster.path("administrator").asText()),
         parseIds(roster.path("members")),
         parseIds(roster.path("formerMembers")),
         roster.path("version").asLong(),
-        roster.path("missingKeyCount").asInt());
+        roster.path("missingKeyCount").asInt(),
+        parseIds(roster.path("unconfirmedMembers")),
+        names);
   }
 
   private static List<MemberId> parseIds(JsonNode ids) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The checks of {@code baltic doctor} that interpret the running node's status. */
 final class StatusChecks {
@@ -44,6 +45,7 @@ final class StatusChecks {
     }
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
       findings.add(checkChannel(channel.getKey(), channel.getValue()));
+      checkAccess(channel.getKey(), channel.getValue()).ifPresent(findings::add);
       long heldCount = channel.getValue().path("heldCount").asLong();
       if (heldCount > 0) {
         findings.add(
@@ -110,6 +112,39 @@ final class StatusChecks {
         ? Finding.createWarning(
             "nat", "not yet known", "The NAT type follows from the address that two peers see.")
         : Finding.createOk("nat", "cone: the node can open direct links by hole punching");
+  }
+
+  /** Returns why the private channel {@code name} cannot be read, unless it can. */
+  static Optional<Finding> checkAccess(String name, JsonNode progress) {
+    return Optional.ofNullable(
+        switch (progress.path("access").asText()) {
+          case "awaiting_key" ->
+              Finding.createWarning(
+                  "access",
+                  name + ": a key has not arrived, so some messages cannot be read",
+                  "Stay online until a member that has the key is online too.");
+          case "removed" ->
+              Finding.createError(
+                  "access",
+                  name + ": the administrator has removed this device",
+                  "It reads no new message. Ask to be added again, or run 'baltic unfollow'.");
+          case "revoked" ->
+              Finding.createError(
+                  "access",
+                  name + ": this device is revoked, and reads no new message",
+                  "Enroll it again, and ask the administrator to add the new id.");
+          case "not_a_member" ->
+              Finding.createError(
+                  "access",
+                  name + ": this device is not a member",
+                  "Ask the administrator to run 'baltic channel add-member' with this device's id.");
+          case "no_roster" ->
+              Finding.createWarning(
+                  "access",
+                  name + ": no roster has arrived, so no message can be read",
+                  "Compare the name with the creator's, and stay online until a member is online too.");
+          default -> null;
+        });
   }
 
   private static Finding checkChannel(String name, JsonNode progress) {

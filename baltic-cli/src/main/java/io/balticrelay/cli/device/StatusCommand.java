@@ -100,10 +100,11 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static void printStatus(JsonNode status) {
     System.out.printf(
-        "member %s (%s, %s NAT) is %s%n",
+        "member %s (%s, %s NAT, version %s) is %s%n",
         status.path("id").asText(),
         status.path("deviceClass").asText(),
         status.path("natType").asText().replace("public", "no"),
+        status.path("version").asText(),
         status.path("state").asText());
     System.out.println(StorageChecks.describeUsage(status.path("storage")));
     String channelFormat = "%10s %10s %8s %8s  %-7s  %-8s  %s%n";
@@ -127,6 +128,10 @@ public final class StatusCommand implements Callable<Integer> {
           progress.path("syncState").asText(),
           progress.path("priority").asText(),
           channel.getKey());
+    }
+    for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
+      StatusChecks.checkAccess(channel.getKey(), channel.getValue())
+          .ifPresent(finding -> System.out.println(finding.message()));
     }
     String linkFormat = "%-16s  %-16s  %-7s  %6s  %s%n";
     System.out.printf("%n" + linkFormat, "PEER", "BROKER", "PATH", "RTT MS", "CHANNELS");

@@ -1,5 +1,6 @@
 package io.balticrelay.cli.http;
 
+import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.StorageStatus;
@@ -46,6 +47,8 @@ final class Metrics {
 
   private void addNodeMetrics() {
     Runtime runtime = Runtime.getRuntime();
+    addType("build_info", "gauge");
+    addSample("build_info{version=\"" + Version.getVersion() + "\"}", 1);
     addGauge("connected", status.state() == Membership.State.CONNECTED ? 1 : 0);
     addGauge("metered", status.isMetered() ? 1 : 0);
     addGauge("revoked", status.isRevoked() ? 1 : 0);
@@ -76,6 +79,18 @@ final class Metrics {
     addChannelGauge(
         "channel_paused", channel -> channel.priority() == FetchPriority.PAUSED ? 1 : 0);
     addChannelGauge("channel_eager_peers", channel -> channel.eagerPeers().size());
+    addType("channel_unreadable", "gauge");
+    status.channels().forEach(this::addAccessSample);
+  }
+
+  private void addAccessSample(String channel, ChannelProgress progress) {
+    addSample(
+        "channel_unreadable{channel_id=\""
+            + ChannelId.fromName(channel)
+            + "\",access=\""
+            + progress.access().name().toLowerCase(Locale.ROOT)
+            + "\"}",
+        progress.access() == ChannelAccess.READABLE ? 0 : 1);
   }
 
   private void addProtocolMetric(String name, long value) {

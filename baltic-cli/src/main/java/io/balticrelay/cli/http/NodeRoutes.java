@@ -131,6 +131,8 @@ final class NodeRoutes {
     return Json.createObject(
         "id",
         status.id(),
+        "version",
+        Version.getVersion(),
         "state",
         status.state(),
         "deviceClass",
@@ -204,6 +206,7 @@ final class NodeRoutes {
         "syncState", progress.syncState(),
         "confirmedAgeMillis", progress.confirmedAgeMillis(),
         "priority", progress.priority(),
+        "access", progress.access(),
         "eagerPeers", progress.eagerPeers(),
         "lazyPeers", progress.lazyPeers());
   }

@@ -46,10 +46,19 @@ final class PrivateChannelRoutes {
 
   private static Map<String, Object> describeMembers(ChannelMembers members) {
     return Json.createObject(
-        "administrator", members.administrator(),
-        "members", members.members(),
-        "formerMembers", members.formerMembers(),
-        "version", members.version(),
-        "missingKeyCount", members.missingKeyCount());
+        "administrator",
+        members.administrator(),
+        "members",
+        members.members(),
+        "formerMembers",
+        members.formerMembers(),
+        "version",
+        members.version(),
+        "missingKeyCount",
+        members.missingKeyCount(),
+        "unconfirmedMembers",
+        members.unconfirmedMembers(),
+        "names",
+        members.names());
   }
 }

@@ -3,6 +3,7 @@ package io.balticrelay.cli.device;
 import static io.balticrelay.cli.TestClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -53,6 +54,16 @@ class DoctorChecksTest {
 
     assertThat(finding.level()).isEqualTo(Finding.Level.ERROR);
     assertThat(finding.message()).doesNotContain(name, "{}");
+  }
+
+  @ParameterizedTest
+  @EnumSource(ChannelAccess.class)
+  void explainsEachUnreadableChannel(ChannelAccess access) {
+    String name = access.name().toLowerCase(Locale.ROOT);
+    String status = "{\"channels\":{\"hr\":{\"caughtUp\":true,\"access\":\"" + name + "\"}}}";
+
+    assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status))).contains("access"))
+        .isEqualTo(access != ChannelAccess.READABLE);
   }
 
   @Test

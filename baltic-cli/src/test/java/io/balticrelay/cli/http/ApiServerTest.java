@@ -513,7 +513,9 @@ class ApiServerTest {
         .contains("baltic_channel_messages{channel_id=\"" + ChannelId.fromName("a\"/+ī") + "\"} 0")
         .allMatch(
             line ->
-                line.matches("# TYPE \\w+ (gauge|counter)|\\w+(\\{channel_id=\"\\w{16}\"})? \\d+"));
+                line.matches(
+                    "# TYPE \\w+ (gauge|counter)|baltic_build_info\\{version=\"[\\w.-]+\"} 1"
+                        + "|\\w+(\\{channel_id=\"\\w{16}\"(,access=\"readable\")?})? \\d+"));
     assertThat(client.sendRequest("DELETE", "/v1/channels/a%22%2F+%C4%AB").statusCode())
         .isEqualTo(200);
   }
