@@ -1,14 +1,30 @@
 package io.balticrelay.node;
 
+import org.jspecify.annotations.Nullable;
+
 /** A node has refused a call. */
 public final class BalticException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final Reason reason;
+  private final transient @Nullable Cursor resumeCursor;
 
   BalticException(Reason reason, String message) {
+    this(reason, message, null);
+  }
+
+  BalticException(Reason reason, String message, @Nullable Cursor resumeCursor) {
     super(message);
     this.reason = reason;
+    this.resumeCursor = resumeCursor;
+  }
+
+  /**
+   * For {@link Reason#PRUNED}, returns the cursor that skips the removed messages and no others.
+   * Otherwise returns null.
+   */
+  public @Nullable Cursor getResumeCursor() {
+    return resumeCursor;
   }
 
   public Reason getReason() {
@@ -39,7 +55,7 @@ public final class BalticException extends RuntimeException {
     CLOSED,
     /** The channel already has another digest. */
     DIGEST_ATTACHED,
-    /** Retention has removed the messages after the cursor. */
+    /** Retention has removed messages after the cursor. See {@link #getResumeCursor}. */
     PRUNED,
     /** As far as this device knows, it is not a member of the private channel. */
     NOT_A_MEMBER,

@@ -280,6 +280,7 @@ public final class BalticNode implements AutoCloseable {
           attachedDigests.remove(id);
           engine.privateChannels.runIfPrivate(name, PrivateChannel::detachDigest);
           messaging.unfollowChannel(id);
+          engine.incompleteChannels.setCaughtUp(id, false);
           engine.subscriptions.onChannelChanged(id);
         });
   }

@@ -31,17 +31,31 @@ final class ChannelSource implements MessageSource {
   @Override
   public Batch readBatch(Cursor cursor, int maxCount, int maxPayloadBytes) {
     ChannelReader reader = readerSupplier.get();
-    long afterOffset = cursor.offset() == 0 ? reader.getFloorOffset() : cursor.offset();
-    if (cursor.offset() > 0 && afterOffset < reader.getFloorOffset()) {
-      throw MessageSource.createPrunedException(cursor);
-    }
-    boolean hadMore = afterOffset < reader.getMessageCount();
     List<Message> messages = new ArrayList<>();
     Cursor end = cursor;
+    boolean hadMore;
     try {
-      startCheck.accept(reader);
-      startCheck = checkedReader -> {};
-      for (StoredMessage message : reader.read(afterOffset, maxCount, maxPayloadBytes)) {
+      long afterOffset = Math.max(cursor.offset(), reader.getFloorOffset());
+      if (cursor.offset() == 0 || cursor.offset() == afterOffset) {
+        startCheck.accept(reader);
+        startCheck = checkedReader -> {};
+      }
+      hadMore = afterOffset < reader.getMessageCount();
+      List<StoredMessage> stored =
+          cursor.offset() == afterOffset
+              ? reader.read(afterOffset, maxCount, maxPayloadBytes)
+              : List.of();
+      if (stored.isEmpty()) {
+        afterOffset += hadMore && reader.isGap(afterOffset + 1) ? 1 : 0;
+      }
+      if (afterOffset > cursor.offset()) {
+        Cursor resumeCursor = new Cursor(afterOffset, reader.getPrefixHash(afterOffset));
+        if (cursor.offset() > 0) {
+          throw MessageSource.createPrunedException(cursor, resumeCursor);
+        }
+        return new Batch(messages, resumeCursor, Remainder.AVAILABLE);
+      }
+      for (StoredMessage message : stored) {
         if (!messageFactory.addMessage(messages, name, message)) {
           return new Batch(messages, end, Remainder.NONE);
         }

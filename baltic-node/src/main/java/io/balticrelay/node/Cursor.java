@@ -9,10 +9,16 @@ import io.balticrelay.protocol.identity.Identifiers;
  *
  * @param offset the offset of the last message that was read
  * @param prefixHash a hash of the set of messages up to {@code offset}
+ * @param prunedCount in the device stream, the number of pruned messages when the reader last
+ *     skipped some. It is not told of those again. Otherwise 0.
  */
-public record Cursor(long offset, int prefixHash) {
+public record Cursor(long offset, int prefixHash, long prunedCount) {
   /** The position before the first message. */
   public static final Cursor START = new Cursor(0, 0);
+
+  public Cursor(long offset, int prefixHash) {
+    this(offset, prefixHash, 0);
+  }
 
   /**
    * Parses the text that {@link #toString} returns.
@@ -20,17 +26,23 @@ public record Cursor(long offset, int prefixHash) {
    * @throws IllegalArgumentException if the text is malformed
    */
   public static Cursor parse(String text) {
-    if (!text.matches("\\d{1,18}-\\p{XDigit}{8}")) {
+    if (!text.matches("\\d{1,18}-\\p{XDigit}{8}(-\\d{1,18})?")) {
       throw new IllegalArgumentException(
-          "a cursor must be an offset, '-' and 8 hexadecimal digits");
+          "a cursor must be an offset, '-' and 8 hexadecimal digits, and optionally '-' and a count");
     }
-    String[] parts = text.split("-", 2);
-    return new Cursor(Long.parseLong(parts[0]), Integer.parseUnsignedInt(parts[1], 16));
+    String[] parts = text.split("-", 3);
+    return new Cursor(
+        Long.parseLong(parts[0]),
+        Integer.parseUnsignedInt(parts[1], 16),
+        parts.length == 3 ? Long.parseLong(parts[2]) : 0);
   }
 
-  /** Returns a text of digits, letters and a hyphen, for the application to persist. */
+  /** Returns a text of digits, letters and hyphens, for the application to persist. */
   @Override
   public String toString() {
-    return offset + "-" + Identifiers.formatHex(prefixHash).substring(8);
+    return offset
+        + "-"
+        + Identifiers.formatHex(prefixHash).substring(8)
+        + (prunedCount == 0 ? "" : "-" + prunedCount);
   }
 }

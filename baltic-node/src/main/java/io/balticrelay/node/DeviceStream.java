@@ -56,15 +56,19 @@ final class DeviceStream {
     heldCounts = Files.exists(directory) ? null : Map.of();
   }
 
-  /** Returns the source of a subscription that starts after {@code start}. */
-  MessageSource createSource(Cursor start) {
+  /** Returns the source of one subscription. */
+  MessageSource createSource() {
+    ReaderState state = new ReaderState();
     return (cursor, maxCount, maxPayloadBytes) -> {
       try {
-        return readMessages(
-            cursor,
-            useLog(
-                (log, names) -> selectRecords(log, names, cursor, cursor.equals(start), maxCount)),
-            maxPayloadBytes);
+        Selection selection = useLog((log, names) -> selectRecords(log, names, cursor, maxCount));
+        state.isAtStart |= cursor.offset() == 0;
+        if (state.isAtStart) {
+          state.startPrunedCount = countPrunedMessages(selection);
+        }
+        Batch batch = readMessages(cursor, state, selection, maxPayloadBytes);
+        state.isAtStart &= batch.messages().isEmpty();
+        return batch;
       } catch (PrunedOffsetException e) {
         return new Batch(List.of(), cursor, Remainder.AVAILABLE); // A floor has just moved.
       } catch (BalticException e) {
@@ -133,14 +137,11 @@ final class DeviceStream {
   }
 
   private Selection selectRecords(
-      DeviceStreamLog log,
-      Map<ChannelId, String> names,
-      Cursor cursor,
-      boolean isFirstRead,
-      int maxCount)
+      DeviceStreamLog log, Map<ChannelId, String> names, Cursor cursor, int maxCount)
       throws IOException {
     DeviceStreamIndex index = log.getIndex();
-    boolean hasSkipped = !cursor.equals(Cursor.START) && checkCursor(log, cursor, isFirstRead);
+    boolean hasSkipped =
+        (cursor.offset() > 0 || cursor.prefixHash() != 0) && checkCursor(log, cursor);
     Remainder remainder = Remainder.AVAILABLE;
     long after = Math.max(cursor.offset(), index.getFloor());
     if (after == index.getRecordCount()) {
@@ -165,10 +166,9 @@ final class DeviceStream {
   }
 
   /** Throws unless {@code cursor} is valid. Returns whether its reader has skipped a record. */
-  private boolean checkCursor(DeviceStreamLog log, Cursor cursor, boolean isFirstRead)
-      throws IOException {
+  private boolean checkCursor(DeviceStreamLog log, Cursor cursor) throws IOException {
     if (cursor.offset() > 0 && cursor.offset() <= log.getIndex().getFloor()) {
-      throw MessageSource.createPrunedException(cursor);
+      throw MessageSource.createPrunedException(cursor, Cursor.START);
     }
     List<IndexRecord> records =
         cursor.offset() == 0 ? List.of() : log.getIndex().readRecords(cursor.offset() - 1, 1);
@@ -177,30 +177,46 @@ final class DeviceStream {
       throw MessageSource.createMismatchException(
           "the device stream up to cursor " + cursor + " is not the one that was read");
     }
-    IndexRecord record = records.get(0);
-    if (isFirstRead
-        && followedChannels.findName(record.channel()) != null
-        && record.offset() < streams.getFloorOffset(record.channel())) {
-      throw MessageSource.createPrunedException(cursor);
-    }
     return salt != 0;
   }
 
-  /** Reads the payloads without the lock, and skips unfollowed and pruned messages. */
-  private Batch readMessages(Cursor cursor, Selection selection, int maxPayloadBytes) {
+  /**
+   * Reads the payloads without the lock. It skips unfollowed channels, and the removed messages of
+   * which the reader knows: those of its cursor, or those that were removed before its start.
+   */
+  private Batch readMessages(
+      Cursor cursor, ReaderState state, Selection selection, int maxPayloadBytes) {
     List<IndexRecord> records = limitPayloadBytes(selection.records(), maxPayloadBytes);
     StoredMessage[] storedMessages = readStoredMessages(records, selection.names().keySet());
+    long prunedCount = cursor.prunedCount();
     List<Message> messages = new ArrayList<>();
     boolean hasSkipped = selection.hasSkipped();
+    boolean isPruningKnown = false;
     Cursor end = cursor;
     for (int index = 0; index < records.size(); index++) {
       IndexRecord record = records.get(index);
       StoredMessage stored = storedMessages[index];
       String name = selection.names().get(record.channel());
-      if (stored == null
-          && name != null
-          && record.offset() > streams.getFloorOffset(record.channel())) {
-        return new Batch(messages, end, Remainder.DAMAGED);
+      hasSkipped |= name == null;
+      long offset = selection.after() + index + 1;
+      int hash = record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0);
+      if (stored == null && name != null) {
+        boolean isPruned = record.offset() <= streams.getFloorOffset(record.channel());
+        if (!isPruned && !record.isGap()) {
+          return new Batch(messages, end, Remainder.DAMAGED);
+        }
+        if (isPruned && !isPruningKnown) {
+          long count = countPrunedMessages(selection);
+          isPruningKnown = count == prunedCount || count == state.startPrunedCount;
+          prunedCount = count;
+        }
+        if (isPruned ? !isPruningKnown : !(state.isAtStart && messages.isEmpty())) {
+          if (!messages.isEmpty() || state.isAtStart) {
+            return new Batch(messages, end, Remainder.AVAILABLE);
+          }
+          throw MessageSource.createPrunedException(
+              cursor, new Cursor(offset, hash, countPrunedMessages(selection)));
+        }
       }
       if (stored != null && stored.prefixHash() != record.channelHash()) {
         return useLog(
@@ -209,11 +225,7 @@ final class DeviceStream {
               return new Batch(List.of(), cursor, Remainder.AVAILABLE);
             });
       }
-      hasSkipped |= name == null;
-      Cursor next =
-          new Cursor(
-              selection.after() + index + 1,
-              record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0));
+      Cursor next = new Cursor(offset, hash, prunedCount);
       if (stored != null
           && name != null
           && !messageFactory.addMessage(messages, name, stored, next)) {
@@ -225,6 +237,10 @@ final class DeviceStream {
         messages,
         end,
         records.size() < selection.records().size() ? Remainder.AVAILABLE : selection.remainder());
+  }
+
+  private long countPrunedMessages(Selection selection) {
+    return selection.names().keySet().stream().mapToLong(streams::getFloorOffset).sum();
   }
 
   private static List<IndexRecord> limitPayloadBytes(
@@ -251,12 +267,15 @@ final class DeviceStream {
     StoredMessage[] messages = new StoredMessage[records.size()];
     for (int start = 0, end = 0; start < indexes.length; start = end) {
       IndexRecord first = records.get(indexes[start]);
+      end++;
       while (end < indexes.length
+          && !first.isGap()
+          && !records.get(indexes[end]).isGap()
           && records.get(indexes[end]).channel().equals(first.channel())
           && records.get(indexes[end]).offset() == first.offset() + end - start) {
         end++;
       }
-      if (channels.contains(first.channel())) {
+      if (channels.contains(first.channel()) && !first.isGap()) {
         ChannelReader reader = streams.getReader(first.channel());
         long afterOffset = Math.max(first.offset() - 1, reader.getFloorOffset());
         int count = (int) Math.max(0, first.offset() - 1 + end - start - afterOffset);
@@ -297,6 +316,12 @@ final class DeviceStream {
         "cannot update the device stream in " + directory + ": " + cause,
         directory.toFile().exists() && directory.toFile().getUsableSpace() == 0,
         cause);
+  }
+
+  /** What a subscription that began at {@link Cursor#START} need not be told. */
+  private static final class ReaderState {
+    boolean isAtStart;
+    long startPrunedCount;
   }
 
   private interface LogAction<T> {

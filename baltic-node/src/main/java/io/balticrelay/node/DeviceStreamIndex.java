@@ -102,9 +102,11 @@ final class DeviceStreamIndex {
       if (start == 0) {
         DurableFiles.replaceFile(path, bytes);
       } else {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rwd")) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
           file.seek((long) start * RECORD_BYTES);
           file.write(bytes);
+          // Unlike the mode "rwd", this also empties the drive's cache on macOS.
+          file.getChannel().force(false);
         }
       }
       recordCount += count;
@@ -121,8 +123,9 @@ final class DeviceStreamIndex {
     }
     if (count % SEGMENT_RECORD_COUNT != 0) {
       try (RandomAccessFile file =
-          new RandomAccessFile(getSegmentPath(count / SEGMENT_RECORD_COUNT).toFile(), "rwd")) {
+          new RandomAccessFile(getSegmentPath(count / SEGMENT_RECORD_COUNT).toFile(), "rw")) {
         file.setLength(count % SEGMENT_RECORD_COUNT * RECORD_BYTES);
+        file.getChannel().force(false);
       }
     }
     recordCount = count;
@@ -187,8 +190,9 @@ final class DeviceStreamIndex {
   }
 
   /**
-   * One message of the device stream.
+   * One message of the device stream, or a gap.
    *
+   * @param payloadBytes {@link StreamEntry#GAP} for a gap
    * @param channelHash the prefix hash of the channel's stream at {@code offset}
    * @param streamHash the prefix hash of the device stream at this record
    */
@@ -209,6 +213,10 @@ final class DeviceStreamIndex {
           entry.payloadBytes(),
           entry.prefixHash(),
           previousStreamHash + (int) hash);
+    }
+
+    boolean isGap() {
+      return payloadBytes == StreamEntry.GAP;
     }
 
     static IndexRecord readFrom(ByteBuffer source) {

@@ -90,7 +90,8 @@ final class DeviceStreamLog {
         }
       }
       for (IndexRecord record : records) {
-        if (!merger.replayDelivery(record.channel(), record.offset(), record.author())) {
+        if (!merger.replayDelivery(
+            record.channel(), record.offset(), record.author(), record.isGap())) {
           throw new BalticException(
               Reason.DAMAGED, "channel " + record.channel() + " has a damaged message");
         }

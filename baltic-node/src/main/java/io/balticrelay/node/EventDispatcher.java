@@ -104,6 +104,11 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
   }
 
   @Override
+  public void onFloorAdded(ChannelId channel) {
+    engine.incompleteChannels.onFloorAdded(followedChannels.getNames().keySet());
+  }
+
+  @Override
   public void onDigestFailed(ChannelId channel, RuntimeException failure) {
     LoggerFactory.getLogger(BalticNode.class)
         .warn("the digest of channel {} failed", followedChannels.findName(channel), failure);
@@ -111,6 +116,9 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
 
   @Override
   public void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {
+    if (engine.incompleteChannels.setCaughtUp(channel, isCaughtUp)) {
+      engine.subscriptions.onChannelChanged(channel);
+    }
     String name = followedChannels.findName(channel);
     if (name != null) {
       engine.privateChannels.runIfPrivate(name, target -> target.setCaughtUp(isCaughtUp));

@@ -18,12 +18,14 @@ interface MessageSource {
         cause + "; read again from offset 0 and skip the ids that you have processed");
   }
 
-  static BalticException createPrunedException(Cursor cursor) {
+  static BalticException createPrunedException(Cursor cursor, Cursor resumeCursor) {
     return new BalticException(
         Reason.PRUNED,
         "retention has removed messages after offset "
             + cursor.offset()
-            + "; read again from offset 0");
+            + "; resume from cursor "
+            + resumeCursor,
+        resumeCursor);
   }
 
   /**

@@ -58,6 +58,7 @@ final class NodeEngine {
   final Authenticator authenticator;
   final RevocationFile revocations;
   final Releases releases;
+  final IncompleteChannels incompleteChannels;
   final DeviceStream deviceStream;
   final Random random;
 
@@ -156,6 +157,7 @@ final class NodeEngine {
     privateChannels = new PrivateChannels(this, identity.getMemberId(), settings.dataDirectory);
     resources.push(privateChannels);
     revocations = new RevocationFile(settings.dataDirectory);
+    incompleteChannels = new IncompleteChannels(store.getState());
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
     EventDispatcher events =
@@ -178,7 +180,8 @@ final class NodeEngine {
     deviceStream =
         new DeviceStream(
             storeDirectory.resolve("device-stream"),
-            new StoreStreams(store, followedChannels, releases, privateChannels),
+            new StoreStreams(
+                store, followedChannels, releases, incompleteChannels, privateChannels),
             followedChannels,
             messageFactory,
             random);

@@ -9,6 +9,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.MessageStore.SyncCallback;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.store.DiskStore;
@@ -225,7 +226,7 @@ final class PostTracker {
           if (status.isSaved()) {
             promise.setResult(status);
           } else {
-            completeAfterSync(promise, status);
+            store.syncWrites(channel, createCompletion(promise, status));
           }
         });
   }
@@ -237,7 +238,7 @@ final class PostTracker {
           List<StoredPost> posts = new ArrayList<>();
           messaging.getUnsavedPosts().forEach(unsaved -> posts.add(describePost(unsaved)));
           posts.sort(Comparator.comparing(StoredPost::channel));
-          completeAfterSync(promise, posts);
+          store.syncWrites(createCompletion(promise, posts));
         });
   }
 
@@ -259,15 +260,14 @@ final class PostTracker {
         (payload == null ? ByteBuffer.allocate(0) : payload).asReadOnlyBuffer());
   }
 
-  private <T> void completeAfterSync(ProtocolCalls.Promise<T> promise, T result) {
-    store.syncWrites(
-        failure -> {
-          if (failure == null) {
-            promise.setResult(result);
-          } else {
-            promise.setFailure(failure);
-          }
-        });
+  private static <T> SyncCallback createCompletion(ProtocolCalls.Promise<T> promise, T result) {
+    return failure -> {
+      if (failure == null) {
+        promise.setResult(result);
+      } else {
+        promise.setFailure(failure);
+      }
+    };
   }
 
   CompletableFuture<List<MemberId>> awaitSaved(ChannelId channel, MessageId id) {

@@ -20,6 +20,7 @@ final class StoreStreams implements ChannelStreams {
   private final DiskStore store;
   private final FollowedChannels followedChannels;
   private final Releases releases;
+  private final IncompleteChannels incompleteChannels;
   private final PrivateChannels privateChannels;
   private final Set<ChannelId> channelsAwaitingKey = ConcurrentHashMap.newKeySet();
   private final Map<ChannelId, StoredMessage> blockingMessages = new ConcurrentHashMap<>();
@@ -29,11 +30,13 @@ final class StoreStreams implements ChannelStreams {
       DiskStore store,
       FollowedChannels followedChannels,
       Releases releases,
+      IncompleteChannels incompleteChannels,
       PrivateChannels privateChannels) {
     this.privateChannels = privateChannels;
     this.store = store;
     this.followedChannels = followedChannels;
     this.releases = releases;
+    this.incompleteChannels = incompleteChannels;
   }
 
   void invalidateChannel(ChannelId channel) {
@@ -64,6 +67,29 @@ final class StoreStreams implements ChannelStreams {
   }
 
   @Override
+  public StreamEntry getFloorEntry(ChannelId channel) {
+    long offset = getFloorOffset(channel);
+    return StreamEntry.createGap(channel, offset, getReader(channel).getPrefixHash(offset));
+  }
+
+  @Override
+  public boolean followsFloor(StreamEntry entry) {
+    return getReader(entry.channel()).followsFloor(entry.author(), entry.sequence());
+  }
+
+  @Override
+  public Set<ChannelId> getIncompleteChannels() {
+    Set<ChannelId> channels = incompleteChannels.getChannels();
+    channels.removeIf(channel -> !isFetched(channel));
+    return channels;
+  }
+
+  private boolean isFetched(ChannelId channel) {
+    String name = followedChannels.findName(channel);
+    return name != null && followedChannels.getPriority(name) != FetchPriority.PAUSED;
+  }
+
+  @Override
   public long getLastOffset(ChannelId channel) {
     return getReader(channel).getMessageCount();
   }
@@ -73,8 +99,13 @@ final class StoreStreams implements ChannelStreams {
     List<StreamEntry> entries = new ArrayList<>();
     String name = followedChannels.findName(channel);
     channelsAwaitingKey.remove(channel);
-    for (StoredMessage message :
-        getReader(channel).read(afterOffset, maxCount, Subscription.MAX_BATCH_BYTES)) {
+    ChannelReader reader = getReader(channel);
+    List<StoredMessage> messages = reader.read(afterOffset, maxCount, Subscription.MAX_BATCH_BYTES);
+    if (messages.isEmpty() && reader.isGap(afterOffset + 1)) {
+      entries.add(
+          StreamEntry.createGap(channel, afterOffset + 1, reader.getPrefixHash(afterOffset)));
+    }
+    for (StoredMessage message : messages) {
       if (name != null && privateChannels.isPending(name, message)) {
         channelsAwaitingKey.add(channel);
         blockingMessages.put(channel, message);
@@ -132,13 +163,16 @@ final class StoreStreams implements ChannelStreams {
     long offset = reader.findOffset(author, dependency.sequence(), dependency.tag());
     long releaseSequence =
         offset == ABSENT ? releases.findRelease(author, dependency) : Releases.NONE;
+    if (releaseSequence == 0) {
+      return NOT_AWAITED;
+    }
     if (releaseSequence != Releases.NONE) {
-      offset = releaseSequence == 0 ? NOT_AWAITED : reader.findOffset(author, releaseSequence);
+      offset = reader.findOffset(author, releaseSequence);
     }
-    boolean isFetched = name != null && followedChannels.getPriority(name) != FetchPriority.PAUSED;
-    if (offset == ABSENT && isFetched) {
+    if (offset == ABSENT && isFetched(dependency.channel())) {
       releases.requestFloor(author, dependency);
+      return ABSENT;
     }
-    return offset == ABSENT && !isFetched ? NOT_AWAITED : offset;
+    return offset == ABSENT || offset == ChannelReader.BELOW_FLOOR ? SKIPPED : offset;
   }
 }

@@ -154,7 +154,7 @@ public final class Subscription implements AutoCloseable {
             Reason.DAMAGED,
             "the message at offset "
                 + (batch.end().offset() + 1)
-                + " is damaged on the disk, and no peer has supplied it again yet");
+                + " is damaged on the disk, and is not repaired yet");
       } else if (mayBeEmpty && !hasMore) {
         currentRequest.complete(batch.messages());
       }

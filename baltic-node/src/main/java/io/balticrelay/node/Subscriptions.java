@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import java.util.List;
@@ -41,7 +42,7 @@ final class Subscriptions {
 
   Subscription subscribeAll(Cursor cursor) {
     checkOffset(cursor.offset());
-    return openSubscription(deviceSubscriptions, deviceStream.createSource(cursor), cursor);
+    return openSubscription(deviceSubscriptions, deviceStream.createSource(), cursor);
   }
 
   /**
@@ -106,7 +107,7 @@ final class Subscriptions {
     Subscription subscription =
         new Subscription(
             (cursor, maxCount, maxPayloadBytes) ->
-                diskReads.runRead(() -> source.readBatch(cursor, maxCount, maxPayloadBytes)),
+                readBatch(source, cursor, maxCount, maxPayloadBytes),
             start,
             diskReads.getExecutor(),
             subscriptions::remove);
@@ -115,6 +116,18 @@ final class Subscriptions {
       subscription.closeWithReason(ProtocolCalls.createClosedException());
     }
     return subscription;
+  }
+
+  private MessageSource.Batch readBatch(
+      MessageSource source, Cursor cursor, int maxCount, int maxPayloadBytes) {
+    try {
+      return diskReads.runRead(() -> source.readBatch(cursor, maxCount, maxPayloadBytes));
+    } catch (StoreException e) {
+      if (!ChannelReader.isIndexDamage(e)) {
+        throw e;
+      }
+      return new MessageSource.Batch(List.of(), cursor, MessageSource.Remainder.DAMAGED);
+    }
   }
 
   /** Reports a change of the channel's messages, floors, releases or options. Never blocks. */

@@ -5,6 +5,8 @@ import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.decodePayloads;
 import static io.balticrelay.node.TestDeployment.readMessages;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.BalticException.Reason;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +184,81 @@ class DeviceStreamTest {
   }
 
   @Test
+  void tellsReaderOfPrunedMessagesOnceAndSkipsNoneOfAnotherChannel() throws Exception {
+    for (int timestamp = 5; timestamp <= 8; timestamp++) {
+      author.signMessages(timestamp % 2 == 1 ? "jobs" : "chat", timestamp);
+    }
+    author.storeMessages("chat", "jobs");
+    Cursor cursor = readAndClose().get(1).cursor();
+    author.pruneMessages("jobs");
+    BalticNode node = startNode();
+
+    Cursor resumeCursor = getResumeCursor(node.subscribeAll(cursor));
+
+    List<Message> messages = readAll(node, Cursor.parse(resumeCursor.toString()));
+    assertThat(decodePayloads(messages)).containsExactly("4", "6", "8");
+    assertThat(readAll(node, messages.get(0).cursor())).hasSize(2);
+    assertThat(decodePayloads(readAll(node, Cursor.START))).containsExactly("2", "4", "6", "8");
+  }
+
+  @Test
+  void tellsReaderOfMessagesThatWerePrunedBeforeTheirMerge() throws Exception {
+    author.storeMessages("chat", "jobs");
+    Cursor cursor = readAndClose().get(3).cursor();
+    author.signMessages("jobs", 5);
+    author.storeMessages("jobs");
+    author.pruneMessages("jobs");
+    author.signMessages("jobs", 6);
+    author.storeMessages("jobs");
+    BalticNode node = startNode();
+
+    assertThat(decodePayloads(readAll(node, getResumeCursor(node.subscribeAll(cursor)))))
+        .containsExactly("6");
+    Cursor channelCursor = getResumeCursor(node.subscribe("jobs", 2));
+    assertThat(decodePayloads(readMessages(node.subscribe("jobs", channelCursor), 1)))
+        .containsExactly("6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsStreamAtMessagesThatPeersHadPruned(boolean isDeviceStream) throws Exception {
+    author.storeMessages("jobs");
+    author.signMessages("jobs", 5);
+    author.signMessages("jobs", 6);
+    author.storeAfterGap("jobs");
+    author.storeMessages("chat");
+    BalticNode node = startNode();
+    Function<Cursor, Subscription> subscriber =
+        cursor -> isDeviceStream ? node.subscribeAll(cursor) : node.subscribe("jobs", cursor);
+
+    List<Message> messages = new ArrayList<>();
+    Subscription subscription = subscriber.apply(Cursor.START);
+    assertThatThrownBy(
+            () -> {
+              while (messages.addAll(awaitResult(subscription.readAvailable()))) {
+                assertThat(decodePayloads(messages)).doesNotContain("6");
+              }
+            })
+        .hasCauseInstanceOf(BalticException.class);
+    Cursor lastCursor = messages.get(messages.size() - 1).cursor();
+    Cursor resumeCursor = getResumeCursor(subscriber.apply(lastCursor));
+    List<String> expected =
+        isDeviceStream ? List.of("1", "2", "3", "4", "6") : List.of("1", "3", "6");
+    messages.addAll(
+        readMessages(subscriber.apply(resumeCursor), expected.size() - messages.size()));
+
+    assertThat(decodePayloads(messages)).isEqualTo(expected);
+  }
+
+  private static Cursor getResumeCursor(Subscription subscription) {
+    Throwable failure = catchThrowable(() -> awaitResult(subscription.readNext()));
+    assertThat(failure).hasCauseInstanceOf(BalticException.class);
+    BalticException refusal = (BalticException) failure.getCause();
+    assertThat(refusal.getReason()).isEqualTo(Reason.PRUNED);
+    return refusal.getResumeCursor();
+  }
+
+  @Test
   void deliversAHeldMessageWhenItsAuthorReleasesTheLostOne() throws Exception {
     DeviceIdentity identity = Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE);
     LogFixture lostDisk = new LogFixture(dataDirectory, identity);
@@ -237,7 +315,9 @@ class DeviceStreamTest {
       }
     }
     ChannelOptions options =
-        isPruned ? ChannelOptions.DEFAULT : ChannelOptions.DEFAULT.withSince(100);
+        isPruned
+            ? ChannelOptions.DEFAULT
+            : ChannelOptions.DEFAULT.withSince(System.currentTimeMillis() + 1);
 
     BalticNode node =
         deployment.startNode(

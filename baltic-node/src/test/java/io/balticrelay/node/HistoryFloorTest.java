@@ -26,7 +26,7 @@ class HistoryFloorTest {
       InetSocketAddress contact = deployment.startHolders();
       BalticNode author = deployment.startFollower("author", contact);
       saveMessages(author, "old1", "old2");
-      Thread.sleep(2);
+      Thread.sleep(2_000); // Holders record their logs' ends once a second.
       long sinceMillis = System.currentTimeMillis();
       saveMessages(author, "new1", "new2");
       try (BalticNode offline = deployment.createBuilder("phone").start()) {

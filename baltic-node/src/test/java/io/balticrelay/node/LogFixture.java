@@ -9,6 +9,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
@@ -94,6 +95,20 @@ final class LogFixture {
 
   void storeMessages(String... channels) throws IOException, InterruptedException {
     updateLogs(channels, (name, log) -> getRanges(name).forEach(log::appendRange));
+  }
+
+  /** Stores only the last range, as when peers have pruned its predecessors. */
+  void storeAfterGap(String channel) throws IOException, InterruptedException {
+    VerifiedRange last = getRanges(channel).get(getRanges(channel).size() - 1);
+    MessageRange range = last.range();
+    FeedFloor floor =
+        new FeedFloor(author.getCredential(), range.firstSequence() - 1, range.previousHash(), 0);
+    updateLogs(
+        new String[] {channel},
+        (name, log) -> {
+          log.addFloor(floor, true);
+          log.appendRange(last);
+        });
   }
 
   void pruneMessages(String... channels) throws IOException, InterruptedException {

@@ -7,11 +7,14 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log's last segment and its index file. A record enters the index file only when it is durable,
  * so an indexed record that fails its checksum is damaged, never torn. Recovery rebuilds the index
  * file's missing end from the segment, so its rare syncs only bound the duration of a restart.
+ *
+ * <p>A new segment takes records before its predecessor is synced. Its first sync syncs that first.
  */
 final class ActiveSegment implements Closeable {
   /** The limit on the records that recovery must read because a power loss has cut the index. */
@@ -26,6 +29,9 @@ final class ActiveSegment implements Closeable {
   private long sizeAtIndexSync;
 
   private long headerBytes;
+
+  /** The previous segment, until it is synced and closed. */
+  private volatile @Nullable ActiveSegment predecessor;
 
   /** Continues after the {@code indexedBytes} of records that the index file describes. */
   ActiveSegment(
@@ -50,6 +56,18 @@ final class ActiveSegment implements Closeable {
     unwrittenEntries.addAll(unindexedRecords);
   }
 
+  /** Returns the next segment. This one takes no further record. */
+  ActiveSegment createSuccessor(StoreContext context, SegmentDirectory directory) {
+    ActiveSegment successor =
+        new ActiveSegment(context, directory, getEndPosition(), 0, 0, List.of());
+    successor.predecessor = this;
+    return successor;
+  }
+
+  boolean hasUnsyncedPredecessor() {
+    return predecessor != null;
+  }
+
   long getSize() {
     return records.getSize();
   }
@@ -68,7 +86,8 @@ final class ActiveSegment implements Closeable {
   }
 
   boolean hasSyncFailed() {
-    return records.hasSyncFailed();
+    ActiveSegment previous = predecessor;
+    return records.hasSyncFailed() || (previous != null && previous.hasSyncFailed());
   }
 
   /** Appends {@code record}, whose first block is {@code headerBlock}. */
@@ -80,6 +99,12 @@ final class ActiveSegment implements Closeable {
 
   /** Makes the first {@code targetSize} bytes durable, and indexes them. Any thread may call it. */
   synchronized void syncPrefix(long targetSize) throws IOException {
+    ActiveSegment previous = predecessor;
+    if (previous != null) {
+      previous.syncPrefix(previous.getSize());
+      previous.close();
+      predecessor = null;
+    }
     records.syncPrefix(targetSize);
     int entryCount = 0;
     ByteArrayOutputStream entries = new ByteArrayOutputStream();
@@ -104,12 +129,20 @@ final class ActiveSegment implements Closeable {
   synchronized void discardUnsyncedRecords() throws IOException {
     index.close();
     records.discardUnsyncedBytes();
+    ActiveSegment previous = predecessor;
+    if (previous != null) {
+      previous.discardUnsyncedRecords();
+    }
   }
 
   @Override
   public synchronized void close() {
     index.close();
     records.close();
+    ActiveSegment previous = predecessor;
+    if (previous != null) {
+      previous.close();
+    }
   }
 
   private void syncIndex(long indexedBytes) {

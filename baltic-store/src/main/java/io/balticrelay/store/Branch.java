@@ -27,6 +27,9 @@ final class Branch {
   /** Whether a floor above its end has removed the branch from the vector. */
   private boolean isSuperseded;
 
+  /** Whether readers must be told of the floor at which the branch began. */
+  private boolean isAfterGap;
+
   // The last message that is pruned, or else the floor at which the branch began; 0 for neither.
   private long floorSequence;
   private Hash floorHash = Hash.ZERO;
@@ -54,7 +57,9 @@ final class Branch {
   static Branch readFrom(int index, LongBuffer words) {
     Branch branch = new Branch(index, (int) words.get(), words.get(), words.get(), words.get());
     branch.lastSequence = words.get();
-    branch.isSuperseded = words.get() != 0;
+    long flags = words.get();
+    branch.isSuperseded = (flags & 1) != 0;
+    branch.isAfterGap = (flags & 2) != 0;
     branch.floorSequence = words.get();
     branch.floorClock = words.get();
     branch.lastHash = new Hash(words.get(), words.get(), words.get(), words.get());
@@ -65,7 +70,11 @@ final class Branch {
 
   void writeTo(LongBuffer words) {
     words.put(parent).put(firstSequence).put(startPosition).put(maxTimestamp);
-    words.put(lastSequence).put(isSuperseded ? 1 : 0).put(floorSequence).put(floorClock);
+    words
+        .put(lastSequence)
+        .put((isSuperseded ? 1 : 0) | (isAfterGap ? 2 : 0))
+        .put(floorSequence)
+        .put(floorClock);
     for (Hash hash : List.of(lastHash, floorHash, originHash)) {
       words.put(hash.word0()).put(hash.word1()).put(hash.word2()).put(hash.word3());
     }
@@ -109,6 +118,20 @@ final class Branch {
 
   void markSuperseded() {
     isSuperseded = true;
+  }
+
+  void markAfterGap() {
+    isAfterGap = true;
+  }
+
+  /** Returns whether the branch has no message yet, and its first will follow a gap. */
+  boolean isGapPending() {
+    return isAfterGap && hasOpenFloor() && lastSequence < firstSequence;
+  }
+
+  /** Returns an upper bound on the timestamps of the pruned messages, or of the floor. */
+  long getFloorTimestamp() {
+    return isPruned() ? maxTimestamp : floorClock;
   }
 
   long getFloorSequence() {

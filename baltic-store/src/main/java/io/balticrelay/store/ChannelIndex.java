@@ -34,6 +34,9 @@ final class ChannelIndex {
   private volatile IndexView view;
   private long availableCount;
 
+  /** The end of the last record since the checkpoint that follows a gap, or 0. */
+  private long lastGapPosition;
+
   /** Whether floors or damage have left some feed with an available message above all its heads. */
   private boolean hasMessageAboveHeads;
 
@@ -128,6 +131,15 @@ final class ChannelIndex {
     Feed feed = getFeed(head.author());
     Branch branch = new FeedMatcher(feed, records).findAvailableBranch(head);
     return branch == null ? null : feed.getChain(branch, head.sequence());
+  }
+
+  /** Returns whether readers must be told of a gap before {@code header}. One covers all floors. */
+  synchronized boolean needsGap(Feed feed, RecordHeader header) {
+    if (header.previousBranch() == Placement.NO_BRANCH) {
+      return false;
+    }
+    Branch previous = feed.getBranches().get(header.previousBranch());
+    return previous.isGapPending() && previous.getStartPosition() >= lastGapPosition;
   }
 
   /** Adds a stored record, unless it does not fit its feed. It does not update the vector. */
@@ -282,8 +294,11 @@ final class ChannelIndex {
         branch.markSuperseded();
       }
     }
-    feed.addBranch(Placement.NO_BRANCH, sequence + 1, end.position() - 1)
-        .raiseFloor(sequence, header.lastHash(), header.floorClock());
+    Branch added = feed.addBranch(Placement.NO_BRANCH, sequence + 1, end.position() - 1);
+    added.raiseFloor(sequence, header.lastHash(), header.floorClock());
+    if (header.isGap()) {
+      added.markAfterGap();
+    }
     getMemtable().addFloorRecord();
   }
 
@@ -309,8 +324,12 @@ final class ChannelIndex {
       }
     }
     branch.extendTo(lastSequence, lastHash, maxTimestamp);
+    boolean isAfterGap = header.isGap() && start == 0;
+    lastGapPosition = isAfterGap ? end.position() : lastGapPosition;
     long lastOffset =
-        end.lastOffset() + (Placement.isRepeated(header.placements()[start]) ? 0 : next - start);
+        end.lastOffset()
+            + (isAfterGap ? 1 : 0)
+            + (Placement.isRepeated(header.placements()[start]) ? 0 : next - start);
     Extent byFeed =
         Extent.createFeedExtent(
             header, start, next, branch, end.position() - header.bodyBytes(), lastOffset);

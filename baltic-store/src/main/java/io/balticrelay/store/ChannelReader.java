@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,9 +31,17 @@ public final class ChannelReader {
     this.logSupplier = logSupplier;
   }
 
-  /** Returns the last offset, which counts pruned messages too. */
+  /** Returns the last offset, which counts pruned messages and gaps too. */
   public long getMessageCount() {
     return logSupplier.get().getOpenLog().getDurableEnd().lastOffset();
+  }
+
+  /**
+   * Returns whether a read has failed on a damaged index. The delivery listener runs once that is
+   * rebuilt.
+   */
+  public static boolean isIndexDamage(StoreException failure) {
+    return failure.getCause() instanceof IndexDamagedException;
   }
 
   /** Returns the last pruned offset, or 0. */
@@ -42,8 +51,8 @@ public final class ChannelReader {
 
   /**
    * Reads consecutive messages after {@code afterOffset}. The first may exceed {@code
-   * maxPayloadBytes}. The result ends before a damaged message, and so may be empty although more
-   * messages exist; the delivery listener runs when peers have supplied it again.
+   * maxPayloadBytes}. The result ends before a gap or a damaged message, and so may be empty
+   * although more messages exist; the delivery listener runs when peers have supplied it again.
    *
    * @throws PrunedOffsetException if {@code afterOffset} is below {@link #getFloorOffset}
    */
@@ -57,6 +66,24 @@ public final class ChannelReader {
           long count = Math.min(maxCount, end.lastOffset() - afterOffset);
           return readMessages(log, records, afterOffset, count, maxPayloadBytes);
         });
+  }
+
+  /**
+   * Returns whether {@code offset} has no message, and stands for messages that peers had pruned
+   * before this device could fetch them.
+   */
+  public boolean isGap(long offset) {
+    return readLog(
+        (log, end, records) ->
+            offset > records.getView().getFloor().lastOffset()
+                && offset <= end.lastOffset()
+                && records.getView().getExtentAt(offset).isGap(offset));
+  }
+
+  /** Returns whether the predecessor of message {@code sequence} is pruned or excluded. */
+  public boolean followsFloor(MemberId author, long sequence) {
+    return logSupplier.get().getFloors(author).stream()
+        .anyMatch(floor -> floor.sequence() == sequence - 1);
   }
 
   /**
@@ -85,7 +112,9 @@ public final class ChannelReader {
           }
           Extent extent = records.getView().getExtentAt(offset);
           long sequence = extent.getSequence(offset);
-          if (extent.getAuthor() != author.value() || !extent.mayHavePostId(sequence, postId)) {
+          if (extent.isGap(offset)
+              || extent.getAuthor() != author.value()
+              || !extent.mayHavePostId(sequence, postId)) {
             return false;
           }
           RecordReader.Message message = records.readMessage(extent, sequence);
@@ -235,6 +264,9 @@ public final class ChannelReader {
         throw new IndexDamagedException("the index lacks offset " + offset);
       }
       Extent extent = new Extent(row);
+      if (offset <= extent.getLastOffset() && extent.isGap(offset)) {
+        break;
+      }
       // A result that ended inside a record would make the next call read that record again.
       if (payloadBytes + extent.getBodyBytes() > maxPayloadBytes && !messages.isEmpty()) {
         break;

@@ -91,16 +91,6 @@ final class CheckpointWriter {
     }
   }
 
-  /** Compresses at most one segment. */
-  synchronized void compressOldSegment() {
-    try {
-      requireNotCancelled();
-      directory.compressOldSegment(context, () -> isCancelled);
-    } catch (IOException expected) {
-      // The segment stays as it is, and is tried again after the next start.
-    }
-  }
-
   /** Aborts the write in progress, waits for it, and prevents further writes. */
   void cancelWrites() {
     isCancelled = true;

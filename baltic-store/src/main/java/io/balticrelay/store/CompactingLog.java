@@ -1,23 +1,30 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file of updates to an in-memory state, which is rewritten from that state when most of the file
- * is obsolete, or after a failed sync. Each sync is followed by a sync marker, a block with the
- * synced size, by which a replay tells a damaged block from one that a power loss has torn.
+ * is obsolete, or after a failed sync. A rewrite is part of a commit, on the sync thread. Each sync
+ * is followed by a sync marker, a block with the synced size, by which a replay tells a damaged
+ * block from one that a power loss has torn.
  */
 final class CompactingLog implements Syncable, Closeable {
   static final int MIN_OBSOLETE_BYTES = 2 << 20;
@@ -26,6 +33,7 @@ final class CompactingLog implements Syncable, Closeable {
   private static final int SYNC_MARKER = 0;
 
   private final StoreContext context;
+  private final @Nullable ChannelId channel;
   private final Path path;
   private final State state;
   private final int copyCount;
@@ -34,6 +42,14 @@ final class CompactingLog implements Syncable, Closeable {
 
   /** Whether a rewrite has failed, so that {@link #file} may no longer be the one at the path. */
   private boolean isRewriteRequired;
+
+  /** Whether the next commit rewrites the file although it is usable. */
+  private boolean isRewriteRequested;
+
+  /** The updates that follow the snapshot of the running rewrite, or null if none runs. */
+  private @Nullable ByteArrayOutputStream deferredUpdates;
+
+  private volatile boolean isClosed;
 
   /** The end of the last update in {@link #file}. */
   private long updateEnd;
@@ -44,11 +60,19 @@ final class CompactingLog implements Syncable, Closeable {
   /**
    * Replays the file into {@code state}, without damaged blocks and without a torn tail.
    *
+   * @param channel the channel that the file belongs to, or null for the device
    * @param copyCount how often each update is written; updates must be idempotent if it exceeds 1
    */
-  CompactingLog(StoreContext context, Path path, State state, int copyCount, int minObsoleteBytes)
+  CompactingLog(
+      StoreContext context,
+      @Nullable ChannelId channel,
+      Path path,
+      State state,
+      int copyCount,
+      int minObsoleteBytes)
       throws IOException {
     this.context = context;
+    this.channel = channel;
     this.path = path;
     this.copyCount = copyCount;
     this.minObsoleteBytes = minObsoleteBytes;
@@ -60,33 +84,52 @@ final class CompactingLog implements Syncable, Closeable {
 
   /** Appends an update, which the caller then applies to the state. */
   void appendUpdate(Consumer<WireWriter> encoder) {
-    ByteBuffer block = ByteBuffer.wrap(encodeCopies(encoder));
-    try {
-      if (isUnusable()
-          || file.getSize() > 2 * state.getLiveBytes() * copyCount + minObsoleteBytes) {
-        rewriteFile();
+    byte[] block = encodeCopies(encoder);
+    context.committer().markModified(this);
+    if (deferredUpdates != null) {
+      deferredUpdates.write(block, 0, block.length);
+    } else if (!isUnusable()) {
+      if (file.getSize() > 2 * state.getLiveBytes() * copyCount + minObsoleteBytes) {
+        isRewriteRequested = true;
       }
-      context.committer().markModified(this);
-      file.appendBytes(block);
-      updateEnd = file.getSize();
-    } catch (IOException e) {
-      throw context.reportFailure("write " + path.getFileName(), getDirectory(), e);
+      try {
+        appendBlocks(block);
+      } catch (IOException e) {
+        throw context.reportFailure("write " + path.getFileName(), getDirectory(), e);
+      }
     }
+  }
+
+  /** Starts a commit that drops the obsolete updates. */
+  void requestRewrite() {
+    isRewriteRequested = true;
+    context.committer().requestCommit(this);
+  }
+
+  /** Rewrites the file on the calling thread, before any commit has begun. */
+  void rewriteFileNow() throws IOException {
+    Commit rewrite = new Rewrite();
+    try {
+      rewrite.syncWrites();
+    } finally {
+      rewrite.finishCommit(true);
+    }
+  }
+
+  boolean isDurable() {
+    return !isUnusable()
+        && !isRewriteRequested
+        && deferredUpdates == null
+        && file.getSyncedSize() >= updateEnd;
   }
 
   @Override
   public Commit prepareCommit() {
-    if (isUnusable()) {
-      try {
-        rewriteFile();
-      } catch (IOException e) {
-        return () -> {
-          throw e;
-        };
-      }
+    if (isRewriteRequested || isUnusable()) {
+      return new Rewrite();
     }
     AppendFile current = file;
-    long size = current.getSize();
+    long size = updateEnd;
     return new Commit() {
       @Override
       public void syncWrites() throws IOException {
@@ -101,12 +144,19 @@ final class CompactingLog implements Syncable, Closeable {
   }
 
   @Override
+  public @Nullable ChannelId getChannel() {
+    return channel;
+  }
+
+  @Override
   public Path getDirectory() {
     return Disk.getParent(path);
   }
 
+  /** Waits for a running rewrite, which must not replace the file of the store's next user. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     file.close();
   }
 
@@ -193,29 +243,84 @@ final class CompactingLog implements Syncable, Closeable {
     return copies;
   }
 
-  /** Replaces the file with a snapshot of the state. */
-  void rewriteFile() throws IOException {
-    if (!isUnusable()) {
-      // A round in progress may still sync the old file, which must succeed after it is closed.
-      file.syncPrefix(file.getSize());
-    }
-    isRewriteRequired = true;
-    file.close();
-    context.lock().requireIntactStore();
-    Files.createDirectories(getDirectory());
-    long size =
-        context.replaceFile(
-            path, output -> state.emitSnapshot(encoder -> output.write(encodeCopies(encoder))));
-    context.disk().syncDirectory(context.getDirectory());
-    file = createFile(size, size);
-    isRewriteRequired = false;
-    updateEnd = size;
-    markedBytes = 0;
-    appendSyncMarker();
+  private void appendBlocks(byte[] blocks) throws IOException {
+    file.appendBytes(ByteBuffer.wrap(blocks));
+    updateEnd = file.getSize();
   }
 
   private AppendFile createFile(long size, long syncedSize) {
     return new AppendFile(context, path, size, syncedSize);
+  }
+
+  /** Replaces the file with a snapshot. Until the rename, a failure leaves the old file in use. */
+  private final class Rewrite implements Commit {
+    private final List<Consumer<WireWriter>> snapshot = new ArrayList<>();
+    private final ByteArrayOutputStream laterUpdates = new ByteArrayOutputStream();
+    private final boolean isOldFileUsable = !isUnusable();
+    private boolean isOldFileClosed;
+    private long newSize = -1;
+
+    Rewrite() {
+      state.emitSnapshot(snapshot::add);
+      deferredUpdates = laterUpdates;
+      isRewriteRequested = false;
+    }
+
+    @Override
+    public void syncWrites() throws IOException {
+      synchronized (CompactingLog.this) {
+        if (isClosed) {
+          throw new ClosedChannelException();
+        }
+        context.lock().requireIntactStore();
+        long size;
+        try {
+          Files.createDirectories(getDirectory());
+          size = context.disk().writeReplacement(path, this::emitBlocks);
+        } catch (IOException e) {
+          if (!isOldFileUsable) {
+            throw e;
+          }
+          context.reportFailure("rewrite " + path.getFileName(), getDirectory(), e);
+          file.syncPrefix(updateEnd);
+          return;
+        }
+        isOldFileClosed = true;
+        file.close();
+        context.disk().installReplacement(path);
+        if (channel != null) {
+          context.disk().syncDirectory(context.getDirectory());
+        }
+        newSize = size;
+      }
+    }
+
+    private void emitBlocks(OutputStream output) throws IOException {
+      for (Consumer<WireWriter> encoder : snapshot) {
+        output.write(encodeCopies(encoder));
+      }
+    }
+
+    @Override
+    public void finishCommit(boolean isDurable) {
+      deferredUpdates = null;
+      isRewriteRequired |= isOldFileClosed;
+      if (newSize >= 0) {
+        file = createFile(newSize, newSize);
+        isRewriteRequired = false;
+        updateEnd = newSize;
+        markedBytes = 0;
+        state.onRewritten();
+      }
+      appendSyncMarker();
+      try {
+        if (laterUpdates.size() > 0 && !isUnusable()) {
+          appendBlocks(laterUpdates.toByteArray());
+        }
+      } catch (IOException e) {
+        isRewriteRequired = true; // The state has these updates, and their commit is still due.
+      }
+    }
   }
 
   /** A valid block: an update, or else a sync marker. */
@@ -228,7 +333,8 @@ final class CompactingLog implements Syncable, Closeable {
 
   /** Receives the updates of a snapshot. */
   interface UpdateSink {
-    void addUpdate(Consumer<WireWriter> encoder) throws IOException;
+    /** Takes an {@code encoder} that runs later, on another thread. */
+    void addUpdate(Consumer<WireWriter> encoder);
   }
 
   /** The state that a file's updates build. */
@@ -237,7 +343,10 @@ final class CompactingLog implements Syncable, Closeable {
     Update readUpdate(WireReader reader);
 
     /** Emits updates that rebuild the current state. */
-    void emitSnapshot(UpdateSink sink) throws IOException;
+    void emitSnapshot(UpdateSink sink);
+
+    /** Reports that the file has become the last snapshot, and the updates after it. */
+    default void onRewritten() {}
 
     /** Returns at least the size of a snapshot. */
     long getLiveBytes();

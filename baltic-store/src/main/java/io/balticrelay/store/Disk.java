@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -21,14 +22,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** File operations. Tests override {@link #openFile} to inject faults. */
+/** File operations. Tests override {@link #openFile} and {@link #moveFile} to inject faults. */
 class Disk {
   static final String TEMPORARY_SUFFIX = ".tmp";
 
   /** The free space below which any failed write counts as a full disk. */
   private static final long MIN_FREE_BYTES = 1 << 20;
+
+  /** The pauses between the attempts double, and add up to one second. */
+  private static final int MAX_MOVE_ATTEMPT_COUNT = 10;
 
   FileChannel openFile(Path path, OpenOption... options) throws IOException {
     return FileChannel.open(path, options);
@@ -45,28 +51,55 @@ class Disk {
 
   /** Atomically and durably replaces {@code path} with the blocks that {@code source} emits. */
   final long replaceFile(Path path, BlockSource source) throws IOException {
-    Path temporary = path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
-    long byteCount;
-    try {
-      try (FileChannel channel =
-          openFile(
-              temporary,
-              StandardOpenOption.CREATE,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.TRUNCATE_EXISTING)) {
-        // The stream owns nothing but the channel.
-        OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
-        source.emitBlocks(output);
-        output.flush();
-        channel.force(false);
-        byteCount = channel.size();
+    long byteCount = writeReplacement(path, source);
+    installReplacement(path);
+    return byteCount;
+  }
+
+  /** Durably writes the next content of {@code path} beside it, and returns its size. */
+  final long writeReplacement(Path path, BlockSource source) throws IOException {
+    try (FileChannel channel =
+        openFile(
+            getTemporaryPath(path),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.TRUNCATE_EXISTING)) {
+      // The stream owns nothing but the channel.
+      OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
+      source.emitBlocks(output);
+      output.flush();
+      channel.force(false);
+      return channel.size();
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(getTemporaryPath(path));
+      throw e;
+    }
+  }
+
+  /** Renames the file of {@link #writeReplacement} to {@code path}, durably. */
+  final void installReplacement(Path path) throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        moveFile(getTemporaryPath(path), path);
+        break;
+      } catch (IOException e) {
+        // Windows refuses while another program, such as a virus scanner, has the file open.
+        if (!(e instanceof AccessDeniedException) || attemptCount == MAX_MOVE_ATTEMPT_COUNT) {
+          Files.deleteIfExists(getTemporaryPath(path));
+          throw e;
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1L << attemptCount));
       }
-      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(temporary);
     }
     syncDirectory(getParent(path));
-    return byteCount;
+  }
+
+  void moveFile(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static Path getTemporaryPath(Path path) {
+    return path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
   }
 
   /** Returns the names in {@code directory}, or none if it is missing. */

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
@@ -21,13 +22,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One channel's segment log, as the protocol uses it. After a failed sync or damage to the index,
- * it recovers from the files again. Any thread may open it; then the protocol thread owns it.
+ * it recovers from the files again, in the background. Any thread may open it; then the protocol
+ * thread owns it.
  */
 final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   /** How often, while one memtable fills, the store compares all of them with their total limit. */
@@ -38,8 +41,14 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private volatile OpenLog log;
   private volatile boolean isClosed;
 
-  /** Whether {@link #log} is closed, and a new recovery has failed so far. */
+  /** Whether {@link #log} has lost writes or is closed, and no recovery has succeeded yet. */
   private boolean isRecoveryPending;
+
+  /** Whether {@link #log} is being replaced. It serves what it can, and takes no appends. */
+  private boolean isRecoveryRunning;
+
+  /** Held by a running recovery, which writes files. */
+  private final Object recoveryLock = new Object();
 
   /**
    * Opens the log. While it indexes many records, it passes positions to {@code progressListener}.
@@ -57,7 +66,9 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   boolean hasUnsyncedWrites() {
-    return isRecoveryPending || log.getDurableEnd().position() < getAppendPosition();
+    return isRecoveryPending
+        || isRecoveryRunning
+        || log.getDurableEnd().position() < getAppendPosition();
   }
 
   @Override
@@ -132,8 +143,14 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
             readFeed(
                 author,
                 (feed, records) -> new FeedMatcher(feed, records).planAppend(channel, verified)));
-    if (plan.header() != null) {
-      appendRecord(plan.header(), plan.range());
+    RecordHeader header = plan.header();
+    if (header != null) {
+      ChannelIndex index = log.getIndex();
+      boolean isAfterGap =
+          index.mayHaveFloors()
+              && Objects.requireNonNull(
+                  readFeed(author, (feed, records) -> index.needsGap(feed, header)));
+      appendRecord(isAfterGap ? header.withGap() : header, plan.range());
     }
     return plan.result();
   }
@@ -210,7 +227,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
-  public boolean addFloor(FeedFloor floor) {
+  public boolean addFloor(FeedFloor floor, boolean isGap) {
     if (floor.sequence() < 1 || floor.sequence() >= MessageHeader.MAX_CLOCK) {
       throw new IllegalArgumentException(
           "floor.sequence must be from 1 to "
@@ -229,13 +246,16 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     if (!canAddBranch(author)) {
       return false;
     }
-    appendRecord(RecordHeader.fromFloor(floor), null);
+    appendRecord(RecordHeader.fromFloor(floor, isGap), null);
     return true;
   }
 
   @Override
   public void findFloor(
-      FeedPosition head, long sinceMillis, Consumer<@Nullable FeedFloor> callback) {
+      FeedPosition head,
+      long sinceMillis,
+      long endPosition,
+      Consumer<@Nullable FeedFloor> callback) {
     OpenLog current = log;
     context
         .committer()
@@ -250,7 +270,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
                         return chain == null || credential == null
                             ? null
                             : new RangeReader(channel, chain, records)
-                                .findFloor(credential, sinceMillis);
+                                .findFloor(credential, sinceMillis, endPosition);
                       });
               return () -> callback.accept(floor);
             });
@@ -268,12 +288,29 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
 
   @Override
   public void pruneBefore(long position) {
+    context.listener().onPruning();
     try {
-      log.pruneBefore(position);
+      log.pruneBefore(Math.min(position, findUnsavedPosition()));
     } catch (IOException e) {
       context.reportFailure("prune messages", getDirectory(), e);
       requestCommit();
     }
+  }
+
+  /** Returns a position in the record of the oldest own post that is not saved, or else the end. */
+  private long findUnsavedPosition() throws IOException {
+    long position = Long.MAX_VALUE;
+    Post post = context.listener().findOldestPendingPost(channel);
+    if (post != null) {
+      for (Rows.PostRow row :
+          Objects.requireNonNull(
+              log.readIndex(
+                  records ->
+                      records.getView().findPosts(context.self().value(), post.id(), post.id())))) {
+        position = Math.min(position, row.position());
+      }
+    }
+    return position;
   }
 
   @Override
@@ -293,33 +330,39 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public ChannelId getChannel() {
+    return channel;
+  }
+
+  @Override
   public Commit prepareCommit() {
-    if (isClosed) {
+    if (isClosed || (isRecoveryRunning && !isRecoveryPending)) {
       return () -> {};
     }
     ActiveSegment segment = log.getSegment();
     long segmentSize = segment.getSize();
     boolean isUsable = !isRecoveryPending;
+    boolean wasRecovering = isRecoveryRunning;
     Runnable publication = log.prepareCommit();
     return new Commit() {
       @Override
       public void syncWrites() throws IOException {
         if (!isUsable) {
-          throw new IOException("the log could not be recovered after an earlier failure");
+          throw new IOException("the log is not yet recovered from an earlier failure");
         }
         segment.syncPrefix(segmentSize);
       }
 
       @Override
       public void finishCommit(boolean isDurable) {
-        if (isClosed) {
+        if (isClosed || wasRecovering) {
           return;
         }
         if (isDurable) {
           publication.run();
         }
-        if (!isDurable || log.isRecoveryRequired()) {
-          recoverLog(isDurable);
+        if (!isDurable || (log.isRecoveryRequired() && !hasUnsyncedWrites())) {
+          startRecovery(isDurable);
         }
         context.listener().onDelivery(channel);
       }
@@ -329,7 +372,9 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   @Override
   public void close() {
     isClosed = true;
-    log.close();
+    synchronized (recoveryLock) {
+      log.close();
+    }
   }
 
   private void appendRecord(RecordHeader header, @Nullable VerifiedRange range) {
@@ -340,7 +385,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     } catch (IOException e) {
       if (log.getSegment().hasSyncFailed() || isRecoveryPending) {
         // The failed round recovers the log, after which it accepts appends again.
-        context.committer().requestSync(failure -> {});
+        context.committer().requestCommit(this);
       }
       throw context.reportFailure("append messages", context.getDirectory(), e);
     }
@@ -351,23 +396,53 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   /** Opens the files again. The records of a failed sync were neither visible nor acknowledged. */
-  private void recoverLog(boolean isDurable) {
-    log.close();
-    try {
-      if (!isDurable && log.getSegment().hasSyncFailed()) {
-        log.getSegment().discardUnsyncedRecords();
+  private void startRecovery(boolean isDurable) {
+    OpenLog failed = log;
+    failed.refuseWrites();
+    isRecoveryRunning = true;
+    isRecoveryPending = !isDurable;
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              OpenLog recovered = tryRecoverLog(failed);
+              return () -> {
+                isRecoveryRunning = false;
+                // After a failure, appends and syncs keep failing, and each failed sync retries.
+                isRecoveryPending = recovered == null;
+                if (recovered != null) {
+                  log = recovered;
+                  context.listener().onDamage(channel);
+                  context.listener().onDelivery(channel);
+                }
+              };
+            });
+  }
+
+  private @Nullable OpenLog tryRecoverLog(OpenLog failed) {
+    synchronized (recoveryLock) {
+      try {
+        requireOpenLog();
+        failed.close();
+        if (failed.getSegment().hasSyncFailed()) {
+          failed.getSegment().discardUnsyncedRecords();
+        }
+        if (failed.isIndexDamaged()) {
+          OpenLog.discardCheckpoint(context, getDirectory().resolve(Checkpoint.FILE_NAME));
+        }
+        context.lock().requireIntactStore();
+        return OpenLog.recoverLog(
+            channel, context, this::requestCommit, position -> requireOpenLog());
+      } catch (IOException | CancellationException e) {
+        return null;
       }
-      if (log.isIndexDamaged()) {
-        OpenLog.discardCheckpoint(context, getDirectory().resolve(Checkpoint.FILE_NAME));
-      }
-      context.lock().requireIntactStore();
-      log = OpenLog.recoverLog(channel, context, this::requestCommit, position -> {});
-      isRecoveryPending = false;
-    } catch (IOException e) {
-      isRecoveryPending = true;
-      return; // Appends and syncs keep failing, and each failed sync retries this.
     }
-    context.listener().onDamage(channel);
+  }
+
+  private void requireOpenLog() {
+    if (isClosed) {
+      throw new CancellationException("the log is closed");
+    }
   }
 
   /** Thread-safe. */
@@ -376,8 +451,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
         .committer()
         .scheduleTask(
             () -> {
-              context.committer().markModified(this);
-              context.committer().requestSync(failure -> {});
+              context.committer().requestCommit(this);
             });
   }
 

@@ -47,6 +47,13 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
   private final StoreContext context;
   private final HolderTable holderTable;
   private long pendingBytes;
+
+  // Counts of the posts that have been saved: in all, at the last snapshot, and at the last
+  // snapshot that has replaced the file.
+  private long savedCount;
+  private long snapshotSavedCount;
+  private long erasedCount;
+
   private final CompactingLog log;
 
   DiskOutbox(StoreContext context, HolderTable.LogPositions positions) throws IOException {
@@ -55,6 +62,7 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
     log =
         new CompactingLog(
             context,
+            null,
             context.getDirectory().resolve(FILE_NAME),
             this,
             1,
@@ -105,10 +113,17 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
   /** Removes the holders that are in runs from the file, so that no start replays them. */
   void compactFile() {
     try {
-      log.rewriteFile();
+      log.rewriteFileNow();
     } catch (IOException e) {
       // The next write retries.
       context.reportFailure("write " + FILE_NAME, context.getDirectory(), e);
+    }
+  }
+
+  /** Rewrites the file in the background, if it has the payload of a saved post. */
+  void eraseSavedPayloads() {
+    if (erasedCount < savedCount) {
+      log.requestRewrite();
     }
   }
 
@@ -124,7 +139,7 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
         () -> {
           // Many pending posts would make the rewrite slow, and saving them causes one anyway.
           if (pendingBytes < CompactingLog.MIN_OBSOLETE_BYTES) {
-            compactFile();
+            log.requestRewrite();
           }
         });
   }
@@ -155,7 +170,8 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
   }
 
   @Override
-  public void emitSnapshot(CompactingLog.UpdateSink sink) throws IOException {
+  public void emitSnapshot(CompactingLog.UpdateSink sink) {
+    snapshotSavedCount = savedCount;
     holderTable.emitRecentRows(
         (channel, postId, holders) -> sink.addUpdate(encodeSaved(channel, postId, holders)));
     for (Map.Entry<ChannelId, Map<Long, Post>> channel : pendingPosts.entrySet()) {
@@ -163,6 +179,11 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
         sink.addUpdate(encodeAdded(channel.getKey(), post));
       }
     }
+  }
+
+  @Override
+  public void onRewritten() {
+    erasedCount = snapshotSavedCount;
   }
 
   @Override
@@ -190,6 +211,7 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
     Post post = posts == null ? null : posts.remove(postId);
     if (posts != null && post != null) {
       pendingBytes -= countBytes(post);
+      savedCount++;
       Objects.requireNonNull(pendingPostIds.get(channel)).remove(postId);
       if (posts.isEmpty()) {
         pendingPosts.remove(channel);

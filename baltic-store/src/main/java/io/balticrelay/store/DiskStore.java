@@ -38,7 +38,7 @@ public final class DiskStore implements MessageStore, Closeable {
   private final DiskOutbox outbox;
   private final StateMap state;
   private final Map<ChannelId, DiskChannelLog> logs = new ConcurrentHashMap<>();
-  private final Map<ChannelId, StateMap> channelStates = new HashMap<>();
+  private final ChannelStates channelStates;
   private final Map<ChannelId, Long> closedLogBytes = new HashMap<>();
 
   /** The logs that close after their next sync. */
@@ -73,6 +73,7 @@ public final class DiskStore implements MessageStore, Closeable {
             limits,
             new GroupCommitter(protocolExecutor, diskExecutor, lock, events::onFailure),
             events);
+    channelStates = new ChannelStates(context, logs::containsKey);
     try {
       outbox = new DiskOutbox(context, events);
       state = StateMap.openDeviceState(context);
@@ -171,6 +172,7 @@ public final class DiskStore implements MessageStore, Closeable {
   public void closeLog(ChannelId channel) {
     if (logs.containsKey(channel) && releasedLogs.add(channel)) {
       syncWrites(
+          channel,
           failure -> {
             DiskChannelLog log = logs.get(channel);
             if (releasedLogs.remove(channel) && log != null && !log.hasUnsyncedWrites()) {
@@ -250,12 +252,17 @@ public final class DiskStore implements MessageStore, Closeable {
 
   @Override
   public StateStore getChannelState(ChannelId channel) {
-    return channelStates.computeIfAbsent(channel, this::loadChannelState);
+    return channelStates.getState(channel);
   }
 
   @Override
   public void syncWrites(SyncCallback callback) {
-    context.committer().requestSync(callback);
+    context.committer().requestSync(null, callback);
+  }
+
+  @Override
+  public void syncWrites(ChannelId channel, SyncCallback callback) {
+    context.committer().requestSync(channel, callback);
   }
 
   /**
@@ -269,7 +276,7 @@ public final class DiskStore implements MessageStore, Closeable {
     try {
       isClosed = true;
       logs.values().forEach(DiskChannelLog::close);
-      channelStates.values().forEach(StateMap::close);
+      channelStates.close();
       state.close();
       outbox.close();
       context.files().close();
@@ -277,6 +284,10 @@ public final class DiskStore implements MessageStore, Closeable {
     } finally {
       closeLock.writeLock().unlock();
     }
+  }
+
+  ChannelStates getChannelStates() {
+    return channelStates;
   }
 
   StoreContext getContext() {
@@ -349,15 +360,6 @@ public final class DiskStore implements MessageStore, Closeable {
     }
   }
 
-  private StateMap loadChannelState(ChannelId channel) {
-    try {
-      return StateMap.openChannelState(context, channel);
-    } catch (IOException e) {
-      throw context.reportFailure(
-          "read the state of channel " + channel, context.getDirectory(), e);
-    }
-  }
-
   private long measureSegments(ChannelId channel) {
     Path directory = SegmentDirectory.getChannelPath(context.getDirectory(), channel);
     try {
@@ -405,6 +407,17 @@ public final class DiskStore implements MessageStore, Closeable {
         }
         largest.requestCheckpoint();
       }
+    }
+
+    @Override
+    public void onPruning() {
+      outbox.eraseSavedPayloads();
+    }
+
+    @Override
+    public @Nullable Post findOldestPendingPost(ChannelId channel) {
+      List<Post> posts = outbox.getPendingPosts(channel);
+      return posts.isEmpty() ? null : posts.get(0);
     }
 
     @Override

@@ -120,6 +120,11 @@ final class Extent {
     return getLastOffset() - (getLastSequence() - sequence);
   }
 
+  /** Takes an offset of which this is the first extent that ends at it or later. */
+  boolean isGap(long offset) {
+    return !isDelivered() || offset <= getLastOffset() - getCount();
+  }
+
   long getSequence(long offset) {
     return getLastSequence() - (getLastOffset() - offset);
   }

@@ -205,8 +205,12 @@ final class Feed {
     }
   }
 
-  private FeedFloor getFloor(Branch branch) {
+  FeedFloor getFloor(Branch branch) {
     return new FeedFloor(
-        getCredential(), branch.getFloorSequence(), branch.getFloorHash(), branch.getFloorClock());
+        getCredential(),
+        branch.getFloorSequence(),
+        branch.getFloorHash(),
+        branch.getFloorClock(),
+        branch.getFloorTimestamp());
   }
 }

@@ -38,7 +38,10 @@ final class FeedMatcher {
     int skippedCount = countSkippedMessages(verified);
     MessageHeader last = verified.range().posts().get(verified.hashes().size() - 1).header();
     if (skippedCount == verified.hashes().size()
-        || isPruned(verified.range().getLastSequence(), last == null ? 0 : last.clock())) {
+        || isPruned(
+            verified.range().getLastSequence(),
+            last == null ? 0 : last.clock(),
+            last == null ? 0 : last.timestampMillis())) {
       return new AppendPlan(AppendResult.DUPLICATE, verified, null);
     }
     VerifiedRange missing = skippedCount == 0 ? verified : removePrefix(verified, skippedCount);
@@ -188,13 +191,13 @@ final class FeedMatcher {
     return null;
   }
 
-  /** A restored author's new messages reuse pruned sequence numbers, but have later clocks. */
-  private boolean isPruned(long sequence, long clock) {
+  /** A restored author that could not learn of a floor reuses its numbers, with later times. */
+  private boolean isPruned(long sequence, long clock, long timestampMillis) {
     for (int index = 0; index < feed.getBranches().size(); index++) {
       Branch branch = feed.getBranches().get(index);
       if (branch.isPruned()
           && sequence <= branch.getFloorSequence()
-          && clock <= branch.getFloorClock()) {
+          && feed.getFloor(branch).coversTimes(clock, timestampMillis)) {
         return true;
       }
     }
@@ -248,7 +251,8 @@ final class FeedMatcher {
       mayBeKnown = above != null && above.hasOpenFloor() && above.getFloorHash().equals(hash);
       // A pruned message returns as the prefix of a fork, and must not be delivered again.
       boolean isRepeated =
-          (verified != null && isPruned(sequence, header.clocks()[index]))
+          (verified != null
+                  && isPruned(sequence, header.clocks()[index], header.timestamps()[index]))
               || (isForked && isRepeated(header, index, verified));
       header.placements()[index] = Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated);
     }

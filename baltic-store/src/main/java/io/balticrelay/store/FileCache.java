@@ -62,6 +62,12 @@ final class FileCache implements Closeable {
     return acquireFile(writableFiles, path, StandardOpenOption.WRITE);
   }
 
+  void syncFile(Path path) throws IOException {
+    try (OpenFile file = openForWriting(path)) {
+      file.channel.force(false);
+    }
+  }
+
   /** Closes the file {@code prefix}, or those below it, so that their next use opens them again. */
   synchronized void evictFiles(Path prefix) {
     for (Map<Path, OpenFile> files : List.of(readableFiles, writableFiles)) {

@@ -1,5 +1,6 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.MessageStore.SyncCallback;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
@@ -24,7 +25,7 @@ final class GroupCommitter {
   private final StoreLock lock;
   private final Consumer<StoreException> failureListener;
   private final Set<Syncable> modifiedFiles = new LinkedHashSet<>();
-  private final Deque<SyncCallback> callbacks = new ArrayDeque<>();
+  private final Deque<Request> requests = new ArrayDeque<>();
   private boolean isRoundRunning;
   private volatile boolean isClosed;
 
@@ -43,9 +44,15 @@ final class GroupCommitter {
     modifiedFiles.add(file);
   }
 
-  void requestSync(SyncCallback callback) {
-    callbacks.add(callback);
+  /** With a {@code channel}, the callback gets no failure of another channel's files. */
+  void requestSync(@Nullable ChannelId channel, SyncCallback callback) {
+    requests.add(new Request(channel, callback));
     startRoundIfIdle();
+  }
+
+  void requestCommit(Syncable file) {
+    markModified(file);
+    requestSync(null, failure -> {});
   }
 
   /** Runs {@code task} later on the protocol thread, unless the store is closed. Thread-safe. */
@@ -72,11 +79,11 @@ final class GroupCommitter {
   }
 
   private void startRoundIfIdle() {
-    if (isRoundRunning || isClosed || callbacks.isEmpty()) {
+    if (isRoundRunning || isClosed || requests.isEmpty()) {
       return;
     }
     isRoundRunning = true;
-    int callbackCount = callbacks.size();
+    int requestCount = requests.size();
     List<FileSync> syncs = new ArrayList<>();
     for (Syncable file : modifiedFiles) {
       syncs.add(new FileSync(file));
@@ -88,7 +95,7 @@ final class GroupCommitter {
             sync.syncFile();
           }
           StoreException storeLoss = checkStore();
-          return () -> finishRound(syncs, callbackCount, storeLoss);
+          return () -> finishRound(syncs, requestCount, storeLoss);
         };
     if (syncs.isEmpty()) {
       scheduleTask(round.get());
@@ -110,28 +117,58 @@ final class GroupCommitter {
   }
 
   private void finishRound(
-      List<FileSync> syncs, int callbackCount, @Nullable StoreException storeLoss) {
+      List<FileSync> syncs, int requestCount, @Nullable StoreException storeLoss) {
     try {
-      StoreException failure = storeLoss;
+      List<FileSync> failedSyncs = new ArrayList<>(0);
       for (FileSync sync : syncs) {
         boolean isDurable = sync.failure == null && storeLoss == null;
         if (!isDurable) {
-          failure = failure != null ? failure : sync.failure;
+          failedSyncs.add(sync);
           modifiedFiles.add(sync.file);
         }
         sync.commit.finishCommit(isDurable);
       }
-      if (failure != null) {
-        failureListener.accept(failure);
+      StoreException anyFailure = storeLoss != null ? storeLoss : findFailure(failedSyncs, null);
+      if (anyFailure != null) {
+        failureListener.accept(anyFailure);
       }
       // A failure also discards the writes that later requests cover.
-      int finishedCount = failure == null ? callbackCount : callbacks.size();
-      for (int index = 0; index < finishedCount; index++) {
-        callbacks.remove().onResult(failure);
+      for (Request request : anyFailure == null ? List.<Request>of() : requests) {
+        if (request.failure == null) {
+          request.failure =
+              storeLoss != null ? storeLoss : findFailure(failedSyncs, request.channel);
+        }
+      }
+      for (int index = 0; index < requestCount; index++) {
+        Request request = requests.remove();
+        request.callback.onResult(request.failure);
       }
     } finally {
       isRoundRunning = false;
       startRoundIfIdle();
+    }
+  }
+
+  private static @Nullable StoreException findFailure(
+      List<FileSync> failedSyncs, @Nullable ChannelId channel) {
+    for (FileSync sync : failedSyncs) {
+      if (channel == null
+          || sync.file.getChannel() == null
+          || channel.equals(sync.file.getChannel())) {
+        return sync.failure;
+      }
+    }
+    return null;
+  }
+
+  private static final class Request {
+    final @Nullable ChannelId channel;
+    final SyncCallback callback;
+    @Nullable StoreException failure;
+
+    Request(@Nullable ChannelId channel, SyncCallback callback) {
+      this.channel = channel;
+      this.callback = callback;
     }
   }
 

@@ -95,7 +95,7 @@ final class HolderTable {
     return recentBytes;
   }
 
-  void emitRecentRows(HolderConsumer consumer) throws IOException {
+  void emitRecentRows(HolderConsumer consumer) {
     for (long[] row : recentRows) {
       consumer.accept(new ChannelId(row[0]), row[1], toHolders(row));
     }
@@ -260,6 +260,6 @@ final class HolderTable {
 
   /** Receives the holders of a post. */
   interface HolderConsumer {
-    void accept(ChannelId channel, long postId, List<MemberId> holders) throws IOException;
+    void accept(ChannelId channel, long postId, List<MemberId> holders);
   }
 }

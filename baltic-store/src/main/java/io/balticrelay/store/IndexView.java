@@ -73,7 +73,9 @@ final class IndexView {
       return floor.prefixHash();
     }
     Extent extent = getExtentAt(offset);
-    return extent.getPrefixHash(extent.getSequence(offset));
+    return extent.isGap(offset)
+        ? getPrefixHash(offset - 1)
+        : extent.getPrefixHash(extent.getSequence(offset));
   }
 
   /** Returns the last offset, up to {@code maxOffset}, whose record is before {@code position}. */

@@ -48,6 +48,21 @@ final class LogRecovery {
       RecordConsumer consumer)
       throws IOException {
     long lastStart = directory.getStartPositions().last();
+    Long previousStart = directory.getStartPositions().lower(lastStart);
+    if (previousStart != null
+        && lastStart > checkpoint.position()
+        && !hasSyncedRecord(context, directory, lastStart)) {
+      LogRecovery previous =
+          new LogRecovery(
+              context, directory, previousStart, checkpoint, (header, end, bytes) -> {});
+      previous.replaySegment(false);
+      if (previousStart + previous.getRecordBytes() < lastStart) {
+        directory.discardLastSegment(context);
+        lastStart = previousStart;
+      } else if (!previous.unindexedRecords.isEmpty()) {
+        context.files().syncFile(directory.getSegmentPath(previousStart));
+      }
+    }
     for (long start :
         directory
             .getStartPositions()
@@ -55,6 +70,31 @@ final class LogRecovery {
       new LogRecovery(context, directory, start, checkpoint, consumer).replaySealedSegment();
     }
     return new LogRecovery(context, directory, lastStart, checkpoint, consumer).replayLastSegment();
+  }
+
+  /** Returns whether a sync of the segment has finished, which proves its predecessor durable. */
+  private static boolean hasSyncedRecord(
+      StoreContext context, SegmentDirectory directory, long start) throws IOException {
+    if (directory.getIndexPath(start).toFile().length() > 0) {
+      return true;
+    }
+    try (BlockScanner segment = directory.scanSegment(context, start)) {
+      long position = 0;
+      while (true) {
+        int headerBytes = segment.readBlockBytes(position);
+        RecordHeader header = segment.readBlock(position, headerBytes, RecordHeader::readFrom);
+        if (header == null || header.syncedBytes() > 0) {
+          return header != null;
+        }
+        position += headerBytes + header.bodyBytes();
+      }
+    }
+  }
+
+  private long getRecordBytes() {
+    return unindexedRecords.isEmpty()
+        ? indexedBytes
+        : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
   }
 
   private void replaySealedSegment() throws IOException {
@@ -75,10 +115,7 @@ final class LogRecovery {
 
   private ActiveSegment replayLastSegment() throws IOException {
     replaySegment(false);
-    long recordBytes =
-        unindexedRecords.isEmpty()
-            ? indexedBytes
-            : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
+    long recordBytes = getRecordBytes();
     if (segmentFileBytes < recordBytes) {
       completeIndexFile();
       // An append would fill the missing end with zeros, and hide the loss from the next recovery.

@@ -4,7 +4,6 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import java.io.IOException;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Appends records to a log, and starts a new segment when the last one is full. */
@@ -61,12 +60,11 @@ final class LogWriter {
     return header;
   }
 
-  /** Blocks for one sync, so that only the last segment can have a torn tail. */
-  void startSegment() throws IOException {
-    ActiveSegment full = segment;
-    full.syncPrefix(full.getSize());
-    directory.addSegment(full.getEndPosition());
-    segment = new ActiveSegment(context, directory, full.getEndPosition(), 0, 0, List.of());
-    full.close();
+  /** Does nothing while the previous segment is unsynced, so at most two can have a torn tail. */
+  void startSegment() {
+    if (!segment.hasUnsyncedPredecessor() && !segment.hasSyncFailed()) {
+      directory.addSegment(segment.getEndPosition());
+      segment = segment.createSuccessor(context, directory);
+    }
   }
 }

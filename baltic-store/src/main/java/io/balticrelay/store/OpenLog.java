@@ -29,6 +29,7 @@ final class OpenLog implements Closeable {
   private final CheckpointWriter checkpoints;
   private final ChannelIndex index;
   private final LogWriter writer;
+  private final SegmentArchiver archiver;
 
   /** Requests a commit of the log. Thread-safe. */
   private final Runnable commitRequester;
@@ -65,6 +66,7 @@ final class OpenLog implements Closeable {
             SegmentDirectory.getChannelPath(context.getDirectory(), channel),
             checkpoint.floor().position());
     checkpoints = new CheckpointWriter(context, directory);
+    archiver = new SegmentArchiver(context, directory);
     index = new ChannelIndex(context, directory, checkpoint, this::reportDamage);
     // Until the constructor ends, reported damage only collects in suspectSegments.
     isClosed = true;
@@ -87,6 +89,9 @@ final class OpenLog implements Closeable {
     checkSuspectSegments();
     directory.deleteSegmentsBefore(checkpoint.floor().position(), context.files());
     isClosed = false;
+    if (directory.findArchiveEnd() > directory.getStartPositions().first()) {
+      context.committer().scheduleTask(() -> archiver.startIfDue(durableEnd.position()));
+    }
   }
 
   /** Opens the log from its newest usable checkpoint. Without one, it rebuilds the whole index. */
@@ -194,29 +199,37 @@ final class OpenLog implements Closeable {
     LogPrefix end = index.getEnd();
     boolean isDue =
         isCheckpointRequested || index.getMemtableWeight() >= context.limits().memtableBytes();
-    if (!isDue || isCheckpointRunning || isRecoveryRequired) {
-      return () -> durableEnd = end;
+    if (!isDue || isCheckpointRunning || isRecoveryRequired || isClosed) {
+      return () -> publishRecords(end);
     }
     isCheckpointRunning = true;
     isCheckpointRequested = false;
     CheckpointWriter.Changes changes = index.freezeChanges();
     return () -> {
-      durableEnd = end;
+      publishRecords(end);
       context.committer().runInBackground(() -> writeCheckpoint(changes));
     };
   }
 
+  private void publishRecords(LogPrefix end) {
+    durableEnd = end;
+    archiver.startIfDue(end.position());
+  }
+
   /** Implements {@link ChannelLog#pruneBefore}. */
-  void pruneBefore(long position) throws IOException {
+  void pruneBefore(long position) {
     if (isPruning || isClosed) {
       return;
     }
     ActiveSegment segment = writer.getSegment();
     if (segment.getSize() > 0 && position > segment.getEndPosition() - segment.getSize()) {
       writer.startSegment();
+      commitRequester.run();
     }
     long floorPosition = index.getView().getFloor().position();
-    long target = directory.findStartPosition(Math.max(position, floorPosition));
+    long target =
+        directory.findStartPosition(
+            Math.max(Math.min(position, durableEnd.position()), floorPosition));
     LogPrefix end = index.getEnd();
     if (target <= floorPosition || target > end.position()) {
       if (checkpointFailure != null) {
@@ -236,8 +249,6 @@ final class OpenLog implements Closeable {
               return () -> {
                 isPruning = false;
                 if (pruning != null && !isClosed) {
-                  // A segment is synced before the next one starts.
-                  durableEnd = durableEnd.position() < target ? pruning.floor() : durableEnd;
                   updateIndex(() -> index.applyPruning(pruning));
                   requestCheckpoint();
                 }
@@ -255,10 +266,16 @@ final class OpenLog implements Closeable {
     }
   }
 
+  /** Stops appends and new upkeep, without waiting for the disk. */
+  void refuseWrites() {
+    isClosed = true;
+  }
+
   @Override
   public void close() {
     isClosed = true;
     writer.getSegment().close();
+    archiver.cancelWrites();
     checkpoints.cancelWrites();
   }
 
@@ -290,9 +307,7 @@ final class OpenLog implements Closeable {
         directory.getSegmentPath(directory.findStartPosition(changes.end().position() - 1));
     try {
       if (Files.exists(segment)) {
-        try (FileCache.OpenFile file = context.files().openForWriting(segment)) {
-          file.channel.force(false);
-        }
+        context.files().syncFile(segment);
       }
       Checkpoint written = checkpoints.writeCheckpoint(changes);
       index.installCheckpoint(written);
@@ -319,7 +334,6 @@ final class OpenLog implements Closeable {
             .runInBackground(
                 () -> {
                   checkpoints.deleteUnusedFiles(written);
-                  checkpoints.compressOldSegment();
                   return () -> finishCheckpoint(null);
                 });
       };
@@ -384,6 +398,9 @@ final class OpenLog implements Closeable {
                       records ->
                           SegmentCheck.findLostMessages(
                               context, directory, records.getView(), startPosition, end));
+              if (spans != null && !spans.isEmpty() && !isClosed) {
+                directory.setDamaged(context, startPosition, true);
+              }
               return () -> {
                 // After a failed check, the next read of the damaged record schedules another.
                 suspectSegments.remove(startPosition);
@@ -397,7 +414,6 @@ final class OpenLog implements Closeable {
   private void finishCheck(long startPosition, List<SegmentCheck.LostSpan> spans) {
     long previousCount = index.getAvailableCount();
     if (!spans.isEmpty()) {
-      directory.setDamaged(context, startPosition, true);
       context.reportFailure(
           "read messages",
           directory.getPath(),

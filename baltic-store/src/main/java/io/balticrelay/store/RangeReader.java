@@ -90,7 +90,8 @@ final class RangeReader {
   }
 
   /** Implements {@link ChannelLog#findFloor}. */
-  @Nullable FeedFloor findFloor(Credential credential, long sinceMillis) throws IOException {
+  @Nullable FeedFloor findFloor(Credential credential, long sinceMillis, long endPosition)
+      throws IOException {
     long sequence = chain.lastSequence();
     for (int branch : chain.branches().values()) {
       Extent recent =
@@ -100,17 +101,24 @@ final class RangeReader {
                   chain.author().value(),
                   branch,
                   0,
-                  extent -> extent.getMaxTimestamp() >= sinceMillis);
+                  extent ->
+                      extent.getMaxTimestamp() >= sinceMillis
+                          || extent.getPosition() >= endPosition);
       if (recent != null && chain.getBranch(recent.getFirstSequence()) == branch) {
         sequence = Math.min(sequence, recent.getFirstSequence() - 1);
         break;
       }
     }
-    Message message = sequence < chain.getFirstSequence() ? null : readMessage(sequence);
+    boolean isAnyExcluded =
+        sequence >= chain.getFirstSequence()
+            && (sinceMillis == Long.MAX_VALUE || hasTimestamp(chain.getFirstSequence()));
+    Message message = isAnyExcluded ? readMessage(sequence) : null;
     if (message != null) {
       MessageHeader header = message.getPost().header();
-      return new FeedFloor(
-          credential, sequence, message.getHash(), header == null ? 0 : header.clock());
+      return header == null
+          ? new FeedFloor(credential, sequence, message.getHash(), 0)
+          : new FeedFloor(
+              credential, sequence, message.getHash(), header.clock(), header.timestampMillis());
     }
     FeedFloor floor = chain.floor();
     if (floor == null || floor.sequence() == chain.getFirstSequence() - 1) {
@@ -122,6 +130,12 @@ final class RangeReader {
         ? null
         : new FeedFloor(
             credential, chain.getFirstSequence() - 1, first.body().getHash(first.index() - 1), 0);
+  }
+
+  /** Messages of format 1 have none, and are the first of their feed. */
+  private boolean hasTimestamp(long sequence) throws IOException {
+    Message message = readMessage(sequence);
+    return message != null && message.getPost().header() != null;
   }
 
   private @Nullable Credential selectCredential(long firstSequence, Message first) {

@@ -18,6 +18,8 @@ import java.util.Objects;
  * {@code firstSequence}, and has no body.
  *
  * @param format the store format that wrote it: 2 or 3. Format 2 has no clocks and no placements.
+ * @param isGap for a floor, whether readers must be told of it; for messages, whether an offset is
+ *     left out before them to tell readers that
  * @param credential the encoded credential of a floor or of a feed's first message, else empty
  * @param previousBranch the branch of the first message's predecessor
  * @param placements each message's {@link Placement}
@@ -28,6 +30,7 @@ import java.util.Objects;
 @SuppressWarnings("ArrayRecordComponent") // Headers are never compared.
 record RecordHeader(
     int format,
+    boolean isGap,
     MemberId author,
     long firstSequence,
     int previousShortHash,
@@ -47,8 +50,8 @@ record RecordHeader(
   /** Exceeds the largest header block: 37 bytes per message, and under 256 bytes more. */
   static final int MAX_BLOCK_BYTES = 38 * 1024;
 
-  /** The encoding of a body that is not compressed. Other values are reserved. */
-  private static final int PLAIN_CODEC = 0;
+  /** The only flag. The other values of its byte are reserved. */
+  private static final int GAP_FLAG = 1;
 
   private static final int CREDENTIAL_BYTES =
       Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES;
@@ -88,17 +91,19 @@ record RecordHeader(
     return header;
   }
 
-  static RecordHeader fromFloor(FeedFloor floor) {
-    return allocateHeader(
-        3,
-        floor.credential().getMemberId(),
-        floor.sequence() + 1,
-        floor.hash().getShortHash(),
-        Placement.NO_BRANCH,
-        WireWriter.encodeValue(floor.credential()::writeTo),
-        0,
-        floor.hash(),
-        floor.clock());
+  static RecordHeader fromFloor(FeedFloor floor, boolean isGap) {
+    RecordHeader header =
+        allocateHeader(
+            3,
+            floor.credential().getMemberId(),
+            floor.sequence() + 1,
+            floor.hash().getShortHash(),
+            Placement.NO_BRANCH,
+            WireWriter.encodeValue(floor.credential()::writeTo),
+            0,
+            floor.hash(),
+            floor.clock());
+    return isGap ? header.withGap() : header;
   }
 
   /** Reads either format. Format 3 has a zero where format 2 has the first sequence number. */
@@ -107,8 +112,9 @@ record RecordHeader(
     long firstSequence = reader.readVarint();
     int format = firstSequence == 0 ? 3 : 2;
     int previousBranch = Placement.NO_BRANCH;
+    boolean isGap = false;
     if (format == 3) {
-      WireReader.requireRange("codec", reader.readByte(), PLAIN_CODEC, PLAIN_CODEC);
+      isGap = WireReader.requireRange("flags", reader.readByte(), 0, GAP_FLAG) == GAP_FLAG;
       previousBranch = reader.readCount(Placement.MAX_BRANCH_COUNT) - 1;
       firstSequence =
           WireReader.requireRange("firstSequence", reader.readVarint(), 1, Long.MAX_VALUE);
@@ -133,8 +139,10 @@ record RecordHeader(
                 count,
                 Hash.readFrom(reader),
                 floorClock)
-            .withSizes(
-                reader.readCount(count == 0 ? 0 : RecordBody.MAX_BLOCK_BYTES), reader.readVarint());
+            .copyWith(
+                isGap,
+                reader.readCount(count == 0 ? 0 : RecordBody.MAX_BLOCK_BYTES),
+                reader.readVarint());
     for (int index = 0; index < count; index++) {
       header.postIds[index] = reader.readLong();
       header.shortHashes[index] = reader.readInt();
@@ -153,7 +161,7 @@ record RecordHeader(
     author.writeTo(writer);
     if (format == 3) {
       writer.writeVarint(0);
-      writer.writeByte(PLAIN_CODEC);
+      writer.writeByte(isGap ? GAP_FLAG : 0);
       writer.writeVarint(previousBranch + 1L);
     }
     writer.writeVarint(firstSequence);
@@ -184,8 +192,17 @@ record RecordHeader(
   }
 
   RecordHeader withSizes(int newBodyBytes, long newSyncedBytes) {
+    return copyWith(isGap, newBodyBytes, newSyncedBytes);
+  }
+
+  RecordHeader withGap() {
+    return copyWith(true, bodyBytes, syncedBytes);
+  }
+
+  private RecordHeader copyWith(boolean newIsGap, int newBodyBytes, long newSyncedBytes) {
     return new RecordHeader(
         format,
+        newIsGap,
         author,
         firstSequence,
         previousShortHash,
@@ -245,6 +262,7 @@ record RecordHeader(
       long floorClock) {
     return new RecordHeader(
         format,
+        false,
         author,
         firstSequence,
         previousShortHash,

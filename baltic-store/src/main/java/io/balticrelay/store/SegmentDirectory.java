@@ -38,7 +38,6 @@ final class SegmentDirectory {
   /** The segments by their start positions. Never empty. */
   private final ConcurrentNavigableMap<Long, SegmentFile> segments = new ConcurrentSkipListMap<>();
 
-  private final Set<Long> triedSegments = ConcurrentHashMap.newKeySet();
   private final Set<Long> markedSegments = ConcurrentHashMap.newKeySet();
 
   /**
@@ -131,25 +130,39 @@ final class SegmentDirectory {
         : new BlockScanner(context.disk(), getSegmentPath(startPosition), true);
   }
 
-  /**
-   * Compresses the newest segment that is older than the {@link #PLAIN_SEGMENT_COUNT} last ones,
-   * and that no earlier call has tried. Calls must not overlap with each other or with a deletion.
-   */
-  void compressOldSegment(StoreContext context, BooleanSupplier isCancelled) throws IOException {
-    int newerCount = 0;
-    for (Map.Entry<Long, SegmentFile> segment : segments.descendingMap().entrySet()) {
-      long start = segment.getKey();
-      if (newerCount++ >= PLAIN_SEGMENT_COUNT
-          && segment.getValue() instanceof SegmentFile.Plain plain
-          && triedSegments.add(start)) {
-        DeflatedSegment deflated = createDeflatedSegment(start);
-        if (deflated.writeFile(context, plain, isCancelled)) {
-          segments.put(start, deflated);
-          context.files().deleteFile(plain.path());
-        }
-        return;
+  /** Returns the start of the {@link #PLAIN_SEGMENT_COUNT} last segments. */
+  long findArchiveEnd() {
+    long end = segments.lastKey();
+    for (int count = 1; count < PLAIN_SEGMENT_COUNT; count++) {
+      end = findStartPosition(end - 1);
+    }
+    return end;
+  }
+
+  /** Replaces a sealed segment with its deflated form, unless that would save little. */
+  void compressSegment(StoreContext context, long start, BooleanSupplier isCancelled)
+      throws IOException {
+    if (segments.get(start) instanceof SegmentFile.Plain plain && !markedSegments.contains(start)) {
+      DeflatedSegment deflated = createDeflatedSegment(start);
+      if (deflated.writeFile(context, plain, isCancelled)) {
+        boolean isPruned = !segments.replace(start, plain, deflated);
+        context.files().deleteFile(isPruned ? deflated.getPath() : plain.path());
       }
     }
+  }
+
+  /** Durably deletes the last segment, of which nothing was synced. */
+  void discardLastSegment(StoreContext context) throws IOException {
+    long start = segments.lastKey();
+    context.lock().requireIntactStore();
+    boolean hasRecords = getSegmentPath(start).toFile().length() > 0;
+    Files.deleteIfExists(getIndexPath(start));
+    Files.deleteIfExists(getSegmentPath(start));
+    context.files().evictFiles(path);
+    if (hasRecords) {
+      context.disk().syncDirectory(path);
+    }
+    segments.remove(start);
   }
 
   /** Sets whether each recovery checks all records of the segment. */

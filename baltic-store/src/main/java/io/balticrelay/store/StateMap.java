@@ -31,23 +31,34 @@ final class StateMap implements StateStore, CompactingLog.State, Closeable {
   private long liveBytes;
   private final CompactingLog log;
 
-  private StateMap(StoreContext context, Path directory, int copyCount, int minObsoleteBytes)
+  private StateMap(
+      StoreContext context,
+      @Nullable ChannelId channel,
+      Path directory,
+      int copyCount,
+      int minObsoleteBytes)
       throws IOException {
     log =
-        new CompactingLog(context, directory.resolve(FILE_NAME), this, copyCount, minObsoleteBytes);
+        new CompactingLog(
+            context, channel, directory.resolve(FILE_NAME), this, copyCount, minObsoleteBytes);
   }
 
   static StateMap openDeviceState(StoreContext context) throws IOException {
-    return new StateMap(context, context.getDirectory(), 1, CompactingLog.MIN_OBSOLETE_BYTES);
+    return new StateMap(context, null, context.getDirectory(), 1, CompactingLog.MIN_OBSOLETE_BYTES);
   }
 
   /** Each update is written twice, so that one damaged block loses nothing. */
   static StateMap openChannelState(StoreContext context, ChannelId channel) throws IOException {
     return new StateMap(
         context,
+        channel,
         SegmentDirectory.getChannelPath(context.getDirectory(), channel),
         2,
         MIN_OBSOLETE_CHANNEL_BYTES);
+  }
+
+  boolean isDurable() {
+    return log.isDurable();
   }
 
   @Override
@@ -89,7 +100,7 @@ final class StateMap implements StateStore, CompactingLog.State, Closeable {
   }
 
   @Override
-  public void emitSnapshot(CompactingLog.UpdateSink sink) throws IOException {
+  public void emitSnapshot(CompactingLog.UpdateSink sink) {
     for (Map.Entry<String, byte[]> entry : values.entrySet()) {
       sink.addUpdate(encodeUpdate(entry.getKey(), entry.getValue()));
     }

@@ -2,9 +2,11 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** What the logs of one store share. */
 record StoreContext(
@@ -43,6 +45,12 @@ record StoreContext(
 
     /** A memtable has grown. */
     void onMemtableGrowth();
+
+    /** Messages have expired, so no other file may keep their payloads. */
+    void onPruning();
+
+    /** Returns the first own post of {@code channel} that is not yet saved, or null. */
+    @Nullable Post findOldestPendingPost(ChannelId channel);
 
     /** Runs on any thread. */
     void onFailure(StoreException failure);

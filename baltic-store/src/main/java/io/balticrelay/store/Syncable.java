@@ -1,7 +1,9 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** A file whose writes {@link GroupCommitter} makes durable. */
 interface Syncable {
@@ -10,6 +12,9 @@ interface Syncable {
 
   /** Returns the directory that an error message names. */
   Path getDirectory();
+
+  /** Returns the channel that a failure affects, or null if it affects all. */
+  @Nullable ChannelId getChannel();
 
   /** One sync of one file. */
   interface Commit {

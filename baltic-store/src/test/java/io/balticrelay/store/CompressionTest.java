@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compression of old segments. */
 class CompressionTest {
@@ -59,6 +61,26 @@ class CompressionTest {
     assertThat(listDeflatedFiles()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsFailedCompressionAndWorksOffItsBacklog(boolean isRestarted) throws IOException {
+    store.disk.unwritableSuffix = "deflated.tmp";
+    store.appendSingly(feed.subList(0, 199));
+    assertThat(store.failures).anyMatch(failure -> failure.getMessage().contains("compress"));
+    store.disk.unwritableSuffix = null;
+
+    if (isRestarted) {
+      store.restartStore();
+      store.getLog();
+      store.runTasks();
+    } else {
+      store.appendSingly(feed.subList(199, 200));
+    }
+
+    assertThat(TestStore.listFiles(store.directory, ".*segment"))
+        .hasSize(SegmentDirectory.PLAIN_SEGMENT_COUNT);
+  }
+
   @Test
   void leavesIncompressibleSegmentsUnchanged() throws IOException {
     store.appendSingly(TestMessage.createChain(TestMessage.ALICE, null, 0, 200, 3000));
@@ -73,6 +95,7 @@ class CompressionTest {
     store.appendSingly(feed.subList(50, 170));
     Files.write(segment, original);
     Files.write(listDeflatedFiles().get(0), new byte[9]);
+    Files.delete(store.getLogDirectory().resolve("archived")); // Written after the deletion.
     store.restartStore();
     store.appendSingly(feed.subList(170, 200));
     assertThat(segment).doesNotExist();

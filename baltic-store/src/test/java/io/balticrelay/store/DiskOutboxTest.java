@@ -49,6 +49,7 @@ class DiskOutboxTest {
     for (int id = 0; id < 100; id++) {
       getOutbox().addPost(CHANNEL, createPost(id, Post.MAX_PAYLOAD_BYTES));
       getOutbox().markSaved(CHANNEL, id, HOLDERS);
+      store.syncStore();
     }
     getOutbox().addPost(CHANNEL, createPost(-2, 0));
     store.restartStore();
@@ -193,6 +194,7 @@ class DiskOutboxTest {
     store.store.writeState("replicas", new byte[] {1});
     for (int size = 100_000; size <= 100_050; size++) {
       store.store.writeState("contacts", new byte[size]);
+      store.syncStore();
     }
     store.restartStore();
     assertThat(store.store.readState("replicas")).containsExactly(1);

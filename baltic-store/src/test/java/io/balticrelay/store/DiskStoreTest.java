@@ -87,9 +87,10 @@ class DiskStoreTest {
   void recoversWhenSyncOfFullSegmentFails() {
     store.appendChain(chain.subList(0, 11));
     store.disk.isSyncFailing = true;
-    assertThatThrownBy(() -> store.appendChain(chain)).isInstanceOf(StoreException.class);
+    store.appendChain(chain);
+    assertThat(store.syncStore()).isNotNull();
+    assertThat(store.getLog().getHeads()).isEmpty();
     store.disk.isSyncFailing = false;
-    store.runTasks();
     store.appendChain(chain);
     assertThat(store.syncStore()).isNull();
     store.assertDelivered(chain);
@@ -199,7 +200,7 @@ class DiskStoreTest {
 
   @Test
   void keepsOffsetsWhenSealedSegmentIsDeleted() throws IOException {
-    chain.forEach(message -> store.appendChain(List.of(message)));
+    store.appendSingly(chain);
     store.close();
     SegmentDirectory segments = store.listSegments();
     Files.delete(segments.getSegmentPath(segments.findEndPosition(0)));

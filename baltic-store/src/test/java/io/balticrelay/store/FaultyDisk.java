@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -21,6 +22,11 @@ final class FaultyDisk extends Disk {
   boolean isSyncFailing;
   boolean isOpenFailing;
   Path unreadableFile;
+  Path unsyncableDirectory;
+  String unwritableSuffix;
+
+  /** The number of further renames that are denied. */
+  int deniedMoveCount;
 
   /** The size of each file at its last sync, and 0 for each synced directory. */
   final Map<Path, Long> syncedSizes = new HashMap<>();
@@ -39,6 +45,15 @@ final class FaultyDisk extends Disk {
     return new FaultyChannel(path, file);
   }
 
+  @Override
+  void moveFile(Path source, Path target) throws IOException {
+    if (deniedMoveCount > 0) {
+      deniedMoveCount--;
+      throw new AccessDeniedException(target.toString());
+    }
+    super.moveFile(source, target);
+  }
+
   private final class FaultyChannel extends FileChannel {
     private final Path path;
     private final FileChannel file;
@@ -50,7 +65,8 @@ final class FaultyDisk extends Disk {
 
     @Override
     public int write(ByteBuffer source, long position) throws IOException {
-      if (freeBytes == 0) {
+      if (freeBytes == 0
+          || (unwritableSuffix != null && path.toString().endsWith(unwritableSuffix))) {
         throw new IOException("No space left on device");
       }
       int byteCount =
@@ -73,7 +89,7 @@ final class FaultyDisk extends Disk {
     @Override
     public void force(boolean includesMetadata) throws IOException {
       long size = file.size();
-      if (isSyncFailing) {
+      if (isSyncFailing || (unsyncableDirectory != null && path.startsWith(unsyncableDirectory))) {
         throw new IOException("Input/output error");
       }
       syncCount++;

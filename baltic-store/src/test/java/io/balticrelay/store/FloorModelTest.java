@@ -59,7 +59,7 @@ class FloorModelTest {
   private void runStep(TestMessage message) throws IOException {
     List<Object> state = describeLog();
     switch (random.nextInt(20)) {
-      case 0 -> store.getLog().addFloor(message.toFloor());
+      case 0 -> store.getLog().addFloor(message.toFloor(), false);
       case 1 -> store.pruneBefore(random.nextLong(store.getLog().getAppendPosition() + 1));
       case 2 -> {
         store.restartStore();

@@ -10,13 +10,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import io.balticrelay.protocol.port.ReadStatus;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,7 +90,7 @@ class FloorTest {
   @Test
   void containsMessageOfBranchThatFloorHasRemovedFromVector() throws IOException {
     store.appendSingly(feed.subList(0, 3));
-    store.getLog().addFloor(feed.get(9).toFloor());
+    store.getLog().addFloor(feed.get(9).toFloor(), false);
     for (int round = 0; round < 2; round++) {
       assertThat(store.getLog().getHeads()).isEmpty();
       assertThat(store.getLog().contains(feed.get(2).getPosition())).isTrue();
@@ -96,7 +100,7 @@ class FloorTest {
 
   @Test
   void extendsFeedDownwardsUntilItMeetsItsFloor() throws IOException {
-    assertThat(store.getLog().addFloor(feed.get(9).toFloor())).isTrue();
+    assertThat(store.getLog().addFloor(feed.get(9).toFloor(), false)).isTrue();
     store.restartStore();
     assertThat(store.getLog().getHeads()).isEmpty();
     store.appendChain(feed.subList(10, 20));
@@ -123,12 +127,83 @@ class FloorTest {
           .findFloor(
               feed.get(27).getPosition(),
               sinceMillis,
+              Long.MAX_VALUE,
               floor -> results.add(floor == null ? null : floor.getPosition()));
       store.runTasks();
       assertThat(results)
           .containsExactly(
               sinceMillis < 2 ? null : feed.get(Math.min(27, sinceMillis - 2)).getPosition());
     }
+  }
+
+  @Test
+  void excludesNoMessageThatWasAppendedLaterOrLacksTimestamp() {
+    store.appendSingly(feed.subList(0, 5));
+    long endPosition = store.getLog().getAppendPosition();
+    store.appendSingly(feed.subList(5, 10));
+    TestMessage untimed = TestMessage.create(BOB, null, 1, 20);
+    TestMessage timed = TestMessage.createAt(BOB, untimed, 2, 2);
+    store.appendSingly(List.of(untimed, timed));
+
+    List<FeedFloor> floors = new ArrayList<>();
+    store.getLog().findFloor(feed.get(9).getPosition(), 99, endPosition, floors::add);
+    store.getLog().findFloor(timed.getPosition(), 99, Long.MAX_VALUE, floors::add);
+    store.runTasks();
+
+    assertThat(floors).map(floor -> floor == null ? 0 : floor.sequence()).containsExactly(5L, 0L);
+  }
+
+  @Test
+  void leavesOutOneOffsetBeforeFirstMessageAfterGap() throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    store.getLog().addFloor(feed.get(9).toFloor(), true);
+    store.appendSingly(List.of(TestMessage.createAt(BOB, null, 99, 99)));
+    store.restartStore();
+    store.appendSingly(feed.subList(10, 20));
+
+    for (int round = 0; round < 2; round++) {
+      ChannelReader reader = store.getReader();
+      assertThat(reader.read(0, 99, 99_999)).hasSize(4);
+      assertThat(reader.read(4, 99, 99_999)).isEmpty();
+      assertThat(LongStream.rangeClosed(1, 15).filter(reader::isGap)).containsExactly(5L);
+      assertThat(reader.getPrefixHash(5)).isEqualTo(reader.getPrefixHash(4));
+      assertThat(reader.read(5, 99, 99_999)).hasSize(10).first().matches(m -> m.sequence() == 11);
+      store.rebuildIndex();
+    }
+  }
+
+  @Test
+  void deliversReusedSequenceNumberAlthoughAnotherAuthorHadAdvancedPrunedClock() {
+    MessageHeader advanced = new MessageHeader(10, 1_000_000, List.of());
+    store.appendSingly(
+        List.of(TestMessage.create(CAROL, null, feed.get(0).post().withHeader(advanced))));
+    store.pruneBefore(store.getLog().getAppendPosition());
+
+    store.appendSingly(List.of(TestMessage.createAt(CAROL, null, 100, 100)));
+
+    assertThat(store.getReader().read(1, 9, 999)).singleElement().matches(m -> m.postId() == 100);
+  }
+
+  @Test
+  void erasesSavedPayloadFromEveryFileAndKeepsUnsavedPost() throws IOException {
+    List<TestMessage> posts = TestMessage.createChain(ALICE, null, 1, 2, 3000);
+    posts.forEach(message -> store.store.getOutbox().addPost(CHANNEL, message.post()));
+    store.appendSingly(posts);
+    store.store.getOutbox().markSaved(CHANNEL, 1, List.of(BOB));
+    store.restartStore();
+
+    store.pruneBefore(store.getLog().getAppendPosition());
+
+    String payload =
+        StandardCharsets.ISO_8859_1.decode(posts.get(0).post().payload().duplicate()).toString();
+    for (Path file : TestStore.listFiles(store.directory, "(?!lock).*")) {
+      assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(payload))
+          .as("%s", file)
+          .isFalse();
+    }
+    store.restartStore();
+    assertThat(store.getLog().findOwnPost(2)).isEqualTo(posts.get(1).getPosition());
+    assertThat(store.store.getOutbox().getPendingPosts(CHANNEL)).hasSize(1);
   }
 
   @Test

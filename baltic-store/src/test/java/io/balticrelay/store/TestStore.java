@@ -36,6 +36,9 @@ final class TestStore implements Closeable {
   int damageCount;
   int deliveryCount;
 
+  /** The syncs that tasks of the protocol thread have made. */
+  int protocolSyncCount;
+
   TestStore(Path directory, int segmentBytes) throws IOException {
     this(directory, new StoreLimits(segmentBytes, StoreLimits.DEFAULT.memtableBytes()));
   }
@@ -68,10 +71,25 @@ final class TestStore implements Closeable {
     tasks.clear();
     store =
         DiskStore.open(
-            disk, directory, TestMessage.ALICE, limits, tasks::add, tasks::add, migrationListener);
+            disk,
+            directory,
+            TestMessage.ALICE,
+            limits,
+            this::addProtocolTask,
+            tasks::add,
+            migrationListener);
     store.setFailureListener(failures::add);
     store.setDamageListener(channel -> damageCount++);
     store.setDeliveryListener(channel -> deliveryCount++);
+  }
+
+  private void addProtocolTask(Runnable task) {
+    tasks.add(
+        () -> {
+          int previousCount = disk.syncCount;
+          task.run();
+          protocolSyncCount += disk.syncCount - previousCount;
+        });
   }
 
   /** Closes without a sync and opens again, as after a process crash. */

@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Print a channel's messages: offset, author and payload.",
       "Without CHANNEL, print all followed channels, with each author's order kept across them.",
+      "Where retention has removed unread messages, it fails and names the cursor to resume from.",
       "Payloads are shown as UTF-8 with control characters escaped; --json gives the exact bytes in base64."
     },
     footer = {
@@ -62,20 +63,21 @@ public final class TailCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String target =
-        (channel == null ? "/v1" : ApiClient.getChannelPath(channel))
-            + "/messages?follow="
-            + follows
-            + ApiClient.formatParameter("cursor", cursor)
+    ApiClient client = ApiClient.forDataDirectory(data.directory);
+    String path =
+        (channel == null ? "/v1" : ApiClient.getChannelPath(channel)) + "/messages?follow=";
+    String position =
+        ApiClient.formatParameter("cursor", cursor)
             + ApiClient.formatParameter("after", afterOffset)
             + ApiClient.formatParameter("after_id", afterId);
+    byte[] lastLine = null;
     // Unlike System.out, this stream reports a closed pipe.
     try (OutputStream output =
             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
-        InputStream stream =
-            ApiClient.forDataDirectory(data.directory).openStream(target, !json.isEnabled)) {
+        InputStream stream = client.openStream(path + follows + position, !json.isEnabled)) {
       LineReader input = new LineReader(stream);
       for (byte[] line = readLine(input); line != null; line = readLine(input)) {
+        lastLine = line.length > 0 ? line : lastLine;
         if (line.length > 0 && json.isEnabled) {
           output.write(line);
           output.write('\n');
@@ -97,7 +99,14 @@ public final class TailCommand implements Callable<Integer> {
       if (!"Broken pipe".equals(e.getMessage())) {
         throw e;
       }
+      return ExitCodes.SUCCESS;
     }
+    if (lastLine != null) {
+      String lastCursor = ApiClient.MAPPER.readTree(lastLine).path("cursor").asText();
+      position = ApiClient.formatParameter("cursor", lastCursor);
+    }
+    // A stream ends normally at pruned messages, and only the next request is refused.
+    client.openStream(path + false + position, false).close();
     return ExitCodes.SUCCESS;
   }
 

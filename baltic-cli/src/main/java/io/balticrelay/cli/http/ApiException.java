@@ -1,11 +1,13 @@
 package io.balticrelay.cli.http;
 
 import io.balticrelay.node.BalticException;
+import io.balticrelay.node.Cursor;
 import io.balticrelay.protocol.port.StoreException;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -16,6 +18,7 @@ final class ApiException extends RuntimeException {
 
   private final int status;
   private final String code;
+  private transient @Nullable Cursor resumeCursor;
 
   ApiException(int status, String code, @Nullable String message) {
     super(message, null, false, false);
@@ -33,7 +36,9 @@ final class ApiException extends RuntimeException {
     }
     if (failure instanceof BalticException e) {
       String code = e.getReason().name().toLowerCase(Locale.ROOT);
-      return new ApiException(getStatus(e.getReason()), code, e.getMessage());
+      ApiException error = new ApiException(getStatus(e.getReason()), code, e.getMessage());
+      error.resumeCursor = e.getResumeCursor();
+      return error;
     }
     if (failure instanceof StoreException e) {
       return e.isDiskFull()
@@ -60,11 +65,25 @@ final class ApiException extends RuntimeException {
     };
   }
 
+  boolean isPruned() {
+    return resumeCursor != null;
+  }
+
   FullHttpResponse toResponse() {
-    FullHttpResponse response =
-        Responses.createJson(
-            HttpResponseStatus.valueOf(status),
-            Json.createObject("code", code, "message", String.valueOf(getMessage())));
+    return toResponse(false);
+  }
+
+  /** With {@code isChannelStream}, a resume cursor also appears as the offset {@code after}. */
+  FullHttpResponse toResponse(boolean isChannelStream) {
+    Map<String, Object> body =
+        Json.createObject("code", code, "message", String.valueOf(getMessage()));
+    if (resumeCursor != null) {
+      body.put("cursor", resumeCursor);
+      if (isChannelStream) {
+        body.put("after", resumeCursor.offset());
+      }
+    }
+    FullHttpResponse response = Responses.createJson(HttpResponseStatus.valueOf(status), body);
     if (status == 429 || status == 503) {
       response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
     } else if (status == 401) {

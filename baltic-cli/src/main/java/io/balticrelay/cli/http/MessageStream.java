@@ -30,6 +30,7 @@ final class MessageStream {
   private final Channel connection;
   private final Subscription subscription;
   private final StreamFormat format;
+  private final boolean isChannelStream;
   private final boolean follows;
   private final ReadBudget budget;
   private final ChannelFutureListener closeListener = closed -> releaseResources();
@@ -42,12 +43,14 @@ final class MessageStream {
       Exchange exchange,
       Subscription subscription,
       StreamFormat format,
+      boolean isChannelStream,
       boolean follows,
       ReadBudget budget) {
     this.exchange = exchange;
     this.connection = exchange.getConnection();
     this.subscription = subscription;
     this.format = format;
+    this.isChannelStream = isChannelStream;
     this.follows = follows;
     this.budget = budget;
   }
@@ -143,15 +146,18 @@ final class MessageStream {
   }
 
   /**
-   * After the head, only a missing last chunk can tell the client that the stream is incomplete.
+   * After the head, only a missing last chunk can tell the client that the stream is incomplete. At
+   * pruned messages it ends normally, and the next request gets the error.
    */
   private void sendFailure(Throwable failure) {
     releaseResources();
     ApiException error = ApiException.fromFailure(failure);
-    if (hasSentHead) {
-      connection.close();
+    if (!hasSentHead) {
+      exchange.sendLast(error.toResponse(isChannelStream));
+    } else if (error.isPruned()) {
+      exchange.sendLast(LastHttpContent.EMPTY_LAST_CONTENT);
     } else {
-      exchange.sendLast(error.toResponse());
+      connection.close();
     }
   }
 

@@ -37,6 +37,7 @@ final class ReadRoutes {
         (exchange, path) ->
             streamMessages(
                 exchange,
+                true,
                 () -> subscribeChannel(exchange, path.get(0)),
                 getFloorHeaders(path.get(0))));
     router.addRoute(
@@ -45,6 +46,7 @@ final class ReadRoutes {
         (exchange, path) ->
             streamMessages(
                 exchange,
+                false,
                 () ->
                     node.subscribeAll(
                         Objects.requireNonNullElse(getCursor(exchange), Cursor.START)),
@@ -70,11 +72,12 @@ final class ReadRoutes {
 
   private void streamMessages(
       Exchange exchange,
+      boolean isChannelStream,
       Supplier<Subscription> subscriptionFactory,
       CompletableFuture<Map<String, Long>> headers) {
     StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getAcceptedTypes());
     boolean follows = exchange.getBooleanParameter("follow", format == StreamFormat.EVENTS);
-    new MessageStream(exchange, subscriptionFactory.get(), format, follows, budget)
+    new MessageStream(exchange, subscriptionFactory.get(), format, isChannelStream, follows, budget)
         .startResponse(headers);
   }
 

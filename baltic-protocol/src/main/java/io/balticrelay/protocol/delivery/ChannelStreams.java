@@ -4,21 +4,34 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import java.util.List;
+import java.util.Set;
 
 /** The durable channel streams that a {@link StreamMerger} reads. */
 public interface ChannelStreams {
   /** The offset of a message that may still arrive. */
   long ABSENT = -1;
 
-  /** The offset of a message that is not awaited: it is paused, excluded, pruned or released. */
+  /** The offset of a message that its author has released. */
   long NOT_AWAITED = 0;
+
+  /** The offset of a message that is paused, excluded or pruned. Its predecessors may be here. */
+  long SKIPPED = -2;
 
   /** Returns the last pruned offset, or 0. */
   long getFloorOffset(ChannelId channel);
 
+  /** Returns the gap at {@link #getFloorOffset}. */
+  StreamEntry getFloorEntry(ChannelId channel);
+
+  /** Returns whether the predecessor of {@code entry} in its feed is pruned or excluded. */
+  boolean followsFloor(StreamEntry entry);
+
+  /** Returns the fetched channels that may lack messages which are older than some floor. */
+  Set<ChannelId> getIncompleteChannels();
+
   long getLastOffset(ChannelId channel);
 
-  /** Returns consecutive entries, and stops before a damaged message. */
+  /** Returns consecutive entries, and stops before a damaged message. A gap comes alone. */
   List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount);
 
   /** Returns whether the last {@link #readEntries} stopped before a message that lacks its key. */
@@ -30,7 +43,8 @@ public interface ChannelStreams {
   long findNextOffset(ChannelId channel, MemberId author, long afterOffset);
 
   /**
-   * Returns the offset that satisfies {@code dependency}, {@link #ABSENT} or {@link #NOT_AWAITED}.
+   * Returns the offset that satisfies {@code dependency}, {@link #ABSENT}, {@link #NOT_AWAITED} or
+   * {@link #SKIPPED}.
    */
   long findDependency(MemberId author, Dependency dependency);
 

@@ -8,10 +8,11 @@ import io.balticrelay.protocol.message.Post;
 import java.util.List;
 
 /**
- * A message of a channel's stream, without its payload.
+ * A message of a channel's stream, without its payload; or a gap in that stream.
  *
  * @param tag the value by which a {@link Dependency} names the message
  * @param timestampMillis the author's wall clock, or 0 in message format 1
+ * @param payloadBytes {@link #GAP} for a gap
  * @param prefixHash the hash of the channel's stream up to {@code offset}
  */
 public record StreamEntry(
@@ -24,6 +25,17 @@ public record StreamEntry(
     List<Dependency> dependencies,
     int payloadBytes,
     int prefixHash) {
+  public static final int GAP = -1;
+
+  /** Returns an entry that stands for removed messages, up to {@code offset}. */
+  public static StreamEntry createGap(ChannelId channel, long offset, int prefixHash) {
+    return new StreamEntry(channel, offset, new MemberId(0), 0, 0, 0, List.of(), GAP, prefixHash);
+  }
+
+  public boolean isGap() {
+    return payloadBytes == GAP;
+  }
+
   public static StreamEntry fromPost(
       ChannelId channel, long offset, MemberId author, long sequence, Post post, int prefixHash) {
     MessageHeader header = post.header();

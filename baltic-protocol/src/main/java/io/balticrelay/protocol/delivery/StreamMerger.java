@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: every message up to a channel's scan offset is delivered, pruned, or in exactly one
  * {@link HeldRun}. A message is delivered after its dependencies, and after the earlier messages of
- * its feed that have lower sequence numbers. Only messages of the same author can hold it.
+ * its feed that have lower sequence numbers. Only messages of the same author can hold it. Pruned
+ * messages that were not delivered leave a gap in the output.
+ *
+ * <p>A message above a floor has lost the dependencies of its predecessors. It waits until the
+ * other channels are complete and none of its author's other messages can be delivered: those that
+ * were posted after it depend on it, so they cannot.
  *
  * <p>The state grows with the feeds that have held messages, and not with the messages. Not
  * thread-safe.
@@ -55,6 +61,12 @@ public final class StreamMerger {
   private boolean isScanComplete;
 
   private boolean hasDamage;
+
+  /** The incomplete channels before the current step's scan, which may have missed their ends. */
+  private Set<ChannelId> incompleteChannels = Set.of();
+
+  /** The gaps that must precede the next message of the output. */
+  private final Map<ChannelId, StreamEntry> pendingGaps = new TreeMap<>();
 
   public StreamMerger(ChannelStreams streams) {
     this.streams = streams;
@@ -138,6 +150,7 @@ public final class StreamMerger {
     long scanLimit = scannedCount + maxCount;
     isScanComplete = false;
     hasDamage = false;
+    incompleteChannels = streams.getIncompleteChannels();
     while (output.size() < maxCount && scannedCount < scanLimit) {
       if (!pendingAuthors.isEmpty()) {
         MemberId author = pendingAuthors.iterator().next();
@@ -149,6 +162,7 @@ public final class StreamMerger {
       } else if (scanNextBatch(output)) {
         isScanComplete = false;
       } else if (isScanComplete) {
+        flushGaps(output);
         return new Step(output, true, hasDamage);
       } else {
         isScanComplete = true;
@@ -157,6 +171,7 @@ public final class StreamMerger {
     }
     // The next step scans first, so that a released backlog does not delay new messages.
     pendingAuthors.clear();
+    flushGaps(output);
     return new Step(output, false, hasDamage);
   }
 
@@ -165,17 +180,21 @@ public final class StreamMerger {
    *
    * @return false if a damaged message prevents it
    */
-  public boolean replayDelivery(ChannelId channel, long offset, MemberId author) {
+  public boolean replayDelivery(ChannelId channel, long offset, MemberId author, boolean isGap) {
     if (offset <= streams.getFloorOffset(channel)) {
+      replayPrunedDelivery(channel, offset, author, isGap);
       return true;
     }
+    skipPrunedMessages(channel);
     while (getScanOffset(channel) < offset) {
       List<StreamEntry> entries = scanChannel(channel);
       if (entries.isEmpty()) {
         return false;
       }
-      // A mixed run could order its messages differently from the recorded deliveries.
-      entries.forEach(entry -> holdMessage(entry, Integer.MAX_VALUE));
+      if (!entries.get(0).isGap()) {
+        // A mixed run could order its messages differently from the recorded deliveries.
+        entries.forEach(entry -> holdMessage(entry, Integer.MAX_VALUE));
+      }
     }
     HeldRun run = findRun(author, channel, offset);
     if (run != null) {
@@ -184,8 +203,40 @@ public final class StreamMerger {
     return true;
   }
 
+  /** Pruned messages cannot be scanned, so only their number tells whether all were delivered. */
+  private void replayPrunedDelivery(
+      ChannelId channel, long offset, MemberId author, boolean isGap) {
+    HeldRun run = findRun(author, channel, offset);
+    if (run != null) {
+      removeFirstMessage(author, run, offset);
+      return;
+    }
+    StreamEntry floor = streams.getFloorEntry(channel);
+    long scanOffset = getScanPosition(channel).offset();
+    if (scanOffset < floor.offset()) {
+      scanOffset = isGap ? Math.max(scanOffset, offset) : scanOffset + 1;
+      scanPositions.put(channel, new ScanPosition(scanOffset, floor.prefixHash(), 0));
+    }
+  }
+
+  private void skipPrunedMessages(ChannelId channel) {
+    if (getScanOffset(channel) < streams.getFloorOffset(channel)) {
+      StreamEntry gap = streams.getFloorEntry(channel);
+      pendingGaps.put(channel, gap);
+      scanPositions.put(channel, new ScanPosition(gap.offset(), gap.prefixHash(), 0));
+    }
+  }
+
+  private void flushGaps(List<StreamEntry> output) {
+    if (!pendingGaps.isEmpty()) {
+      output.addAll(pendingGaps.values());
+      pendingGaps.clear();
+    }
+  }
+
   /** Scans the channel that is furthest back in time. Returns false if none has more to read. */
   private boolean scanNextBatch(List<StreamEntry> output) {
+    channels.forEach(this::skipPrunedMessages);
     List<ChannelId> candidates = new ArrayList<>(channels);
     candidates.removeIf(channel -> getScanOffset(channel) >= streams.getLastOffset(channel));
     candidates.sort(
@@ -193,7 +244,11 @@ public final class StreamMerger {
     for (ChannelId channel : candidates) {
       List<StreamEntry> entries = scanChannel(channel);
       for (StreamEntry entry : entries) {
-        if (!runsByAuthor.containsKey(entry.author()) && followsLastDelivered(entry)) {
+        if (entry.isGap()) {
+          output.add(entry);
+        } else if (!runsByAuthor.containsKey(entry.author())
+            && followsLastDelivered(entry)
+            && !isDetached(entry)) {
           deliverMessage(entry, output);
         } else {
           holdMessage(entry, MAX_FEED_RUN_COUNT);
@@ -209,7 +264,7 @@ public final class StreamMerger {
   }
 
   private long getScanOffset(ChannelId channel) {
-    return Math.max(getScanPosition(channel).offset(), streams.getFloorOffset(channel));
+    return getScanPosition(channel).offset();
   }
 
   private List<StreamEntry> scanChannel(ChannelId channel) {
@@ -225,6 +280,7 @@ public final class StreamMerger {
   }
 
   private void deliverMessage(StreamEntry entry, List<StreamEntry> output) {
+    flushGaps(output);
     output.add(entry);
     lastDelivered.put(
         new Feed(entry.channel(), entry.author()),
@@ -279,13 +335,15 @@ public final class StreamMerger {
   /**
    * Returns the run whose first message is the oldest deliverable one, or null. If all runs wait
    * only for one another, which no arrival can resolve, the oldest breaks the cycle: if possible,
-   * one that waits only for a presumed predecessor, which may be on another branch.
+   * one that follows a floor, or else one that waits only for a presumed predecessor, which may be
+   * on another branch.
    */
   private @Nullable HeldRun selectRun(MemberId author) {
     boolean isCycle = isScanComplete;
     List<HeldRun> runs = new ArrayList<>(getRuns(author));
     runs.removeIf(run -> !channels.contains(run.channel) || !fillBuffer(author, run));
     HeldRun oldestReady = null;
+    HeldRun oldestDetached = null;
     HeldRun oldestSuccessor = null;
     HeldRun oldestWaiting = null;
     for (int index = 0; index < runs.size(); index++) {
@@ -301,6 +359,9 @@ public final class StreamMerger {
         isCycle = false;
       } else if (state == DependencyState.DELIVERED && hasPredecessor) {
         oldestSuccessor = selectOlder(oldestSuccessor, run);
+      } else if (state == DependencyState.DELIVERED && isDetached(run.buffer.getFirst())) {
+        oldestDetached = selectOlder(oldestDetached, run);
+        isCycle &= isReleased(run) || areOtherChannelsComplete(run.channel);
       } else if (state == DependencyState.DELIVERED) {
         oldestReady = selectOlder(oldestReady, run);
       } else if (!hasPredecessor) {
@@ -310,7 +371,28 @@ public final class StreamMerger {
     if (oldestReady != null || !isCycle) {
       return oldestReady;
     }
+    if (oldestDetached != null) {
+      return oldestDetached;
+    }
     return oldestSuccessor != null ? oldestSuccessor : oldestWaiting;
+  }
+
+  /** Returns whether dependencies that {@code entry} inherits from its predecessors are unknown. */
+  private boolean isDetached(StreamEntry entry) {
+    if (entry.sequence() == 1 || channels.size() == 1) {
+      return false;
+    }
+    Dependency last = lastDelivered.get(new Feed(entry.channel(), entry.author()));
+    return (last == null || last.sequence() != entry.sequence() - 1) && streams.followsFloor(entry);
+  }
+
+  private boolean areOtherChannelsComplete(ChannelId channel) {
+    return Stream.concat(incompleteChannels.stream(), streams.getIncompleteChannels().stream())
+        .allMatch(channel::equals);
+  }
+
+  private static boolean isReleased(HeldRun run) {
+    return run.buffer.getFirst().offset() <= run.releasedOffset;
   }
 
   private static HeldRun selectOlder(@Nullable HeldRun first, HeldRun second) {
@@ -361,13 +443,31 @@ public final class StreamMerger {
       run.lookup = new HeldRun.Lookup(version, streams.findDependency(author, dependency));
     }
     long offset = run.lookup.offset();
-    boolean isReleased = run.buffer.getFirst().offset() <= run.releasedOffset;
-    if ((offset == ChannelStreams.ABSENT && !isReleased) || offset > getScanOffset(channel)) {
+    if (offset == ChannelStreams.SKIPPED) {
+      return checkPredecessors(author, run, dependency);
+    }
+    if ((offset == ChannelStreams.ABSENT && !isReleased(run)) || offset > getScanOffset(channel)) {
       return DependencyState.AWAITED;
     }
     return findRun(author, channel, offset) == null
         ? DependencyState.DELIVERED
         : DependencyState.HELD;
+  }
+
+  /** Returns the state of the messages that precede a skipped {@code dependency} in its feed. */
+  private DependencyState checkPredecessors(
+      MemberId author, HeldRun waiting, Dependency dependency) {
+    if (!isScanComplete) {
+      return DependencyState.AWAITED;
+    }
+    for (HeldRun run : getRuns(author)) {
+      if (run != waiting
+          && run.channel.equals(dependency.channel())
+          && (run.buffer.isEmpty() || run.buffer.getFirst().sequence() < dependency.sequence())) {
+        return DependencyState.HELD;
+      }
+    }
+    return DependencyState.DELIVERED;
   }
 
   private boolean followsLastDelivered(StreamEntry entry) {
@@ -412,6 +512,7 @@ public final class StreamMerger {
     }
     long offset = streams.findNextOffset(run.channel, author, run.afterOffset);
     if (offset == ChannelStreams.ABSENT || offset > run.lastOffset) {
+      pendingGaps.put(run.channel, streams.getFloorEntry(run.channel));
       removeFirstMessage(author, run, run.lastOffset);
       return false;
     }
@@ -421,6 +522,13 @@ public final class StreamMerger {
     for (StreamEntry entry : streams.readEntries(run.channel, offset - 1, maxCount)) {
       if (entry.author().equals(author)) {
         bufferEntry(run, entry);
+      }
+    }
+    if (!run.buffer.isEmpty() && run.afterOffset < streams.getFloorOffset(run.channel)) {
+      long remainingCount = run.lastSequence - run.buffer.getFirst().sequence() + 1;
+      if (run.isMixed || remainingCount < run.messageCount) {
+        pendingGaps.put(run.channel, streams.getFloorEntry(run.channel));
+        run.messageCount = run.isMixed ? run.messageCount : remainingCount;
       }
     }
     return true;

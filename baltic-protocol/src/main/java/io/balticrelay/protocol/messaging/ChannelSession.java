@@ -67,7 +67,9 @@ final class ChannelSession
     this.shared = shared;
     tree = new Plumtree(channel, shared.childBudget(), shared.treeMode(), this);
     statements = new StatementSet(channel.getId(), context);
-    floors = new FloorNegotiator(channel, statements, this);
+    floors =
+        new FloorNegotiator(
+            channel, statements, shared.holdingTimes().apply(channel.getId()), this);
     catchUp = new ChannelCatchUp(channel, shared.fetchScheduler(), floors, this);
 
     antiEntropy = new AntiEntropy(channel, statements, this);
@@ -107,12 +109,18 @@ final class ChannelSession
 
   @Override
   public void onFloorAdded(MemberId author) {
+    shared.listener().onFloorAdded(channel.getId());
     catchUp.onFloorAdded(author);
   }
 
   @Override
   public void onOffersReleased() {
     catchUp.updateState();
+  }
+
+  @Override
+  public boolean checkOwnFloor() {
+    return floors.checkOwnFloor();
   }
 
   @Override

@@ -150,6 +150,9 @@ public interface Messaging {
     /** Reports a release by {@code author}: a new one, or a stored one on following the channel. */
     default void onReleased(ChannelId channel, MemberId author) {}
 
+    /** Reports that a feed now starts above pruned or excluded messages, before any is appended. */
+    default void onFloorAdded(ChannelId channel) {}
+
     default void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {}
 
     /** Reports that {@link #getPreview} has gained a range. */

@@ -32,6 +32,7 @@ import io.balticrelay.protocol.replication.Publisher;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.retention.ClockFrame;
+import io.balticrelay.protocol.retention.HoldingTimes;
 import io.balticrelay.protocol.retention.LogPruner;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import io.balticrelay.protocol.sync.Digest;
@@ -73,11 +74,16 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
             new RangeServer(context),
             new ChildBudget(context),
             new Publisher(context),
+            this::getHoldingTimes,
             listener);
     ports.store().setDamageListener(this::onLogDamaged);
     table = new ChannelTable(context, this);
     pruner = new LogPruner(context, table);
     table.restoreChannels();
+  }
+
+  private HoldingTimes getHoldingTimes(ChannelId channel) {
+    return pruner.getHoldingTimes(channel);
   }
 
   @Override

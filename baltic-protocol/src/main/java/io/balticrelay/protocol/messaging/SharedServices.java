@@ -2,9 +2,12 @@ package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.broadcast.ChildBudget;
 import io.balticrelay.protocol.broadcast.TreeMode;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.reconciliation.FetchScheduler;
 import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.replication.Publisher;
+import io.balticrelay.protocol.retention.HoldingTimes;
+import java.util.function.Function;
 
 /** The parts of the data plane that span a device's channels. */
 record SharedServices(
@@ -13,4 +16,5 @@ record SharedServices(
     RangeServer rangeServer,
     ChildBudget childBudget,
     Publisher publisher,
+    Function<ChannelId, HoldingTimes> holdingTimes,
     Messaging.Listener listener) {}

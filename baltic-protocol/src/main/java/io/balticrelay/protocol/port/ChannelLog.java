@@ -124,24 +124,33 @@ public interface ChannelLog {
    * nothing, but the feed's heads below the floor leave the vector until they are extended. The
    * floor disappears when an append reaches it.
    *
+   * @param isGap whether the application must be told of missing messages before it gets a
+   *     successor
    * @return false if the feed has {@link #MAX_BRANCH_COUNT} branches
    */
-  boolean addFloor(FeedFloor floor);
+  boolean addFloor(FeedFloor floor, boolean isGap);
 
   /**
    * Finds a late message on the chain to {@code head} such that it and all held messages before it
-   * have timestamps below {@code sinceMillis}; or else the chain's floor.
+   * have timestamps below {@code sinceMillis}, and were appended before {@link #getAppendPosition}
+   * was {@code endPosition}; or else the chain's floor. A message without a timestamp is below no
+   * {@code sinceMillis} but {@link Long#MAX_VALUE}.
    *
    * @param callback runs later on the protocol thread, with null if there is neither
    */
-  void findFloor(FeedPosition head, long sinceMillis, Consumer<@Nullable FeedFloor> callback);
+  void findFloor(
+      FeedPosition head,
+      long sinceMillis,
+      long endPosition,
+      Consumer<@Nullable FeedFloor> callback);
 
   /** Returns a value that grows with each append, across restarts and pruning. */
   long getAppendPosition();
 
   /**
    * Deletes messages that were appended before {@link #getAppendPosition} was {@code position}, and
-   * no others. It may finish later, and may leave some to a later call with a higher position.
+   * no others. It stops before an own post that is not yet saved, and removes the other copies of
+   * saved ones. It may finish later, and may leave some to a later call with a higher position.
    */
   void pruneBefore(long position);
 
@@ -156,7 +165,7 @@ public interface ChannelLog {
     /** At least one message was new. */
     APPENDED,
     /**
-     * The log holds every message, or has pruned the last: its sequence number and its clock are at
+     * The log holds every message, or has pruned the last: its sequence number and times are at
      * most those of a floor that pruning has made.
      */
     DUPLICATE,

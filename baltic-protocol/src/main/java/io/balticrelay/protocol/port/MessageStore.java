@@ -58,6 +58,14 @@ public interface MessageStore {
   void syncWrites(SyncCallback callback);
 
   /**
+   * Like {@link #syncWrites(SyncCallback)}, but reports no failure of another channel's files. A
+   * store whose files all fail together need not override it.
+   */
+  default void syncWrites(ChannelId channel, SyncCallback callback) {
+    syncWrites(callback);
+  }
+
+  /**
    * Sets the receiver of the channels whose log has lost messages, through damage or a failed sync.
    * It runs on the protocol thread, never from within a call to the store. The log's vector has
    * shrunk by then, so peers can supply the messages again.

@@ -181,7 +181,9 @@ final class SyncStateMachine {
     if (phase == Phase.FETCHING && isBarrierReached() && !hasEvidence()) {
       setPhase(Phase.SYNCING);
       long syncEpoch = epoch;
-      context.getStore().syncWrites(failure -> onSynced(syncEpoch, failure == null));
+      context
+          .getStore()
+          .syncWrites(channel.getId(), failure -> onSynced(syncEpoch, failure == null));
     }
   }
 

@@ -22,6 +22,9 @@ public final class ChannelReplication {
     /** Returns the highest own sequence number that a peer offers and the log lacks, or 0. */
     long getMissingOwnSequence();
 
+    /** Returns false while peers are asked whether they have pruned beyond the own feed's end. */
+    boolean checkOwnFloor();
+
     /** Returns whether {@code peer} offers any message that the log lacks. */
     boolean hasOffers(ChannelPeer peer);
 

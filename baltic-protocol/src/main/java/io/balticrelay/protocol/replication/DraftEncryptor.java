@@ -72,6 +72,7 @@ final class DraftEncryptor {
     context
         .getStore()
         .syncWrites(
+            channel.getId(),
             failure -> {
               isSyncing = false;
               if (failure == null) {

@@ -138,6 +138,7 @@ final class FeedWriter {
     context
         .getStore()
         .syncWrites(
+            channel.getId(),
             failure -> {
               unsyncedCount--;
               // A post that survives a failed sync is published too, as after a restart.
@@ -153,7 +154,8 @@ final class FeedWriter {
     raiseWatermark();
     if (!guard.checkFeed(host.getMissingOwnSequence())
         || drafts.size() == unsyncedCount
-        || !channel.isWritable()) {
+        || !channel.isWritable()
+        || !host.checkOwnFloor()) {
       return;
     }
     if (encryptor.needsKey(drafts.getFirst())) {

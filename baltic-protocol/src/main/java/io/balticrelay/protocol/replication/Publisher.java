@@ -62,7 +62,7 @@ public final class Publisher {
       if (getHolders(channel, post.id()) == null) {
         addDraft(channel, post);
       }
-      context.getStore().syncWrites(onStored);
+      context.getStore().syncWrites(channel, onStored);
     } catch (StoreException e) {
       context.incrementCounter(Counter.STORE_FAILURES);
       context.createAlarm(() -> onStored.onResult(e)).scheduleWithin(0);

@@ -48,7 +48,7 @@ final class ReplicaAcknowledger {
     List<FeedPosition> stored = new ArrayList<>();
     FeedPosition lastMissing = null;
     for (FeedPosition position : request.positions()) {
-      if (channel.getLog().contains(position)) {
+      if (isHeldOrExpired(position)) {
         stored.add(position);
         continue;
       }
@@ -68,6 +68,11 @@ final class ReplicaAcknowledger {
     if (request.isForwardable()) {
       forwardRequest(peer, stored, request.requiredStatements());
     }
+  }
+
+  /** An author that has missed the acknowledgements may ask again after the retention period. */
+  private boolean isHeldOrExpired(FeedPosition position) {
+    return channel.getLog().contains(position) || channel.isFloor(position);
   }
 
   private void forwardRequest(
@@ -130,6 +135,7 @@ final class ReplicaAcknowledger {
       context
           .getStore()
           .syncWrites(
+              channel.getId(),
               failure -> {
                 if (failure == null && peer.isOpen() && !peer.getLink().isLiveLaneFull()) {
                   sendAcknowledgement(peer, positions);
@@ -141,8 +147,7 @@ final class ReplicaAcknowledger {
   private void sendAcknowledgement(ChannelPeer peer, List<FeedPosition> positions) {
     List<FeedPosition> held = new ArrayList<>(positions);
     held.removeIf(
-        position ->
-            !channel.getLog().contains(position) || host.isHistoryExcluded(position.author()));
+        position -> !isHeldOrExpired(position) || host.isHistoryExcluded(position.author()));
     if (!held.isEmpty()) {
       peer.sendFrame(
           Acknowledgement.signPositions(context.getAuthenticator(), channel.getId(), held));

@@ -14,11 +14,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -238,6 +240,7 @@ final class SaveTracker {
         context
             .getStore()
             .syncWrites(
+                channel.getId(),
                 failure -> {
                   batch.isSynced |= failure == null;
                   saveIfHeld(end);
@@ -249,10 +252,20 @@ final class SaveTracker {
   void onAcknowledgement(ChannelPeer sender, Acknowledgement acknowledgement) {
     MemberId holder = acknowledgement.holder().getMemberId();
     Map<FeedPosition, Batch> acknowledged = new LinkedHashMap<>();
-    for (FeedPosition end : acknowledgement.positions()) {
-      Batch batch = batches.get(end);
-      if (batch != null && batch.needsHolder(holder)) {
-        acknowledged.put(end, batch);
+    Set<FeedPosition> ends = new HashSet<>(acknowledgement.positions());
+    ends.removeIf(end -> !batches.containsKey(end));
+    // A holder has a message's predecessors too, or has pruned them and cannot name them.
+    long coveredSequence =
+        channel.getLog().getHeads(context.getSelf()).size() == 1
+            ? ends.stream().mapToLong(FeedPosition::sequence).max().orElse(0)
+            : 0;
+    for (Map.Entry<FeedPosition, Batch> entry : batches.entrySet()) {
+      if (ends.isEmpty()) {
+        break;
+      }
+      if ((ends.remove(entry.getKey()) || entry.getKey().sequence() < coveredSequence)
+          && entry.getValue().needsHolder(holder)) {
+        acknowledged.put(entry.getKey(), entry.getValue());
       }
     }
     if (acknowledged.isEmpty() || holder.equals(context.getSelf())) {

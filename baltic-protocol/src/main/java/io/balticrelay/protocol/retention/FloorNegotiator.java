@@ -53,6 +53,8 @@ public final class FloorNegotiator implements OfferFilter {
   private final StatementSet statements;
   private final ProvisionalFloors provisionalFloors;
   private final FloorServer server;
+  private final HoldingTimes holdingTimes;
+  private final GapDetector gaps;
   private final Alarm alarm;
   private final Map<FeedPosition, Query> queries = new LinkedHashMap<>();
   private final Set<FeedPosition> ownPositions = new HashSet<>();
@@ -77,6 +79,7 @@ public final class FloorNegotiator implements OfferFilter {
   /** Whether the authority allows pruning, or has in the past. */
   private boolean hasRetentionPolicy;
 
+  private boolean isOwnFloorPolled;
   private @Nullable FloorPoll poll;
   private long pollCount;
   private long pollDeadlineMillis;
@@ -113,17 +116,23 @@ public final class FloorNegotiator implements OfferFilter {
     /** Whether only a dependency names the position, whose hash is then unknown. */
     boolean isDependency;
 
+    /** Whether the position is the own feed's end, which peers may have pruned beyond. */
+    boolean isOwnEnd;
+
     long startMillis;
   }
 
-  public FloorNegotiator(Channel channel, StatementSet statements, Host host) {
+  public FloorNegotiator(
+      Channel channel, StatementSet statements, HoldingTimes holdingTimes, Host host) {
     this.channel = channel;
     this.context = channel.getContext();
     this.log = channel.getLog();
     this.host = host;
     this.statements = statements;
     this.provisionalFloors = new ProvisionalFloors(channel);
-    this.server = new FloorServer(channel, provisionalFloors);
+    this.server = new FloorServer(channel, provisionalFloors, holdingTimes);
+    this.holdingTimes = holdingTimes;
+    this.gaps = new GapDetector(channel);
     this.alarm = context.createAlarm(this::advancePoll);
     hasRetentionPolicy = RetentionPolicy.findPolicy(statements) != null;
     statements.addListener(
@@ -201,6 +210,7 @@ public final class FloorNegotiator implements OfferFilter {
         context.getTimeMillis() - (channel.isCaughtUp() ? ANSWER_TIMEOUT_MILLIS : 0);
     for (Query query : queries.values()) {
       if (!query.isDependency
+          && !query.isOwnEnd
           && query.startMillis <= startLimitMillis
           && query.announcers.stream().anyMatch(isAwaited)) {
         return true;
@@ -221,6 +231,28 @@ public final class FloorNegotiator implements OfferFilter {
       sequence = Math.max(sequence, position.sequence());
     }
     return sequence;
+  }
+
+  /**
+   * Returns whether a post may take the next sequence number. The first call under a retention
+   * policy polls the peers: they offer no head of a feed that they have wholly pruned.
+   */
+  public boolean checkOwnFloor() {
+    if (isOwnFloorPolled || !hasRetentionPolicy || channel.getPeers().isEmpty()) {
+      return true;
+    }
+    MemberId self = context.getSelf();
+    long feedEnd = channel.getFeedEnd(self);
+    FeedPosition end =
+        log.getHeads(self).stream()
+            .filter(head -> head.sequence() == feedEnd)
+            .findFirst()
+            .orElse(new FeedPosition(self, feedEnd + 1, Hash.ZERO));
+    if (!queries.containsKey(end)) {
+      channel.getPeers().forEach(peer -> addQuery(peer, end).isOwnEnd = true);
+      ownPositions.remove(end);
+    }
+    return false;
   }
 
   @Override
@@ -259,6 +291,10 @@ public final class FloorNegotiator implements OfferFilter {
 
   /** Asks each new peer for the history below those provisional floors that may be too high. */
   public void runMaintenance() {
+    holdingTimes.recordPosition(log.getAppendPosition());
+    if (hasRetentionPolicy) {
+      gaps.writeStartTime();
+    }
     startSequences.keySet().removeIf(log::contains);
     awaitedMessages
         .entrySet()
@@ -383,7 +419,12 @@ public final class FloorNegotiator implements OfferFilter {
         });
     poll =
         new FloorPoll(
-            new FloorRequest(channel.getId(), ++pollCount, pollSinceMillis, positions),
+            new FloorRequest(
+                channel.getId(),
+                ++pollCount,
+                pollSinceMillis,
+                Math.max(0, context.getWallTimeMillis() - pollSinceMillis),
+                positions),
             new ArrayList<>(peers));
     pollDeadlineMillis =
         context.getTimeMillis()
@@ -395,6 +436,10 @@ public final class FloorNegotiator implements OfferFilter {
   private void finishQuery(FloorPoll finished, int index) {
     FeedPosition position = finished.getRequest().positions().get(index);
     Query query = Objects.requireNonNull(queries.remove(position));
+    if (query.isOwnEnd) {
+      isOwnFloorPolled = context.tryStoreOperation(() -> raiseOwnFloor(finished.getVotes(index)));
+      return;
+    }
     for (ChannelPeer peer : query.announcers) {
       boolean isRetracted =
           finished.hasAnswered(peer)
@@ -413,7 +458,7 @@ public final class FloorNegotiator implements OfferFilter {
     if (ownFloor != null
         && position.sequence() <= ownFloor.sequence()
         && !channel.isFloor(position)
-        && finished.getClock(index) <= ownFloor.clock()) {
+        && finished.isCoveredBy(ownFloor, index)) {
       return; // An old message, as opposed to a new branch that reuses its sequence number.
     }
     List<FloorPoll.Vote> votes = finished.getVotes(index);
@@ -421,6 +466,28 @@ public final class FloorNegotiator implements OfferFilter {
     if (!votes.isEmpty() && !context.tryStoreOperation(() -> applyVotes(position, query, votes))) {
       queries.put(position, query);
     }
+  }
+
+  private void raiseOwnFloor(List<FloorPoll.Vote> votes) {
+    FeedFloor floor = votes.isEmpty() ? null : selectVote(votes).floor();
+    if (floor != null
+        && floor.sequence() > channel.getFeedEnd(context.getSelf())
+        && context.getAuthenticator().isTrusted(floor.credential())) {
+      addFloor(floor, votes.size() > 1 ? null : votes.get(0).peer().getId());
+    }
+  }
+
+  /** Returns the second highest of {@code votes}, or the only one. */
+  private static FloorPoll.Vote selectVote(List<FloorPoll.Vote> votes) {
+    return votes.get(Math.min(1, votes.size() - 1));
+  }
+
+  private void addFloor(FeedFloor floor, @Nullable MemberId soleWitness) {
+    FeedPosition position = floor.getPosition();
+    long feedSinceMillis = getSinceMillis(position);
+    provisionalFloors.putEntry(new ProvisionalFloors.Entry(position, feedSinceMillis, soleWitness));
+    log.addFloor(floor, hasRetentionPolicy && gaps.isGap(floor, feedSinceMillis));
+    host.onFloorAdded(position.author());
   }
 
   private boolean isCredible(FloorPoll.Vote vote, Query query, FeedPosition position) {
@@ -440,7 +507,7 @@ public final class FloorNegotiator implements OfferFilter {
     if (!votes.stream().allMatch(vote -> host.isPenalized(vote.peer()))) {
       votes.removeIf(vote -> host.isPenalized(vote.peer()));
     }
-    FloorPoll.Vote chosen = votes.get(Math.min(1, votes.size() - 1));
+    FloorPoll.Vote chosen = selectVote(votes);
     MemberId witness = chosen.peer().getId();
     ProvisionalFloors.Entry entry = query.entry;
     boolean isConfirmed = votes.size() > 1 || witness.equals(position.author());
@@ -459,11 +526,7 @@ public final class FloorNegotiator implements OfferFilter {
         stalePeers.addAll(query.announcers);
         return;
       }
-      provisionalFloors.putEntry(
-          new ProvisionalFloors.Entry(
-              floor.getPosition(), getSinceMillis(position), isConfirmed ? null : witness));
-      log.addFloor(floor);
-      host.onFloorAdded(position.author());
+      addFloor(floor, isConfirmed ? null : witness);
       if (query.isDependency) {
         // The floor has voided any offers of a shorter branch.
         stalePeers.addAll(query.announcers);

@@ -67,13 +67,13 @@ final class FloorPoll {
     return answers.containsKey(peer);
   }
 
-  /** Returns the highest clock that a holder reports for the position at {@code index}, or 0. */
-  long getClock(int index) {
-    long clock = 0;
-    for (List<FloorResponse.Answer> peerAnswers : answers.values()) {
-      clock = Math.max(clock, peerAnswers.get(index).clock());
-    }
-    return clock;
+  /**
+   * Returns whether no holder reports the position at {@code index} as newer than {@code floor}.
+   */
+  boolean isCoveredBy(FeedFloor floor, int index) {
+    return answers.values().stream()
+        .map(peerAnswers -> peerAnswers.get(index))
+        .allMatch(answer -> floor.coversTimes(answer.clock(), answer.timestampMillis()));
   }
 
   /**
@@ -82,7 +82,6 @@ final class FloorPoll {
    */
   List<Vote> getVotes(int index) {
     FeedPosition position = request.positions().get(index);
-    long clock = getClock(index);
     List<Vote> votes = new ArrayList<>();
     answers.forEach(
         (peer, peerAnswers) -> {
@@ -94,7 +93,7 @@ final class FloorPoll {
                   : floor.credential().getMemberId().equals(position.author())
                       && (answer.isHeld()
                           ? floor.sequence() <= position.sequence()
-                          : floor.clock() >= clock);
+                          : isCoveredBy(floor, index));
           if (isValid) {
             votes.add(new Vote(peer, answer.isHeld(), floor));
           }

@@ -14,9 +14,10 @@ import java.util.List;
  * Asks where the sender may start each chain that leads to one of {@code positions}.
  *
  * @param sinceMillis the timestamp of the oldest history that the sender needs, or 0
+ * @param sinceAgeMillis how long ago that was, by the sender's clock
  */
 public record FloorRequest(
-    ChannelId channel, long id, long sinceMillis, List<FeedPosition> positions)
+    ChannelId channel, long id, long sinceMillis, long sinceAgeMillis, List<FeedPosition> positions)
     implements ChannelFrame {
   static final int MAX_POSITION_COUNT = 256;
 
@@ -26,6 +27,7 @@ public record FloorRequest(
         channel,
         fields.getId(),
         MessageHeader.clampTimestamp(fields.getSinceMillis()),
+        MessageHeader.clampTimestamp(fields.getSinceAgeMillis()),
         FeedPosition.decodeList(fields.getPositions(), MAX_POSITION_COUNT));
   }
 
@@ -40,6 +42,7 @@ public record FloorRequest(
         RetentionSchema.FloorRequest.newBuilder()
             .setId(id)
             .setSinceMillis(sinceMillis)
+            .setSinceAgeMillis(sinceAgeMillis)
             .setPositions(FeedPosition.encodeList(positions))
             .build());
   }

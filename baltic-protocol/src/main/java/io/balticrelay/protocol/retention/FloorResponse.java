@@ -21,11 +21,13 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
    * What a peer knows about one position.
    *
    * @param clock the clock of the message at the position, if it is held
+   * @param timestampMillis its timestamp
    * @param floor if the position is held, the last message before it that is pruned or older than
    *     the request needs; otherwise the floor at or above it to which the peer has pruned
    */
-  public record Answer(boolean isHeld, long clock, @Nullable FeedFloor floor) {
-    static final Answer UNKNOWN = new Answer(false, 0, null);
+  public record Answer(
+      boolean isHeld, long clock, long timestampMillis, @Nullable FeedFloor floor) {
+    static final Answer UNKNOWN = new Answer(false, 0, 0, null);
   }
 
   public static FloorResponse readFrom(ChannelId channel, WireReader reader) {
@@ -35,7 +37,8 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
     List<Answer> answers = new ArrayList<>();
     for (RetentionSchema.FloorResponse.Answer answer : fields.getAnswersList()) {
       FeedFloor floor = answer.hasFloor() ? decodeFloor(answer.getFloor()) : null;
-      answers.add(new Answer(answer.getIsHeld(), answer.getClock(), floor));
+      answers.add(
+          new Answer(answer.getIsHeld(), answer.getClock(), answer.getTimestampMillis(), floor));
     }
     return new FloorResponse(channel, fields.getId(), answers);
   }
@@ -45,7 +48,8 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
         WireReader.decodeField(fields.getCredential(), Credential::readFrom),
         WireReader.requireRange("sequence", fields.getSequence(), 1, MessageHeader.MAX_CLOCK),
         WireReader.decodeField(fields.getHash(), Hash::readFrom),
-        WireReader.requireRange("clock", fields.getClock(), 0, MessageHeader.MAX_CLOCK));
+        WireReader.requireRange("clock", fields.getClock(), 0, MessageHeader.MAX_CLOCK),
+        MessageHeader.clampTimestamp(fields.getTimestampMillis()));
   }
 
   @Override
@@ -61,7 +65,8 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
       RetentionSchema.FloorResponse.Answer.Builder encoded =
           RetentionSchema.FloorResponse.Answer.newBuilder()
               .setIsHeld(answer.isHeld())
-              .setClock(answer.clock());
+              .setClock(answer.clock())
+              .setTimestampMillis(answer.timestampMillis());
       FeedFloor floor = answer.floor();
       if (floor != null) {
         encoded.setFloor(
@@ -69,7 +74,8 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
                 .setCredential(WireWriter.encodeField(floor.credential()::writeTo))
                 .setSequence(floor.sequence())
                 .setHash(WireWriter.encodeField(floor.hash()::writeTo))
-                .setClock(floor.clock()));
+                .setClock(floor.clock())
+                .setTimestampMillis(floor.timestampMillis()));
       }
       fields.addAnswers(encoded);
     }

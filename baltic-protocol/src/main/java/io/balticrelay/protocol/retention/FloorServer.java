@@ -18,9 +18,11 @@ final class FloorServer {
   private final Channel channel;
   private final ChannelLog log;
   private final ProvisionalFloors provisionalFloors;
+  private final HoldingTimes holdingTimes;
   private final Set<ChannelPeer> waitingPeers = new HashSet<>();
 
-  FloorServer(Channel channel, ProvisionalFloors provisionalFloors) {
+  FloorServer(Channel channel, ProvisionalFloors provisionalFloors, HoldingTimes holdingTimes) {
+    this.holdingTimes = holdingTimes;
     this.channel = channel;
     this.log = channel.getLog();
     this.provisionalFloors = provisionalFloors;
@@ -32,12 +34,17 @@ final class FloorServer {
         || !waitingPeers.add(peer)) {
       return;
     }
+    // Either clock may be behind, and the longer time excludes less.
+    long wallAgeMillis = channel.getContext().getWallTimeMillis() - request.sinceMillis();
+    long endPosition =
+        holdingTimes.findPositionHeldFor(Math.max(request.sinceAgeMillis(), wallAgeMillis));
     Map<Integer, FloorResponse.Answer> answers = new TreeMap<>();
     for (int index = 0; index < request.positions().size(); index++) {
       int answerIndex = index;
       findAnswer(
           request.positions().get(index),
           request.sinceMillis(),
+          endPosition,
           answer -> {
             answers.put(answerIndex, answer);
             if (answers.size() == request.positions().size()) {
@@ -50,8 +57,12 @@ final class FloorServer {
     }
   }
 
+  /** Excludes only messages that were appended before {@code endPosition}. */
   private void findAnswer(
-      FeedPosition position, long sinceMillis, Consumer<FloorResponse.Answer> callback) {
+      FeedPosition position,
+      long sinceMillis,
+      long endPosition,
+      Consumer<FloorResponse.Answer> callback) {
     if (provisionalFloors.getSinceMillis(position.author()) > sinceMillis) {
       // This device has excluded history that the requester needs.
       callback.accept(FloorResponse.Answer.UNKNOWN);
@@ -59,22 +70,23 @@ final class FloorServer {
       log.findFloor(
           position,
           Long.MAX_VALUE,
-          message ->
-              log.findFloor(
-                  position,
-                  sinceMillis,
-                  floor ->
-                      callback.accept(
-                          new FloorResponse.Answer(
-                              true,
-                              message != null && message.getPosition().equals(position)
-                                  ? message.clock()
-                                  : MessageHeader.MAX_CLOCK,
-                              floor))));
+          Long.MAX_VALUE,
+          message -> {
+            FeedFloor held =
+                message != null && message.getPosition().equals(position) ? message : null;
+            long clock = held == null ? MessageHeader.MAX_CLOCK : held.clock();
+            long timestampMillis = held == null ? MessageHeader.MAX_CLOCK : held.timestampMillis();
+            log.findFloor(
+                position,
+                sinceMillis,
+                endPosition,
+                floor ->
+                    callback.accept(new FloorResponse.Answer(true, clock, timestampMillis, floor)));
+          });
     } else {
       FeedFloor floor =
           log.isBelowFloor(position) ? channel.findHighestFloor(position.author()) : null;
-      callback.accept(new FloorResponse.Answer(false, 0, floor));
+      callback.accept(new FloorResponse.Answer(false, 0, 0, floor));
     }
   }
 }

@@ -4,55 +4,103 @@ import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StoredValue;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Measures lower bounds on elapsed time, across restarts. Uptime always counts. The wall clock,
- * which also covers the time for which the device was off, counts only between two readings that
- * its neighbors' clocks have confirmed.
+ * Measures lower bounds on elapsed time, across restarts. Uptime always counts. <i>Confirmed
+ * time</i> also covers the time for which no process ran: it follows the wall clock while the
+ * neighbors' clocks agree with that, and follows the uptime across a step that a process observes.
  */
 final class HoldingClock {
   /** The largest difference between two wall clocks that agree. */
   private static final long TOLERANCE_MILLIS = 600_000;
 
+  /** A smaller change of the wall clock against the monotonic clock is drift. */
+  private static final int MIN_STEP_MILLIS = 10_000;
+
+  /** An offline process has no tick, and must notice a step too. */
+  private static final int STEP_CHECK_INTERVAL_MILLIS = 10_000;
+
   private static final int MAX_WITNESS_COUNT = 5;
 
   private final NodeContext context;
   private final StoredValue storedUptime;
+  private final StoredValue storedConfirmation;
   private long uptimeOffsetMillis;
   private final Set<Link> askedLinks = new HashSet<>();
 
   /** Each answering neighbor's wall time, less this device's monotonic time. */
   private final List<Long> witnessOffsetsMillis = new ArrayList<>();
 
+  /** The wall time less the monotonic time, at the last check. */
+  private long wallOffsetMillis;
+
+  /** The confirmed time less the uptime, at the last confirmation. It never decreases. */
+  private long stoppedMillis = 1;
+
+  /** The wall time less the confirmed time. Valid only if {@link #hasOrigin}. */
+  private long originMillis;
+
+  /** False before the first confirmation, and from a step until the next one. */
+  private boolean hasOrigin;
+
+  /** Whether {@link #stoppedMillis} includes the time before this process. */
+  private boolean isConfirmed;
+
   /**
    * A moment, by both clocks.
    *
    * @param uptimeMillis the total for which the processes on this store have run
-   * @param wallTimeMillis 0 unless it is confirmed
+   * @param confirmedMillis the confirmed time, or 0 if it is unknown
    */
-  record Reading(long uptimeMillis, long wallTimeMillis) {
+  record Reading(long uptimeMillis, long confirmedMillis) {
     /** Returns a lower bound on the time from {@code earlier} to this reading. */
     long getMillisSince(Reading earlier) {
-      boolean isConfirmed = wallTimeMillis > 0 && earlier.wallTimeMillis > 0;
+      boolean isConfirmed = confirmedMillis > 0 && earlier.confirmedMillis > 0;
       return Math.max(
           uptimeMillis - earlier.uptimeMillis,
-          isConfirmed ? wallTimeMillis - earlier.wallTimeMillis - 2 * TOLERANCE_MILLIS : 0);
+          isConfirmed ? confirmedMillis - earlier.confirmedMillis - 2 * TOLERANCE_MILLIS : 0);
     }
   }
 
   HoldingClock(NodeContext context) {
     this.context = context;
     uptimeOffsetMillis = -context.getTimeMillis();
+    wallOffsetMillis = getWallTimeMillis() - context.getTimeMillis();
     storedUptime =
         new StoredValue(context, "uptime", writer -> writer.writeVarint(getUptimeMillis()));
     storedUptime.readEntries(reader -> uptimeOffsetMillis += reader.readVarint());
+    storedConfirmation = new StoredValue(context, "confirmed-time", this::writeConfirmation);
+    storedConfirmation.readEntries(this::readConfirmation);
+    scheduleStepCheck();
   }
 
-  /** Asks some neighbors for their clocks, for the next {@link #takeReading}. */
+  /** Returns the current reading. It reads no disk and sends nothing. */
+  Reading getReading() {
+    long uptimeMillis = getUptimeMillis();
+    return new Reading(uptimeMillis, isConfirmed ? uptimeMillis + stoppedMillis : 0);
+  }
+
+  /**
+   * Durably forgets the wall clock's origin if that clock has jumped, so that no later process
+   * counts the jump either. A suspension that stops the monotonic clock looks the same.
+   */
+  void detectStep() {
+    long stepMillis = getWallTimeMillis() - context.getTimeMillis() - wallOffsetMillis;
+    wallOffsetMillis += stepMillis;
+    if (Math.abs(stepMillis) >= MIN_STEP_MILLIS && hasOrigin) {
+      hasOrigin = false;
+      storedConfirmation.markDirty();
+    }
+    storedConfirmation.flush();
+  }
+
+  /** Asks some neighbors for their clocks, for the next {@link #confirmTime}. */
   void askNeighbors() {
     askedLinks.clear();
     witnessOffsetsMillis.clear();
@@ -75,20 +123,60 @@ final class HoldingClock {
   }
 
   /**
-   * The wall time is confirmed if at least two neighbors, and most that answered, agree with it.
+   * Counts the time before this process, if the neighbors agree with the wall clock. Stores both.
    */
-  Reading takeReading() {
-    long wallTimeMillis = getWallTimeMillis();
-    int agreeingCount = 0;
-    for (long offsetMillis : witnessOffsetsMillis) {
-      long errorMillis = context.getTimeMillis() + offsetMillis - wallTimeMillis;
-      agreeingCount += Math.abs(errorMillis) <= TOLERANCE_MILLIS ? 1 : 0;
-    }
-    boolean isConfirmed = agreeingCount >= 2 && 2 * agreeingCount > witnessOffsetsMillis.size();
+  void confirmTime() {
+    detectStep();
     askedLinks.clear();
+    if (isWallClockWitnessed()) {
+      long wallLeadMillis = getWallTimeMillis() - getUptimeMillis();
+      if (!isConfirmed && hasOrigin) {
+        // A clock that has gone back would later add the same time again.
+        isConfirmed = wallLeadMillis - originMillis >= stoppedMillis - TOLERANCE_MILLIS;
+        stoppedMillis = Math.max(stoppedMillis, wallLeadMillis - originMillis);
+      } else {
+        isConfirmed = true;
+      }
+      if (isConfirmed) {
+        hasOrigin = true;
+        originMillis = wallLeadMillis - stoppedMillis;
+        storedConfirmation.markDirty();
+      }
+    }
     storedUptime.markDirty();
     storedUptime.flush();
-    return new Reading(getUptimeMillis(), isConfirmed ? wallTimeMillis : 0);
+    storedConfirmation.flush();
+  }
+
+  /** Returns whether at least two neighbors, and most that answered, agree with the wall clock. */
+  private boolean isWallClockWitnessed() {
+    int agreeingCount = 0;
+    for (long offsetMillis : witnessOffsetsMillis) {
+      agreeingCount += Math.abs(offsetMillis - wallOffsetMillis) <= TOLERANCE_MILLIS ? 1 : 0;
+    }
+    return agreeingCount >= 2 && 2 * agreeingCount > witnessOffsetsMillis.size();
+  }
+
+  private void scheduleStepCheck() {
+    context
+        .createAlarm(
+            () -> {
+              detectStep();
+              scheduleStepCheck();
+            })
+        .scheduleWithin(STEP_CHECK_INTERVAL_MILLIS);
+  }
+
+  private void readConfirmation(WireReader reader) {
+    stoppedMillis = reader.readVarint();
+    originMillis = reader.readLong();
+    hasOrigin = reader.readBoolean();
+  }
+
+  private void writeConfirmation(WireWriter writer) {
+    writer.writeVarint(stoppedMillis);
+    writer.writeLong(originMillis);
+    writer.writeBoolean(hasOrigin);
   }
 
   private long getWallTimeMillis() {

@@ -8,7 +8,9 @@ import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Deletes the messages that a device has held for their channel's retention period, from carried
@@ -31,6 +33,7 @@ public final class LogPruner {
   private final MessageStore store;
   private final Host host;
   private final HoldingClock clock;
+  private final Map<ChannelId, HoldingTimes> timesByChannel = new HashMap<>();
   private int remainingTickCount = START_DELAY_TICK_COUNT;
   private long lastRunMillis;
 
@@ -55,6 +58,14 @@ public final class LogPruner {
     this.clock = new HoldingClock(context);
   }
 
+  /** Returns the holding times of a log, which stay valid while {@link Host#isOpen}. */
+  public HoldingTimes getHoldingTimes(ChannelId channel) {
+    return timesByChannel.computeIfAbsent(
+        channel,
+        unused ->
+            new HoldingTimes(channel, store.openLog(channel).getAppendPosition(), store, clock));
+  }
+
   public void onClock(Link link, ClockFrame frame) {
     clock.onClock(link, frame);
   }
@@ -72,15 +83,16 @@ public final class LogPruner {
     }
   }
 
-  /** Called once a second while online. The wall clock makes a run due after a suspension. */
+  /** Called once a second while online. A step of the wall clock makes a run due, to confirm it. */
   public void runMaintenance() {
+    clock.detectStep();
     if (context.getTimeMillis() - lastRunMillis >= CLOSE_DELAY_MILLIS) {
       openArchives.removeIf(host::isOpen);
       openArchives.forEach(channel -> context.tryStoreOperation(() -> host.closeArchive(channel)));
       openArchives.clear();
     }
     if (context.getTimeMillis() - lastRunMillis >= INTERVAL_MILLIS
-        || context.getWallTimeMillis() - lastRunWallTimeMillis >= INTERVAL_MILLIS) {
+        || Math.abs(context.getWallTimeMillis() - lastRunWallTimeMillis) >= INTERVAL_MILLIS) {
       requestRun();
     }
     if (remainingTickCount == 0) {
@@ -92,8 +104,9 @@ public final class LogPruner {
     } else if (remainingTickCount == 0) {
       lastRunMillis = context.getTimeMillis();
       lastRunWallTimeMillis = context.getWallTimeMillis();
-      HoldingClock.Reading now = clock.takeReading();
-      store.listLogs().forEach(channel -> context.tryStoreOperation(() -> pruneLog(channel, now)));
+      clock.confirmTime();
+      store.listLogs().forEach(channel -> context.tryStoreOperation(() -> pruneLog(channel)));
+      timesByChannel.keySet().removeIf(channel -> !host.isOpen(channel));
       closeUnusedLogs();
     }
   }
@@ -110,7 +123,7 @@ public final class LogPruner {
     }
   }
 
-  private void pruneLog(ChannelId channel, HoldingClock.Reading now) {
+  private void pruneLog(ChannelId channel) {
     if (!host.isOpen(channel) && store.getLogBytes(channel) == 0) {
       return;
     }
@@ -123,16 +136,18 @@ public final class LogPruner {
     if (!host.isOpen(channel)) {
       openArchives.add(channel);
     }
-    HoldingTimes times = new HoldingTimes(store.getChannelState(channel));
-    times.addCheckpoint(log.getAppendPosition(), now);
-    long expiredPosition = periodMillis == 0 ? 0 : times.findExpiredPosition(now, periodMillis);
+    HoldingTimes times = getHoldingTimes(channel);
+    times.recordPosition(log.getAppendPosition());
+    long expiredPosition = periodMillis == 0 ? 0 : times.findPositionHeldFor(periodMillis);
     if (expiredPosition > 0) {
       log.pruneBefore(expiredPosition);
     }
+    Runnable write = times.prepareWrite();
     store.syncWrites(
+        channel,
         failure -> {
           if (failure == null) {
-            context.tryStoreOperation(times::flush);
+            context.tryStoreOperation(write);
             context.requestSync();
           }
         });

@@ -98,6 +98,67 @@ class StreamMergerTest {
   }
 
   @Test
+  void ordersMessageAboveFloorAfterEarlierMessagesOfOtherChannels() {
+    StreamEntry job = createEntry(JOBS, AUTHOR, 1);
+    createEntry(CHAT, AUTHOR, 1, job);
+    StreamEntry chat = createEntry(CHAT, AUTHOR, 2);
+    StreamEntry laterJob = createEntry(JOBS, AUTHOR, 2, chat);
+    streams.incompleteChannels.add(JOBS);
+    streams.appendEntries(chat);
+    assertThat(mergeAll()).isEmpty();
+
+    streams.appendEntries(job, laterJob);
+    streams.incompleteChannels.clear();
+
+    assertThat(mergeAll()).containsExactly(1, 3, 4);
+  }
+
+  @Test
+  void ordersMessageAfterHeldPredecessorsOfSkippedDependency() {
+    StreamEntry absent = createEntry(new ChannelId(2), AUTHOR, 1);
+    StreamEntry job = createEntry(JOBS, AUTHOR, 1, absent);
+    StreamEntry skipped = createEntry(JOBS, AUTHOR, 2);
+    streams.skippedTags.add(skipped.tag());
+    streams.appendEntries(job, createEntry(CHAT, AUTHOR, 1, skipped));
+    assertThat(mergeAll()).isEmpty();
+
+    streams.appendEntries(absent);
+
+    assertThat(mergeAll()).containsExactly(1, 2, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emitsGapAfterCrashOnlyIfPrunedMessagesWereNotDelivered(boolean isAllDelivered) {
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 1), createEntry(CHAT, AUTHOR, 2));
+    mergeAll();
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 3));
+    if (isAllDelivered) {
+      mergeAll();
+    }
+    streams.floorOffsets.put(CHAT, 3L);
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 4));
+
+    merger = new StreamMerger(streams);
+    delivered.forEach(entry -> merger.replayDelivery(CHAT, entry.offset(), AUTHOR, false));
+
+    assertThat(mergeAll()).containsExactly(1, 2, isAllDelivered ? 3 : 0, 4);
+  }
+
+  @Test
+  void emitsGapForHeldMessagesThatWerePruned() {
+    StreamEntry job = createEntry(JOBS, AUTHOR, 1);
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 1, job), createEntry(CHAT, AUTHOR, 2));
+    assertThat(mergeAll()).isEmpty();
+    byte[] checkpoint = WireWriter.encodeValue(merger::writeTo);
+    merger = StreamMerger.readFrom(new WireReader(ByteBuffer.wrap(checkpoint)), streams);
+
+    streams.floorOffsets.put(CHAT, 1L);
+
+    assertThat(mergeAll()).containsExactly(0, 3);
+  }
+
+  @Test
   void breaksTheCycleOfAFaultyAuthor() {
     StreamEntry job = createEntry(JOBS, AUTHOR, 1);
     StreamEntry chat = createEntry(CHAT, AUTHOR, 1, job);
@@ -152,7 +213,9 @@ class StreamMergerTest {
         case 1 -> {
           merger = StreamMerger.readFrom(new WireReader(ByteBuffer.wrap(checkpoint)), streams);
           for (StreamEntry entry : delivered.subList(checkpointCount, delivered.size())) {
-            assertThat(merger.replayDelivery(entry.channel(), entry.offset(), entry.author()))
+            assertThat(
+                    merger.replayDelivery(
+                        entry.channel(), entry.offset(), entry.author(), entry.isGap()))
                 .isTrue();
           }
         }
@@ -209,6 +272,9 @@ class StreamMergerTest {
 
   private static final class FakeStreams implements ChannelStreams {
     private final Map<ChannelId, List<StreamEntry>> logs = new HashMap<>();
+    final Map<ChannelId, Long> floorOffsets = new HashMap<>();
+    final Set<ChannelId> incompleteChannels = new TreeSet<>();
+    final Set<Integer> skippedTags = new TreeSet<>();
 
     void appendEntries(StreamEntry... entries) {
       for (StreamEntry entry : entries) {
@@ -233,7 +299,22 @@ class StreamMergerTest {
 
     @Override
     public long getFloorOffset(ChannelId channel) {
-      return 0;
+      return floorOffsets.getOrDefault(channel, 0L);
+    }
+
+    @Override
+    public StreamEntry getFloorEntry(ChannelId channel) {
+      return StreamEntry.createGap(channel, getFloorOffset(channel), 0);
+    }
+
+    @Override
+    public boolean followsFloor(StreamEntry entry) {
+      return entry.offset() == 1 && entry.sequence() > 1;
+    }
+
+    @Override
+    public Set<ChannelId> getIncompleteChannels() {
+      return Set.copyOf(incompleteChannels);
     }
 
     @Override
@@ -260,11 +341,14 @@ class StreamMergerTest {
 
     @Override
     public long findDependency(MemberId author, Dependency dependency) {
-      return findOffset(dependency.channel(), 0, entry -> entry.tag() == dependency.tag());
+      return skippedTags.contains(dependency.tag())
+          ? SKIPPED
+          : findOffset(dependency.channel(), 0, entry -> entry.tag() == dependency.tag());
     }
 
     private long findOffset(ChannelId channel, long afterOffset, Predicate<StreamEntry> filter) {
-      return readEntries(channel, afterOffset, Integer.MAX_VALUE).stream()
+      return readEntries(channel, Math.max(afterOffset, getFloorOffset(channel)), Integer.MAX_VALUE)
+          .stream()
           .filter(filter)
           .mapToLong(StreamEntry::offset)
           .findFirst()

@@ -30,11 +30,17 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** A channel log in memory. */
 final class FakeLog implements ChannelLog {
   /** Whether {@link #readRanges} reports a transient failure. */
   boolean isReadFailing;
+
+  LongPredicate isUnsaved = postId -> false;
+
+  /** The number of floors that were added as gaps. */
+  int gapCount;
 
   private final ChannelId channel;
   private final MemberId self;
@@ -258,7 +264,7 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
-  public boolean addFloor(FeedFloor floor) {
+  public boolean addFloor(FeedFloor floor, boolean isGap) {
     FeedPosition position = floor.getPosition();
     if (!canAddBranch(position.author())) {
       return false;
@@ -266,6 +272,7 @@ final class FakeLog implements ChannelLog {
     if (!contains(position) && !floors.containsKey(position)) {
       requireSpace();
       floors.put(position, floor);
+      gapCount += isGap ? 1 : 0;
       credentials.put(position.author(), floor.credential());
       updateHeads(
           position.author(), list -> list.removeIf(head -> head.sequence() < floor.sequence()));
@@ -274,10 +281,13 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
-  public void findFloor(FeedPosition head, long sinceMillis, Consumer<FeedFloor> callback) {
+  public void findFloor(
+      FeedPosition head, long sinceMillis, long endPosition, Consumer<FeedFloor> callback) {
     ArrayDeque<Message> chain = getChain(head, 1);
     FeedFloor floor =
         chain.stream()
+            .takeWhile(message -> message.rangeIndex < endPosition)
+            .takeWhile(message -> message.post.header() != null || sinceMillis == Long.MAX_VALUE)
             .takeWhile(message -> message.getOrder().timestampMillis() < sinceMillis)
             .reduce((earlier, later) -> later)
             .map(this::toFloor)
@@ -293,6 +303,9 @@ final class FakeLog implements ChannelLog {
   @Override
   public void pruneBefore(long position) {
     for (Message message : List.copyOf(messages.values())) {
+      if (message.position.author().equals(self) && isUnsaved.test(message.post.id())) {
+        return;
+      }
       if (message.rangeIndex < position) {
         messages.remove(message.position);
         payloadBytes -= message.post.payload().remaining();
@@ -388,7 +401,8 @@ final class FakeLog implements ChannelLog {
         credentials.get(position.author()),
         position.sequence(),
         message.hash,
-        message.getOrder().clock());
+        message.getOrder().clock(),
+        message.getOrder().timestampMillis());
   }
 
   private void requireSpace() {

@@ -33,6 +33,14 @@ final class VirtualScheduler implements Scheduler {
     return () -> isCancelled[0] = true;
   }
 
+  /** Advances the clocks and postpones all tasks, as in a suspension that both clocks count. */
+  void skipTime(long millis) {
+    TreeMap<Long, ArrayDeque<Runnable>> postponed = new TreeMap<>(tasks);
+    tasks.clear();
+    postponed.forEach((dueMillis, queue) -> tasks.put(dueMillis + millis, queue));
+    nowMillis += millis;
+  }
+
   void advanceTime(long millis) {
     long endMillis = nowMillis + millis;
     while (!tasks.isEmpty() && tasks.firstKey() <= endMillis) {

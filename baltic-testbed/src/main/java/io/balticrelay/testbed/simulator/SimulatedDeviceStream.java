@@ -91,6 +91,21 @@ final class SimulatedDeviceStream implements ChannelStreams {
   }
 
   @Override
+  public StreamEntry getFloorEntry(ChannelId channel) {
+    return StreamEntry.createGap(channel, 0, 0);
+  }
+
+  @Override
+  public boolean followsFloor(StreamEntry entry) {
+    return false; // Workloads use neither retention nor `since`.
+  }
+
+  @Override
+  public Set<ChannelId> getIncompleteChannels() {
+    return Set.of();
+  }
+
+  @Override
   public long getLastOffset(ChannelId channel) {
     return streams.apply(channel).getMessageCount();
   }

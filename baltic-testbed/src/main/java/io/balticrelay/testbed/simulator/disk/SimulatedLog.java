@@ -342,7 +342,7 @@ final class SimulatedLog implements ChannelLog {
   }
 
   @Override
-  public boolean addFloor(FeedFloor floor) {
+  public boolean addFloor(FeedFloor floor, boolean isGap) {
     Feed feed = archive.findFeed(floor.credential().getMemberId());
     StoredMessage message = feed == null ? null : feed.findMessage(floor.sequence(), floor.hash());
     if (feed == null || message == null || !canAddBranch(feed.getAuthor())) {
@@ -364,7 +364,10 @@ final class SimulatedLog implements ChannelLog {
 
   @Override
   public void findFloor(
-      FeedPosition head, long sinceMillis, Consumer<@Nullable FeedFloor> callback) {
+      FeedPosition head,
+      long sinceMillis,
+      long endPosition,
+      Consumer<@Nullable FeedFloor> callback) {
     StoredMessage end = findHeldMessage(head);
     StoredMessage floor = null;
     for (int sequence = 1; end != null && sequence <= end.sequence; sequence++) {

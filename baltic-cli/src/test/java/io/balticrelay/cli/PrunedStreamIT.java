@@ -1,0 +1,76 @@
+package io.balticrelay.cli;
+
+import static io.balticrelay.cli.ProcessFleet.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.store.DiskStore;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads a log that has an author's messages 1 and 11, and whose peers had pruned the others. */
+class PrunedStreamIT {
+  @Test
+  void endsStreamsAtGapAndResumesAfterIt(@TempDir Path directory) throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      writeLogWithGap(fleet.enrollDevice("phone"));
+      TestClient client = fleet.startNode("phone", "--offline", "--follow", CHANNEL).client();
+
+      for (String path : List.of("/v1/messages", "/v1/channels/" + CHANNEL + "/messages")) {
+        String lines = client.sendRequest("GET", path + "?follow=true").body();
+        assertThat(lines.strip()).hasLineCount(1);
+        String cursor = TestClient.parseJson(lines).path("cursor").asText();
+
+        HttpResponse<String> refusal = client.sendRequest("GET", path + "?cursor=" + cursor);
+        JsonNode error = TestClient.parseJson(refusal.body());
+        assertThat(refusal.statusCode()).isEqualTo(410);
+        assertThat(error.path("code").asText()).isEqualTo("pruned");
+
+        String name = path.contains(CHANNEL) ? "after" : "cursor";
+        String rest =
+            client.sendRequest("GET", path + "?" + name + "=" + error.get(name).asText()).body();
+        assertThat(TestClient.parseJson(rest).path("sequence").asInt()).isEqualTo(11);
+      }
+
+      ProcessFleet.Result result = fleet.runCommand("tail", "--data", "phone", CHANNEL);
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.output()).hasLineCount(1);
+      String resumeCursor = result.error().replaceAll("(?s).*resume from cursor (\\S+).*", "$1");
+      assertThat(
+              fleet.runSuccessfully("tail", "--data", "phone", CHANNEL, "--cursor", resumeCursor))
+          .startsWith("3");
+    }
+  }
+
+  private static void writeLogWithGap(Path dataDirectory) throws IOException {
+    DeviceIdentity author = Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE);
+    ChannelId channel = ChannelId.fromName(CHANNEL);
+    Hash floorHash = new Hash(1, 2, 3, 4);
+    try (DiskStore store =
+        DiskStore.open(
+            dataDirectory.resolve("store"),
+            DeviceIdentity.loadIdentity(dataDirectory).getMemberId(),
+            Runnable::run,
+            Runnable::run)) {
+      ChannelLog log = store.openLog(channel);
+      log.appendRange(
+          author.signRange(channel, 1, Hash.ZERO, List.of(new Post(1, ByteBuffer.allocate(1)))));
+      log.addFloor(new FeedFloor(author.getCredential(), 10, floorHash, 0), true);
+      log.appendRange(
+          author.signRange(channel, 11, floorHash, List.of(new Post(11, ByteBuffer.allocate(1)))));
+    }
+  }
+}

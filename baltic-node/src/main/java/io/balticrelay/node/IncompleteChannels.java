@@ -1,0 +1,72 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/**
+ * The channels that have not been current since a log got a floor, and so may lack messages that
+ * precede those above that floor. They survive restarts. The protocol thread changes them.
+ */
+final class IncompleteChannels {
+  private static final String STATE_KEY = "incomplete-channels";
+
+  private final StateStore state;
+  private final Set<ChannelId> channels = new ConcurrentSkipListSet<>();
+  private final Set<ChannelId> caughtUpChannels = new HashSet<>();
+
+  IncompleteChannels(StateStore state) {
+    this.state = state;
+    byte[] bytes = state.readValue(STATE_KEY);
+    if (bytes != null) {
+      channels.addAll(
+          new WireReader(ByteBuffer.wrap(bytes)).readList(bytes.length, ChannelId::readFrom));
+    }
+  }
+
+  /** Returns a copy. Thread-safe. */
+  Set<ChannelId> getChannels() {
+    return new TreeSet<>(channels);
+  }
+
+  void onFloorAdded(Set<ChannelId> followedChannels) {
+    boolean isChanged = channels.retainAll(followedChannels);
+    for (ChannelId channel : followedChannels) {
+      isChanged |= !caughtUpChannels.contains(channel) && channels.add(channel);
+    }
+    if (isChanged) {
+      writeChannels();
+    }
+  }
+
+  /** Returns whether that has completed {@code channel}. */
+  boolean setCaughtUp(ChannelId channel, boolean isCaughtUp) {
+    if (!isCaughtUp) {
+      caughtUpChannels.remove(channel);
+      return false;
+    }
+    caughtUpChannels.add(channel);
+    boolean isRemoved = channels.remove(channel);
+    if (isRemoved) {
+      writeChannels();
+    }
+    return isRemoved;
+  }
+
+  private void writeChannels() {
+    try {
+      state.writeValue(
+          STATE_KEY,
+          WireWriter.encodeValue(writer -> writer.writeList(channels, ChannelId::writeTo)));
+    } catch (StoreException expected) {
+      // The store has reported it, and the next change writes the whole set.
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.balticrelay.store;
+
+import static io.balticrelay.store.TestMessage.ALICE;
+import static io.balticrelay.store.TestMessage.BOB;
+import static io.balticrelay.store.TestStore.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.port.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The faults and the upkeep of one file leave the rest of the store usable. */
+class FaultIsolationTest {
+  private static final ChannelId OTHER_CHANNEL = new ChannelId(8);
+
+  private final List<TestMessage> feed = TestMessage.createTimedFeed(ALICE, 30);
+  private TestStore store;
+
+  @BeforeEach
+  void openStore(@TempDir Path directory) throws IOException {
+    store = new TestStore(directory, TestStore.SMALL_LIMITS);
+  }
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+  }
+
+  @Test
+  void failsOnlySyncsThatCoverFailingChannel() {
+    store.disk.unsyncableDirectory = store.getLogDirectory();
+    store.appendChain(feed.subList(0, 1));
+    store.store.getChannelState(CHANNEL).writeValue("key", new byte[1]);
+
+    for (TestMessage message : feed.subList(0, 5)) {
+      store.store.getOutbox().addPost(OTHER_CHANNEL, message.post());
+      store.store.openLog(OTHER_CHANNEL).appendRange(TestMessage.toRange(List.of(message)));
+      Map<ChannelId, StoreException> failures = new HashMap<>();
+      for (ChannelId channel : List.of(CHANNEL, OTHER_CHANNEL)) {
+        store.store.syncWrites(channel, failure -> failures.put(channel, failure));
+      }
+      store.runTasks();
+
+      assertThat(failures).containsEntry(OTHER_CHANNEL, null);
+      assertThat(failures.get(CHANNEL)).isNotNull();
+    }
+    assertThat(store.store.getReader(OTHER_CHANNEL).getMessageCount()).isEqualTo(5);
+  }
+
+  @Test
+  void rebuildsIndexAndStartsSegmentsOnlyOnDiskThreads() throws IOException {
+    store.appendSingly(feed.subList(0, 25));
+    store.restartStore();
+    store.getLog();
+    for (Path run : TestStore.listFiles(store.directory, ".*run")) {
+      TestStore.flipByte(run, 10);
+    }
+    assertThatThrownBy(store::readMessages)
+        .isInstanceOfSatisfying(
+            StoreException.class, e -> assertThat(ChannelReader.isIndexDamage(e)).isTrue());
+    store.runTasks();
+    store.appendSingly(feed.subList(25, 30));
+
+    store.assertDelivered(feed);
+    assertThat(store.protocolSyncCount).isZero();
+  }
+
+  @Test
+  void discardsUnsyncedSegmentWhosePredecessorIsTorn() throws IOException {
+    store.appendSingly(feed.subList(0, 2));
+    int syncCount = store.disk.syncCount;
+    feed.subList(2, 30).forEach(message -> store.appendChain(List.of(message)));
+    assertThat(store.disk.syncCount).isEqualTo(syncCount);
+    store.close();
+    List<Path> segments = TestStore.listFiles(store.directory, ".*segment");
+    assertThat(segments).hasSize(2);
+    TestStore.flipByte(segments.get(0), (int) Files.size(segments.get(0)) - 1);
+
+    store.openStore();
+
+    int keptCount = store.readMessages().size();
+    assertThat(store.getReader().getMessageCount()).isEqualTo(keptCount).isGreaterThanOrEqualTo(2);
+    store.appendSingly(feed.subList(keptCount, 30));
+    store.rebuildIndex();
+    store.assertDelivered(feed);
+  }
+
+  @Test
+  void keepsUpdatesThatArriveDuringRewriteOfOutbox() throws IOException {
+    store.store.getOutbox().addPost(CHANNEL, feed.get(0).post());
+    store.store.getOutbox().markSaved(CHANNEL, 1, List.of(BOB));
+    store.disk.deniedMoveCount = 2;
+
+    store.getLog().pruneBefore(0);
+    store.store.getOutbox().addPost(CHANNEL, feed.get(1).post());
+
+    assertThat(store.disk.deniedMoveCount).isEqualTo(2);
+    assertThat(store.syncStore()).isNull();
+    assertThat(store.disk.deniedMoveCount).isZero();
+    store.restartStore();
+    assertThat(store.store.getOutbox().getPendingPosts(CHANNEL))
+        .containsExactly(feed.get(1).post());
+    assertThat(store.store.getOutbox().getHolders(CHANNEL, 1)).containsExactly(BOB);
+  }
+
+  @Test
+  void evictsStatesOfClosedChannels() {
+    StateStore first = store.store.getChannelState(CHANNEL);
+    first.writeValue("key", new byte[] {1});
+    for (int index = 100; index < 150; index++) {
+      store.store.getChannelState(new ChannelId(index)).writeValue("key", new byte[1]);
+      assertThat(store.syncStore()).isNull();
+    }
+
+    assertThat(store.store.getChannelStates().getLoadedCount()).isEqualTo(1);
+    assertThat(first.readValue("key")).containsExactly(1);
+  }
+}
