@@ -18,8 +18,11 @@ from pathlib import Path
 
 from audit.cases import CASES, run_cases
 from audit.checks import check_record
+from audit.features import checks as feature_checks
+from audit.features.mutations import check_feature_mutations
+from audit.features.scenario import FeatureScenario
 from audit.mutations import check_mutations
-from audit.record import Recorder, read_record
+from audit.record import Recorder, read_record, select_events
 from audit.scenario import Scenario
 
 RECORD_NAME = "record.jsonl"
@@ -29,6 +32,11 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
     run_parser = commands.add_parser("run", help="run the nodes, then check the record")
+    run_parser.add_argument(
+        "--features",
+        action="store_true",
+        help="10 nodes with retention, since, pausing, a private channel and wrong clocks; needs libfaketime",
+    )
     cases_parser = commands.add_parser("cases", help="test single statements of the docs, each on a fleet of its own")
     cases_parser.add_argument("--case", action="append", choices=CASES, metavar="NAME", help="repeatable; default: all")
     for command_parser in (run_parser, cases_parser):
@@ -65,7 +73,8 @@ def run_scenario(arguments: argparse.Namespace) -> None:
     output_directory.mkdir(parents=True)
     recorder = Recorder(output_directory / RECORD_NAME)
     try:
-        Scenario(arguments.seed, arguments.launcher.resolve(), output_directory, recorder).run_scenario()
+        scenario_type = FeatureScenario if arguments.features else Scenario
+        scenario_type(arguments.seed, arguments.launcher.resolve(), output_directory, recorder).run_scenario()
     finally:
         recorder.close()
 
@@ -79,9 +88,10 @@ def main() -> int:
     if arguments.command == "run":
         run_scenario(arguments)
     events = read_record(arguments.output_directory / RECORD_NAME)
+    has_features = bool(select_events(events, "roles"))
     if arguments.command == "mutate":
-        return 0 if check_mutations(events) else 1
-    findings = check_record(events)
+        return 0 if (check_feature_mutations if has_features else check_mutations)(events) else 1
+    findings = (feature_checks.check_record if has_features else check_record)(events)
     print(findings.format_report())
     return 1 if findings.violations else 0
 

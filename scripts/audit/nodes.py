@@ -75,6 +75,7 @@ class Node:
         self.recorder = recorder
         self.contacts = CONTACTS
         self.udp_port = UDP_PORT
+        self.environment = dict(os.environ)
         self._launcher = launcher
         self._output_directory = output_directory
         self._data_directory = output_directory / "data" / str(self.index)
@@ -118,7 +119,7 @@ class Node:
             print(f"--- start at {self.recorder.get_time()} s: {self.state}", file=log, flush=True)
             # In the script's process group, a paused node would get SIGHUP when the calling shell exits.
             self._process = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True, env=self.environment
             )
 
     def kill_process(self) -> None:

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The program on one device. It posts, reads and polls, and checks each receipt and state. */
 final class Application {
-  private static final int HOLDER_COUNT = 3;
+  static final int HOLDER_COUNT = 3;
   private static final int POLL_INTERVAL_MILLIS = 1_000;
 
   final StreamReader deviceReader;

@@ -1,0 +1,1 @@
+"""The audit with retention, since, pausing, a private channel, a revocation and wrong clocks."""
