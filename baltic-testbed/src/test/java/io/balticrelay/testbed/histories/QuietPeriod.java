@@ -220,10 +220,17 @@ final class QuietPeriod {
     for (int index : device.store.unsavedPosts.stream().toArray()) {
       ModelPost post = world.posts.get(index);
       // A device that is no member cannot post, and one without the roster cannot choose a key.
-      boolean mayPost = !post.channel.isPrivate()
-          || (device.getFollowing(post.channel).isMember && isAdministered(post.channel));
+      boolean mayPost =
+          !post.channel.isPrivate()
+              || (device.getFollowing(post.channel).isMember && isAdministered(post.channel));
       // A holder needs the author's whole feed, which an application may have excluded.
-      long candidateCount = onlineDevices.stream().filter(other -> other != device).map(other -> other.getFollowing(post.channel)).filter(other -> other.highestSinceMillis == 0 && !(other.isFollowed && other.isPaused)).count();
+      long candidateCount =
+          onlineDevices.stream()
+              .filter(other -> other != device)
+              .map(other -> other.getFollowing(post.channel))
+              .filter(
+                  other -> other.highestSinceMillis == 0 && !(other.isFollowed && other.isPaused))
+              .count();
       if (mayPost && candidateCount >= Application.HOLDER_COUNT) {
         world.reportViolation("unsaved", "%s is still not saved", post);
       }

@@ -54,7 +54,8 @@ final class RandomHistory {
             : Files.createTempDirectory("baltic-history");
     World world = new World(random, deviceCount, directory, trace);
     SeededEntropy.seedThread(seed);
- try { RandomHistory history = new RandomHistory(world);
+    try {
+      RandomHistory history = new RandomHistory(world);
       history.createDeployment(deviceCount);
       for (int round = 1; round <= ROUND_COUNT; round++) {
         history.runRound(round == ROUND_COUNT);
@@ -64,7 +65,7 @@ final class RandomHistory {
     } finally {
       world.devices.forEach(Device::releaseProcess);
       world.engine.close();
-SeededEntropy.releaseThread();
+      SeededEntropy.releaseThread();
       FileTrees.deleteTree(directory);
     }
     return new Result(

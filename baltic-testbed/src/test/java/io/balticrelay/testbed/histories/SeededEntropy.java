@@ -4,7 +4,10 @@ import java.security.SecureRandom;
 import java.util.Random;
 import org.bouncycastle.crypto.CryptoServicesRegistrar;
 
-/** Makes the ephemeral keys of a history's grants depend on its seed. Other threads are not affected. */
+/**
+ * Makes the ephemeral keys of a history's grants depend on its seed. Other threads are not
+ * affected.
+ */
 final class SeededEntropy extends SecureRandom {
   private static final long serialVersionUID = 1;
   private static final ThreadLocal<Random> SOURCE = ThreadLocal.withInitial(SecureRandom::new);

@@ -125,7 +125,7 @@ final class StreamReader {
       if (!mayBeReplaced && world.posts.stream().noneMatch(this::mayBePrunedUnread)) {
         world.reportViolation("false_pruned", "%s has had all that can be pruned", this);
       }
-      Cursor resumeCursor = null; // RESUME
+      Cursor resumeCursor = refusal.getResumeCursor();
       if (resumeCursor != null && !resumeCursor.equals(cursor)) {
         world.channels.forEach(each -> notifiedMillis.put(each, world.getTimeMillis()));
         cursor = resumeCursor;
