@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * whenever they have changed. A reported hash that the own set neither has had lately nor reaches
  * soon starts another comparison.
  */
-public final class AntiEntropy {
+public final class AntiEntropy implements ListingQueue.Host {
   private static final int STATUS_INTERVAL_MILLIS = 5_000;
 
   /** Long enough for announced messages to arrive, and for a usual catch-up to end. */
@@ -45,6 +45,7 @@ public final class AntiEntropy {
   private final Listener listener;
   private final VersionVector vector;
   private final StatementSet statements;
+private final ListingQueue listings;
   private final Map<ChannelPeer, PeerState> peers = new LinkedHashMap<>();
   private final Alarm sendTimer;
   private final Alarm statementTimer;
@@ -56,6 +57,12 @@ public final class AntiEntropy {
   public interface Listener {
     /** Delivers heads of {@code peer} from a comparison. */
     void onHeads(ChannelPeer peer, List<FeedPosition> heads);
+
+    /** Lets {@code peer} serve {@code heads} of other peers before its own comparison has ended. */
+    void presumeHeads(ChannelPeer peer, List<FeedPosition> heads);
+
+    /** Returns the distinct heads that peers offer and the log lacks, adjacent for each author. */
+    List<FeedPosition> getOfferedHeads();
 
     /** Reports that {@link ChannelPeer#isCompared} has become true. */
     void onCompared(ChannelPeer peer);
@@ -75,6 +82,7 @@ public final class AntiEntropy {
     this.listener = listener;
     this.statements = statements;
     vector = new VersionVector(channel.getLog());
+listings = new ListingQueue(channel, this);
     sendTimer = context.createAlarm(() -> peers.values().forEach(PeerState::sendSteps));
     statementTimer = context.createAlarm(this::publishStatements);
     statements.addListener(statement -> statementTimer.scheduleWithin(0));
@@ -84,13 +92,11 @@ public final class AntiEntropy {
   public void addPeer(ChannelPeer peer) {
     PeerState state = new PeerState(peer);
     peers.put(peer, state);
-    state.heads.startComparison();
-    state.sendStatus();
+    queueComparison(state); state.sendStatus();
   }
 
   public void removePeer(ChannelPeer peer) {
-    peers.remove(peer);
-  }
+    peers.remove(peer); listings.advanceQueue(); }
 
   /** Begins a new comparison of the vectors, in place of one that is running. */
   public void startComparison(ChannelPeer peer) {
@@ -98,12 +104,42 @@ public final class AntiEntropy {
     PeerState state = getState(peer);
     state.heads.isCompared = false;
     state.heads.hasAllItems = false;
-    state.heads.comparisonCount = 0;
-    state.heads.startComparison();
+    state.heads.comparisonCount = 0; queueComparison(state); }
+
+  private void queueComparison(PeerState state) {
+    state.heads.postponeComparison();
+    state.heads.reconciler.prepareComparison();
+    listings.addPeer(state.peer);
+    // The first step opens the channel on the link.
+    state.heads.reconciler.sendWeight();
+  }
+
+  @Override
+  public void sendHashes(ChannelPeer peer) {
+    // The hashes of a current member are ignored by a returning one, and match those of most others.
+    getState(peer).heads.reconciler.sendHashes(vector.listExpectedHeads(listener.getOfferedHeads()), channel.isCaughtUp() && peer.getStatus() == null);
+  }
+
+  @Override
+  public boolean isRequesting(ChannelPeer peer) {
+    return getState(peer).heads.reconciler.isRequesting();
+  }
+
+  private void receiveHeads(ChannelPeer sender, List<FeedPosition> heads) {
+    listener.onHeads(sender, heads);
+    for (ChannelPeer peer : listings.getWaitingPeers()) {
+      presumeHeads(peer, heads);
+    }
+  }
+
+  private void presumeHeads(ChannelPeer peer, List<FeedPosition> heads) {
+    if (peer.isOpen() && listings.isSeed(peer)) {
+      listener.presumeHeads(peer, heads);
+    }
   }
 
   public void onHeads(ChannelPeer peer, SetStepFrame.Heads frame) {
-    getState(peer).heads.onStep(frame.step());
+    getState(peer).heads.onStep(frame.step()); listings.onStep(peer);
   }
 
   public void onStatements(ChannelPeer peer, SetStepFrame.Statements frame) {
@@ -114,6 +150,7 @@ public final class AntiEntropy {
     PeerState state = getState(peer);
     StatusFrame previous = peer.getStatus();
     peer.setStatus(status);
+if (previous == null && !channel.isCaughtUp() && isRequesting(peer)) { presumeHeads(peer, listener.getOfferedHeads()); }
     boolean isRecent = false;
     for (long hash : recentVectorHashes) {
       isRecent |= hash == status.vectorHash();
@@ -130,10 +167,7 @@ public final class AntiEntropy {
       if (isEqual) {
         state.statementExchange.onCompared();
       } else {
-        state.statementExchange.startComparison();
-      }
-    }
-  }
+        state.statementExchange.startComparison(); } } listings.advanceQueue(); }
 
   /** Returns whether no message is in flight that could explain a difference from {@code peer}. */
   private boolean isAtRest(ChannelPeer peer) {
@@ -200,7 +234,7 @@ public final class AntiEntropy {
       this.peer = peer;
       heads =
           new Exchange<>(
-              peer, vector, SetStepFrame.Heads::new, items -> listener.onHeads(peer, items));
+              peer, vector, SetStepFrame.Heads::new, items -> receiveHeads(peer, items));
       statementExchange =
           new Exchange<>(peer, statements, SetStepFrame.Statements::new, this::addStatements);
     }
@@ -318,7 +352,7 @@ public final class AntiEntropy {
       hasAllItems |= isMatched && isCompared;
     }
 
-    private void postponeComparison() {
+    void postponeComparison() {
       dueMillis =
           context.getTimeMillis()
               + COMPARISON_BACKOFF.getDelayMillis(comparisonCount + 1, context.getRandom());

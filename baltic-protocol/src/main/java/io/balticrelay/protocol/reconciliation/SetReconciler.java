@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
+import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Answers leave at once, and only the end of a turn waits for the peer. A turn without a range ends
  * the comparison. If the first two openings cross, the end with the higher weight responds, so a
  * returning device uploads hashes and no outdated items.
+ *
+ * <p>The opening hashes may include <i>expected</i> items, which a third member has offered. The
+ * peer then lists only the parts in which it differs from that member.
  */
 public final class SetReconciler<T> {
   /** Small enough that a receiver can act on the first items of a long list. */
@@ -64,6 +68,13 @@ public final class SetReconciler<T> {
     void onOverflow(String reason);
   }
 
+  /**
+   * An item that the set lacks and is about to gain.
+   *
+   * @param hashDelta the change of the hash of its range, with the removal of an item that it replaces
+   */
+  record ExpectedItem<T>(T item, long key, long hashDelta) {}
+
   public SetReconciler(ReconciledSet<T> set, Peer<T> peer, Random random) {
     this.set = set;
     this.peer = peer;
@@ -72,19 +83,48 @@ public final class SetReconciler<T> {
 
   /** Opens a comparison. Those that are running no longer report their completion. */
   public void startComparison() {
+    prepareComparison();
+    sendHashes(List.of(), false);
+  }
+
+  /** Like {@link #startComparison}, but sends nothing before {@link #sendHashes}. */
+  void prepareComparison() {
     if (answered != null) {
       answered.isSuperseded = true;
     }
-    Comparison comparison = new Comparison(random.nextInt(), hasBegun);
+    requested = new Comparison(random.nextInt(), hasBegun);
     if (!hasBegun) {
       firstWeight = set.getWeight();
     }
-    requested = comparison;
     hasBegun = true;
-    List<SetStep.Range> opening = List.of(hashParts(KeyRange.ALL, OPENING_PART_SIZE));
-    peer.sendStep(
-        new SetStep<>(
-            comparison.id, comparison.isRepeat, set.getWeight(), true, opening, List.of()));
+  }
+
+  /** Sends the weight of a link's first comparison ahead of its hashes, unless those are sent. */
+  void sendWeight() {
+    if (requested != null && !requested.isRepeat && !requested.hasSentWeight) {
+      requested.sendOpening(List.of());
+    }
+  }
+
+  /**
+   * Sends the opening hashes of the prepared comparison, unless the peer's has replaced it.
+   *
+   * @param expectedItems those in parts that match the peer's are delivered as the peer's items
+   * @param isCoarse whether to send one hash, which costs a round trip more if the sets differ
+   */
+  void sendHashes(List<ExpectedItem<T>> expectedItems, boolean isCoarse) {
+    if (requested == null || requested.partBitCount >= 0) {
+      return;
+    }
+    int itemCount = isCoarse ? 0 : Math.max(countItems(KeyRange.ALL), expectedItems.size());
+    SetStep.Range opening = hashParts(KeyRange.ALL, itemCount, OPENING_PART_SIZE);
+    requested.partBitCount = opening.getPartBitCount();
+    requested.expectedItems = expectedItems;
+    for (ExpectedItem<T> expected : expectedItems) {
+      int index = requested.getPartIndex(expected.key());
+      opening.partHashes().set(index, opening.partHashes().get(index) + expected.hashDelta());
+    }
+    requested.sendOpening(List.of(opening));
   }
 
   /** Returns whether a comparison that this end has opened is running. */
@@ -135,8 +175,7 @@ public final class SetReconciler<T> {
     return set.summarizeItems(keys.fromKey(), keys.getToKey()).hash();
   }
 
-  private SetStep.Range hashParts(KeyRange keys, int partSize) {
-    int itemCount = countItems(keys);
+  private SetStep.Range hashParts(KeyRange keys, int itemCount, int partSize) {
     int maxBitCount = Math.min(SetStep.MAX_PART_BIT_COUNT, Long.SIZE - keys.prefixBitCount());
     int bitCount = 0;
     while (bitCount < maxBitCount && itemCount > partSize << bitCount) {
@@ -160,7 +199,14 @@ public final class SetReconciler<T> {
     final int id;
     final boolean isRepeat;
     boolean isSuperseded;
+    boolean hasSentWeight;
 
+    /** The prefix length of the opening's parts, or -1 if this end has sent no opening hashes. */
+    int partBitCount = -1;
+
+    List<ExpectedItem<T>> expectedItems = List.of();
+
+    private final BitSet differingParts = new BitSet(0);
     private final ArrayDeque<PendingRange<T>> pendingRanges = new ArrayDeque<>();
     private final ArrayDeque<T> unsentItems = new ArrayDeque<>();
     private int receivedEntryCount;
@@ -173,16 +219,25 @@ public final class SetReconciler<T> {
       this.id = id;
     }
 
-    void onStep(SetStep<T> step) {
-      if (!step.ranges().isEmpty()) {
+    int getPartIndex(long key) {
+      return partBitCount <= 0 ? 0 : (int) (key >>> (Long.SIZE - partBitCount));
+    }
+
+    void sendOpening(List<SetStep.Range> ranges) {
+      Long weight = isRepeat ? (Long) set.getWeight() : firstWeight;
+      SetStep<T> step = new SetStep<>(id, isRepeat, hasSentWeight ? null : weight, !ranges.isEmpty(), ranges, List.of());
+      hasSentWeight = true;
+      peer.sendStep(step);
+    }
+
+    void onStep(SetStep<T> step) { if (!step.ranges().isEmpty()) {
         hasReceivedRange = true;
         queueRanges(step);
       }
       if (isOpen() && !step.items().isEmpty()) {
         peer.onItems(step.items());
       }
-      if (step.endsTurn()) {
-        hasTurn = true;
+      if (step.endsTurn()) { deliverMatchedItems(); hasTurn = true;
         if (!hasReceivedRange) {
           finish();
         }
@@ -190,10 +245,25 @@ public final class SetReconciler<T> {
       }
     }
 
+    /** The peer's first turn has a range for each part of the opening that differs. */
+    private void deliverMatchedItems() {
+      List<T> items = new ArrayList<>();
+      for (ExpectedItem<T> expected : expectedItems) {
+        if (!differingParts.get(getPartIndex(expected.key()))) {
+          items.add(expected.item());
+        }
+      }
+      expectedItems = List.of();
+      if (isOpen() && !items.isEmpty()) {
+        peer.onItems(items);
+      }
+    }
+
     private void queueRanges(SetStep<T> step) {
       Predicate<T> isCovered = set.selectCoveredItems(step.items());
       receivedEntryCount += step.items().size();
       for (SetStep.Range range : step.ranges()) {
+differingParts.set(getPartIndex(range.keys().fromKey()));
         if (range.partHashes().isEmpty()) {
           pendingRanges.add(new PendingRange<>(range.keys(), isCovered));
         }
@@ -260,9 +330,10 @@ public final class SetReconciler<T> {
     private SetStep.@Nullable Range answerRange(PendingRange<T> pending) {
       KeyRange keys = pending.keys();
       Predicate<T> isCovered = pending.isCovered();
-      boolean isLarge = countItems(keys) > MAX_LISTED_COUNT && keys.prefixBitCount() < Long.SIZE;
+      int itemCount = countItems(keys);
+boolean isLarge = itemCount > MAX_LISTED_COUNT && keys.prefixBitCount() < Long.SIZE;
       if (isCovered == null && (isLarge || this == requested)) {
-        return hashParts(keys, isLarge ? REFINED_PART_SIZE : MAX_LISTED_COUNT);
+        return hashParts(keys, itemCount, isLarge ? REFINED_PART_SIZE : MAX_LISTED_COUNT);
       }
       if (isLarge) {
         pendingRanges.addFirst(new PendingRange<>(keys.getPart(1, 1), isCovered));

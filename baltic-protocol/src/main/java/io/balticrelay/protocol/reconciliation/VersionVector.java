@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
+import java.util.ArrayList;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.SetSummary;
@@ -54,5 +55,27 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
               || (peerHead.sequence() > head.sequence()
                   && log.getHeads(head.author()).size() == 1));
     };
+  }
+
+  /**
+   * Returns the highest of each author's {@code offeredHeads}, which are adjacent, in place of its
+   * head in the log. It omits forked feeds, which the peer then lists.
+   */
+  List<SetReconciler.ExpectedItem<FeedPosition>> listExpectedHeads(List<FeedPosition> offeredHeads) {
+    List<SetReconciler.ExpectedItem<FeedPosition>> expected = new ArrayList<>(offeredHeads.size());
+    for (int index = 0; index < offeredHeads.size(); ) {
+      FeedPosition highest = offeredHeads.get(index);
+      MemberId author = highest.author();
+      while (++index < offeredHeads.size() && offeredHeads.get(index).author().equals(author)) {
+        FeedPosition head = offeredHeads.get(index);
+        highest = head.sequence() > highest.sequence() ? head : highest;
+      }
+      List<FeedPosition> stored = log.getHeads(author);
+      if (stored.isEmpty() || (stored.size() == 1 && stored.get(0).sequence() < highest.sequence())) {
+        long replacedHash = stored.isEmpty() ? 0 : stored.get(0).getFingerprint();
+        expected.add(new SetReconciler.ExpectedItem<>(highest, author.value(), highest.getFingerprint() - replacedHash));
+      }
+    }
+    return expected;
   }
 }

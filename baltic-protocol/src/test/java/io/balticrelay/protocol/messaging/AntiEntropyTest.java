@@ -1,5 +1,8 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.reconciliation.RequestFrame;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -46,8 +49,54 @@ class AntiEntropyTest {
     assertThat(followers).allMatch(follower -> follower.getLog().getMessageCount() == 15);
   }
 
+  /** Returns a phone that lacks the last messages of {@code feedCount} feeds of {@code holders}. */
+  private FakeDevice addOutdatedPhone(List<FakeDevice> holders, int feedCount) {
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    for (int index = 0; index < feedCount; index++) {
+      List<VerifiedRange> feed = fleet.createFeed(20, 1_000);
+      FakeFleet.storeRanges(holders, feed);
+      FakeFleet.storeRanges(List.of(phone), feed.subList(0, index % 2));
+    }
+    return phone;
+  }
+
   @Test
-  void equalPeersAtRestExchangeNothing() {
+  void fetchesOneVectorFromManySourcesAndMessagesFromAll() {
+    List<FakeDevice> laptops = fleet.addMesh(6);
+    FakeDevice phone = addOutdatedPhone(laptops, 1_000);
+
+    fleet.linkToAll(phone, laptops.subList(0, 4));
+    fleet.advanceTime(300);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(6_000);
+
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(20_000);
+    assertThat(fleet.sumCounter("digest_heads_sent")).isBetween(1_000L, 1_200L);
+    assertThat(phone.links).allSatisfy(link -> assertThat(link.getSentFrames(RequestFrame.class)).isNotEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 15, 25, 35, 45, 65})
+  void getsEveryHeadOfOtherSourcesIfTheFirstFallsSilent(int silentMillis) {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    FakeDevice phone = addOutdatedPhone(laptops, 500);
+    FakeFleet.storeRanges(laptops.subList(2, 3), fleet.createFeed(5, 100));
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(silentMillis);
+
+    laptops.get(0).findLink(phone).filter = frame -> null;
+    fleet.advanceTime(500);
+    laptops.get(0).findLink(phone).close();
+
+    for (int millis = 0; !phone.getStatus().isCaughtUp(); millis += 10) {
+      assertThat(millis).isLessThan(5_000);
+      fleet.advanceTime(10);
+    }
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(10_005);
+  }
+
+  @Test void equalPeersAtRestExchangeNothing() {
     List<FakeDevice> laptops = fleet.addMesh(4);
     laptops.forEach(FakeDevice::postMessage);
     fleet.advanceTime(20_000);
