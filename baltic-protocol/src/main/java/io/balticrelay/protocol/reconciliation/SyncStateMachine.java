@@ -40,7 +40,10 @@ final class SyncStateMachine {
   /** The maximum wait for a current holder, unless a peer keeps forwarding a backlog. */
   private static final int HOLDER_TIMEOUT_MILLIS = 15_000;
 
-  private static final long UNSET = Long.MAX_VALUE;
+  /** A carrier that neighbors list for this long is alive, and its messages are owed. */
+private static final int REACH_MILLIS = 30_000;
+
+private static final long UNSET = Long.MAX_VALUE;
 
   private final Channel channel;
   private final NodeContext context;
@@ -62,10 +65,11 @@ final class SyncStateMachine {
   private long comparisonDeadlineMillis = UNSET;
   private long settleDeadlineMillis = UNSET;
   private long holderDeadlineMillis = UNSET;
+
   private boolean isSourceLost;
 
-  /** Whether the channel has been current since the device started, resumed or had no link. */
-  private boolean hasBeenCurrent;
+/** When the device followed, resumed or last had no link; unset once it has been current. */
+  private long joinMillis;
 
   /** The other parts of the channel. */
   interface Listener {
@@ -90,6 +94,7 @@ final class SyncStateMachine {
     this.missingFeeds = missingFeeds;
     this.evidence = evidence;
     this.listener = listener;
+joinMillis = context.getTimeMillis();
     resumeCount = context.getOverlay().getResumeCount();
   }
 
@@ -110,8 +115,8 @@ final class SyncStateMachine {
 
   /** Requires a new comparison. The caller has voided the earlier ones. */
   void resetState() {
-    confirmedMillis = hasResumed() ? -1 : confirmedMillis;
-    hasBeenCurrent &= !hasResumed() && !context.getLinks().isEmpty();
+    if (hasResumed()) { confirmedMillis = -1; joinMillis = context.getTimeMillis(); }
+    
     resumeCount = context.getOverlay().getResumeCount();
     restartTimeouts();
   }
@@ -154,6 +159,7 @@ final class SyncStateMachine {
 
   /** Takes every transition whose condition holds. */
   void updateState() {
+if (context.getLinks().isEmpty()) { joinMillis = context.getTimeMillis(); }
     if (hasResumed() || !isConnected() || channel.getHistoryStartMillis() < historyStartMillis) {
       restartTimeouts();
     } else {
@@ -197,7 +203,7 @@ final class SyncStateMachine {
     }
     restartTimeouts();
     isSourceLost = false;
-    hasBeenCurrent = true;
+    joinMillis = UNSET;
     setPhase(Phase.CURRENT);
     confirmedMillis = context.getTimeMillis();
     evidence.clearPositions();
@@ -223,6 +229,7 @@ final class SyncStateMachine {
   private boolean isComparisonComplete() {
     long nowMillis = context.getTimeMillis();
     holderDeadlineMillis = Math.min(holderDeadlineMillis, nowMillis + HOLDER_TIMEOUT_MILLIS);
+
     if (!channel.isSettled()
         || listener.hasWithheldOffers()
         || channel.countPeers(peer -> isTrusted(peer) && missingFeeds.isComparisonVoid(peer)) > 0) {
@@ -236,11 +243,13 @@ final class SyncStateMachine {
     }
     settleDeadlineMillis = Math.min(settleDeadlineMillis, nowMillis + SETTLE_MILLIS);
     // A neighbor's neighbor is within reach, however often attempts to link to it fail.
-    if (!hasBeenCurrent
-        && channel.countPeers(this::isTrusted) == 0
-        && context.getOverlay().hasUnlinkedCarrier(channel.getId())) {
-      isSourceLost = true;
-      holderDeadlineMillis = nowMillis + HOLDER_TIMEOUT_MILLIS;
+    if (joinMillis != UNSET && channel.countPeers(this::isTrusted) == 0 && context.getOverlay().hasUnlinkedCarrier(channel.getId())) {
+      if (nowMillis - joinMillis >= REACH_MILLIS) {
+        isSourceLost = true;
+        holderDeadlineMillis = UNSET;
+      }
+      context.getOverlay().requestLink(channel.getId());
+      return false;
     }
     boolean isTimedOut = nowMillis >= holderDeadlineMillis;
     if (isTimedOut
@@ -287,10 +296,7 @@ final class SyncStateMachine {
 
   private void restartTimeouts() {
     comparisonDeadlineMillis = UNSET;
-    settleDeadlineMillis = UNSET;
-    holderDeadlineMillis = UNSET;
-
-    setPhase(Phase.COMPARING);
+    settleDeadlineMillis = UNSET; holderDeadlineMillis = UNSET; setPhase(Phase.COMPARING);
   }
 
   private void setPhase(Phase newPhase) {
