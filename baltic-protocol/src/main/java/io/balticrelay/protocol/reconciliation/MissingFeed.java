@@ -161,6 +161,15 @@ final class MissingFeed {
     return isOffered;
   }
 
+  boolean hasOffer(FeedPosition head) {
+    for (Offer offer : offers) {
+      if (offer.head.equals(head)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether a peer offers a branch that is no longer than the log's longest. */
   boolean hasShortBranch() {
     for (Offer offer : offers) {

@@ -118,11 +118,11 @@ final class MissingFeeds {
     return getAnnouncer(peer).isComparisonVoid();
   }
 
-  boolean hasUnexpiredOffers(ChannelPeer peer) {
-    return getAnnouncer(peer).offerCount > getAnnouncer(peer).expiredCount;
+  /** Returns whether {@code peer} has itself announced a missing head, which has not expired. */
+boolean hasUnexpiredOffers(ChannelPeer peer) { Announcer announcer = getAnnouncer(peer); return announcer.offerCount > announcer.expiredCount + announcer.presumedCount;
   }
 
-  /** Returns the distinct heads of the unexpired offers. */
+  /** Returns the distinct heads of the unexpired offers, adjacent for each author. */
   List<FeedPosition> getOfferedHeads() {
     List<FeedPosition> heads = new ArrayList<>(feeds.size());
     for (MissingFeed feed : feeds.values()) {
@@ -183,8 +183,8 @@ final class MissingFeeds {
     boolean isComplete = true;
     for (int index = 0; index < heads.size(); index++) {
       FeedPosition head = heads.get(index);
-      if (isAdmitted(peer, head)) {
-        boolean isForked =
+      MissingFeed feed = feeds.get(head.author());
+if ((feed != null && feed.hasOffer(head)) || isAdmitted(peer, head)) { boolean isForked =
             (index > 0 && heads.get(index - 1).author().equals(head.author()))
                 || (index + 1 < heads.size()
                     && heads.get(index + 1).author().equals(head.author()));
@@ -202,7 +202,7 @@ final class MissingFeeds {
       if (feed != null && feed.isOfferedOnlyByOthers(peer, head)) {
         MissingFeed.Offer offer = findOrAddOffer(feed, peer, head, false);
         if (offer != null) {
-          offer.isPresumed = true;
+          setPresumed(offer, true);
           updateFeed(feed);
         }
       }
@@ -242,7 +242,7 @@ final class MissingFeeds {
       getAnnouncer(peer).recordOverflow();
       return false;
     }
-    offer.isPresumed = false;
+    setPresumed(offer, false);
     feeds.put(feed.author, feed);
     if (!offer.isExpired && feed.missingCount == 0) {
       feed.isDue = false;
@@ -394,6 +394,13 @@ final class MissingFeeds {
       }
     }
     announcer.isStalled = announcer.expiredCount > 0;
+  }
+
+  private void setPresumed(MissingFeed.Offer offer, boolean isPresumed) {
+    if (offer.isPresumed != isPresumed) {
+      offer.isPresumed = isPresumed;
+      getAnnouncer(offer.peer).presumedCount += isPresumed ? 1 : -1;
+    }
   }
 
   private void setExpired(MissingFeed.Offer offer, boolean isExpired) {
@@ -549,7 +556,7 @@ final class MissingFeeds {
       if (condition.test(offer)) {
         Announcer announcer = getAnnouncer(offer.peer);
         feed.offers.remove(index);
-        setExpired(offer, false);
+        setExpired(offer, false); setPresumed(offer, false);
         offer.queue.dequeueOffer(offer);
         memory.releaseOffer(offer.peer.getLink(), --announcer.offerCount);
       }
