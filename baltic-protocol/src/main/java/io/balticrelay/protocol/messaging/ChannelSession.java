@@ -258,11 +258,18 @@ final class ChannelSession
     catchUp.addOffers(peer, heads, true);
   }
 
-  @Override public void presumeHeads(ChannelPeer peer, List<FeedPosition> heads) { catchUp.addPresumedOffers(peer, heads); }
+  @Override
+  public void presumeHeads(ChannelPeer peer, List<FeedPosition> heads) {
+    catchUp.addPresumedOffers(peer, heads);
+  }
 
-@Override public List<FeedPosition> getOfferedHeads() { return catchUp.getOfferedHeads(); }
+  @Override
+  public List<FeedPosition> getOfferedHeads() {
+    return catchUp.getOfferedHeads();
+  }
 
-@Override public void onCompared(ChannelPeer peer) {
+  @Override
+  public void onCompared(ChannelPeer peer) {
     catchUp.updateState();
   }
 

@@ -9,7 +9,7 @@ final class Announcer {
 
   int offerCount;
   int expiredCount;
-int presumedCount;
+  int presumedCount;
 
   /** No request goes to the peer before this time. */
   long retryMillis;

@@ -45,7 +45,7 @@ public final class AntiEntropy implements ListingQueue.Host {
   private final Listener listener;
   private final VersionVector vector;
   private final StatementSet statements;
-private final ListingQueue listings;
+  private final ListingQueue listings;
   private final Map<ChannelPeer, PeerState> peers = new LinkedHashMap<>();
   private final Alarm sendTimer;
   private final Alarm statementTimer;
@@ -82,7 +82,7 @@ private final ListingQueue listings;
     this.listener = listener;
     this.statements = statements;
     vector = new VersionVector(channel.getLog());
-listings = new ListingQueue(channel, this);
+    listings = new ListingQueue(channel, this);
     sendTimer = context.createAlarm(() -> peers.values().forEach(PeerState::sendSteps));
     statementTimer = context.createAlarm(this::publishStatements);
     statements.addListener(statement -> statementTimer.scheduleWithin(0));
@@ -92,11 +92,14 @@ listings = new ListingQueue(channel, this);
   public void addPeer(ChannelPeer peer) {
     PeerState state = new PeerState(peer);
     peers.put(peer, state);
-    queueComparison(state); state.sendStatus();
+    queueComparison(state);
+    state.sendStatus();
   }
 
   public void removePeer(ChannelPeer peer) {
-    peers.remove(peer); listings.advanceQueue(); }
+    peers.remove(peer);
+    listings.advanceQueue();
+  }
 
   /** Begins a new comparison of the vectors, in place of one that is running. */
   public void startComparison(ChannelPeer peer) {
@@ -104,7 +107,9 @@ listings = new ListingQueue(channel, this);
     PeerState state = getState(peer);
     state.heads.isCompared = false;
     state.heads.hasAllItems = false;
-    state.heads.comparisonCount = 0; queueComparison(state); }
+    state.heads.comparisonCount = 0;
+    queueComparison(state);
+  }
 
   private void queueComparison(PeerState state) {
     state.heads.postponeComparison();
@@ -116,8 +121,14 @@ listings = new ListingQueue(channel, this);
 
   @Override
   public void sendHashes(ChannelPeer peer) {
-    // The hashes of a current member are ignored by a returning one, and match those of most others.
-    getState(peer).heads.reconciler.sendHashes(vector.listExpectedHeads(listener.getOfferedHeads()), channel.isCaughtUp() && peer.getStatus() == null);
+    // The hashes of a current member are ignored by a returning one, and match those of most
+    // others.
+    getState(peer)
+        .heads
+        .reconciler
+        .sendHashes(
+            vector.listExpectedHeads(listener.getOfferedHeads()),
+            channel.isCaughtUp() && peer.getStatus() == null);
   }
 
   @Override
@@ -139,7 +150,8 @@ listings = new ListingQueue(channel, this);
   }
 
   public void onHeads(ChannelPeer peer, SetStepFrame.Heads frame) {
-    getState(peer).heads.onStep(frame.step()); listings.onStep(peer);
+    getState(peer).heads.onStep(frame.step());
+    listings.onStep(peer);
   }
 
   public void onStatements(ChannelPeer peer, SetStepFrame.Statements frame) {
@@ -150,7 +162,9 @@ listings = new ListingQueue(channel, this);
     PeerState state = getState(peer);
     StatusFrame previous = peer.getStatus();
     peer.setStatus(status);
-if (previous == null && !channel.isCaughtUp() && isRequesting(peer)) { presumeHeads(peer, listener.getOfferedHeads()); }
+    if (previous == null && !channel.isCaughtUp() && isRequesting(peer)) {
+      presumeHeads(peer, listener.getOfferedHeads());
+    }
     boolean isRecent = false;
     for (long hash : recentVectorHashes) {
       isRecent |= hash == status.vectorHash();
@@ -167,7 +181,11 @@ if (previous == null && !channel.isCaughtUp() && isRequesting(peer)) { presumeHe
       if (isEqual) {
         state.statementExchange.onCompared();
       } else {
-        state.statementExchange.startComparison(); } } listings.advanceQueue(); }
+        state.statementExchange.startComparison();
+      }
+    }
+    listings.advanceQueue();
+  }
 
   /** Returns whether no message is in flight that could explain a difference from {@code peer}. */
   private boolean isAtRest(ChannelPeer peer) {
@@ -233,8 +251,7 @@ if (previous == null && !channel.isCaughtUp() && isRequesting(peer)) { presumeHe
     PeerState(ChannelPeer peer) {
       this.peer = peer;
       heads =
-          new Exchange<>(
-              peer, vector, SetStepFrame.Heads::new, items -> receiveHeads(peer, items));
+          new Exchange<>(peer, vector, SetStepFrame.Heads::new, items -> receiveHeads(peer, items));
       statementExchange =
           new Exchange<>(peer, statements, SetStepFrame.Statements::new, this::addStatements);
     }

@@ -153,10 +153,14 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
   }
 
   /** Lets {@code peer} serve those of {@code heads} that other peers offer. */
-  public void addPresumedOffers(ChannelPeer peer, List<FeedPosition> heads) { missingFeeds.addPresumedOffers(peer, heads); }
+  public void addPresumedOffers(ChannelPeer peer, List<FeedPosition> heads) {
+    missingFeeds.addPresumedOffers(peer, heads);
+  }
 
   /** Returns the distinct heads of the unexpired offers, adjacent for each author. */
-  public List<FeedPosition> getOfferedHeads() { return missingFeeds.getOfferedHeads(); }
+  public List<FeedPosition> getOfferedHeads() {
+    return missingFeeds.getOfferedHeads();
+  }
 
   /** Records an offer that the {@link OfferFilter} has withheld. */
   public void addAdmittedOffer(ChannelPeer peer, FeedPosition head) {

@@ -119,7 +119,9 @@ final class MissingFeeds {
   }
 
   /** Returns whether {@code peer} has itself announced a missing head, which has not expired. */
-boolean hasUnexpiredOffers(ChannelPeer peer) { Announcer announcer = getAnnouncer(peer); return announcer.offerCount > announcer.expiredCount + announcer.presumedCount;
+  boolean hasUnexpiredOffers(ChannelPeer peer) {
+    Announcer announcer = getAnnouncer(peer);
+    return announcer.offerCount > announcer.expiredCount + announcer.presumedCount;
   }
 
   /** Returns the distinct heads of the unexpired offers, adjacent for each author. */
@@ -184,7 +186,8 @@ boolean hasUnexpiredOffers(ChannelPeer peer) { Announcer announcer = getAnnounce
     for (int index = 0; index < heads.size(); index++) {
       FeedPosition head = heads.get(index);
       MissingFeed feed = feeds.get(head.author());
-if ((feed != null && feed.hasOffer(head)) || isAdmitted(peer, head)) { boolean isForked =
+      if ((feed != null && feed.hasOffer(head)) || isAdmitted(peer, head)) {
+        boolean isForked =
             (index > 0 && heads.get(index - 1).author().equals(head.author()))
                 || (index + 1 < heads.size()
                     && heads.get(index + 1).author().equals(head.author()));
@@ -556,7 +559,8 @@ if ((feed != null && feed.hasOffer(head)) || isAdmitted(peer, head)) { boolean i
       if (condition.test(offer)) {
         Announcer announcer = getAnnouncer(offer.peer);
         feed.offers.remove(index);
-        setExpired(offer, false); setPresumed(offer, false);
+        setExpired(offer, false);
+        setPresumed(offer, false);
         offer.queue.dequeueOffer(offer);
         memory.releaseOffer(offer.peer.getLink(), --announcer.offerCount);
       }

@@ -1,8 +1,8 @@
 package io.balticrelay.protocol.reconciliation;
 
-import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -71,7 +71,8 @@ public final class SetReconciler<T> {
   /**
    * An item that the set lacks and is about to gain.
    *
-   * @param hashDelta the change of the hash of its range, with the removal of an item that it replaces
+   * @param hashDelta the change of the hash of its range, with the removal of an item that it
+   *     replaces
    */
   record ExpectedItem<T>(T item, long key, long hashDelta) {}
 
@@ -225,19 +226,24 @@ public final class SetReconciler<T> {
 
     void sendOpening(List<SetStep.Range> ranges) {
       Long weight = isRepeat ? (Long) set.getWeight() : firstWeight;
-      SetStep<T> step = new SetStep<>(id, isRepeat, hasSentWeight ? null : weight, !ranges.isEmpty(), ranges, List.of());
+      SetStep<T> step =
+          new SetStep<>(
+              id, isRepeat, hasSentWeight ? null : weight, !ranges.isEmpty(), ranges, List.of());
       hasSentWeight = true;
       peer.sendStep(step);
     }
 
-    void onStep(SetStep<T> step) { if (!step.ranges().isEmpty()) {
+    void onStep(SetStep<T> step) {
+      if (!step.ranges().isEmpty()) {
         hasReceivedRange = true;
         queueRanges(step);
       }
       if (isOpen() && !step.items().isEmpty()) {
         peer.onItems(step.items());
       }
-      if (step.endsTurn()) { deliverMatchedItems(); hasTurn = true;
+      if (step.endsTurn()) {
+        deliverMatchedItems();
+        hasTurn = true;
         if (!hasReceivedRange) {
           finish();
         }
@@ -263,7 +269,7 @@ public final class SetReconciler<T> {
       Predicate<T> isCovered = set.selectCoveredItems(step.items());
       receivedEntryCount += step.items().size();
       for (SetStep.Range range : step.ranges()) {
-differingParts.set(getPartIndex(range.keys().fromKey()));
+        differingParts.set(getPartIndex(range.keys().fromKey()));
         if (range.partHashes().isEmpty()) {
           pendingRanges.add(new PendingRange<>(range.keys(), isCovered));
         }
@@ -331,7 +337,7 @@ differingParts.set(getPartIndex(range.keys().fromKey()));
       KeyRange keys = pending.keys();
       Predicate<T> isCovered = pending.isCovered();
       int itemCount = countItems(keys);
-boolean isLarge = itemCount > MAX_LISTED_COUNT && keys.prefixBitCount() < Long.SIZE;
+      boolean isLarge = itemCount > MAX_LISTED_COUNT && keys.prefixBitCount() < Long.SIZE;
       if (isCovered == null && (isLarge || this == requested)) {
         return hashParts(keys, itemCount, isLarge ? REFINED_PART_SIZE : MAX_LISTED_COUNT);
       }

@@ -40,10 +40,7 @@ final class SyncStateMachine {
   /** The maximum wait for a current holder, unless a peer keeps forwarding a backlog. */
   private static final int HOLDER_TIMEOUT_MILLIS = 15_000;
 
-  /** A carrier that neighbors list for this long is alive, and its messages are owed. */
-private static final int REACH_MILLIS = 30_000;
-
-private static final long UNSET = Long.MAX_VALUE;
+  private static final long UNSET = Long.MAX_VALUE;
 
   private final Channel channel;
   private final NodeContext context;
@@ -68,9 +65,6 @@ private static final long UNSET = Long.MAX_VALUE;
 
   private boolean isSourceLost;
 
-/** When the device followed, resumed or last had no link; unset once it has been current. */
-  private long joinMillis;
-
   /** The other parts of the channel. */
   interface Listener {
     /** Returns whether announced state has yet to be fetched or to become an offer. */
@@ -94,7 +88,6 @@ private static final long UNSET = Long.MAX_VALUE;
     this.missingFeeds = missingFeeds;
     this.evidence = evidence;
     this.listener = listener;
-joinMillis = context.getTimeMillis();
     resumeCount = context.getOverlay().getResumeCount();
   }
 
@@ -115,8 +108,8 @@ joinMillis = context.getTimeMillis();
 
   /** Requires a new comparison. The caller has voided the earlier ones. */
   void resetState() {
-    if (hasResumed()) { confirmedMillis = -1; joinMillis = context.getTimeMillis(); }
-    
+    confirmedMillis = hasResumed() ? -1 : confirmedMillis;
+
     resumeCount = context.getOverlay().getResumeCount();
     restartTimeouts();
   }
@@ -159,7 +152,7 @@ joinMillis = context.getTimeMillis();
 
   /** Takes every transition whose condition holds. */
   void updateState() {
-if (context.getLinks().isEmpty()) { joinMillis = context.getTimeMillis(); }
+
     if (hasResumed() || !isConnected() || channel.getHistoryStartMillis() < historyStartMillis) {
       restartTimeouts();
     } else {
@@ -203,7 +196,7 @@ if (context.getLinks().isEmpty()) { joinMillis = context.getTimeMillis(); }
     }
     restartTimeouts();
     isSourceLost = false;
-    joinMillis = UNSET;
+
     setPhase(Phase.CURRENT);
     confirmedMillis = context.getTimeMillis();
     evidence.clearPositions();
@@ -242,21 +235,16 @@ if (context.getLinks().isEmpty()) { joinMillis = context.getTimeMillis(); }
       return isCompared || nowMillis >= comparisonDeadlineMillis;
     }
     settleDeadlineMillis = Math.min(settleDeadlineMillis, nowMillis + SETTLE_MILLIS);
-    // A neighbor's neighbor is within reach, however often attempts to link to it fail.
-    if (joinMillis != UNSET && channel.countPeers(this::isTrusted) == 0 && context.getOverlay().hasUnlinkedCarrier(channel.getId())) {
-      if (nowMillis - joinMillis >= REACH_MILLIS) {
-        isSourceLost = true;
-        holderDeadlineMillis = UNSET;
-      }
-      context.getOverlay().requestLink(channel.getId());
-      return false;
-    }
     boolean isTimedOut = nowMillis >= holderDeadlineMillis;
     if (isTimedOut
         && (channel.getPeers().isEmpty() || channel.countPeers(ChannelPeer::isCompared) > 0)) {
       return true;
     }
-    if (isTimedOut || isSourceLost || channel.countPeers(peer -> !isTrusted(peer)) > 0) {
+    if (isTimedOut
+        || isSourceLost
+        || channel.countPeers(peer -> !isTrusted(peer)) > 0
+        || (channel.getPeers().isEmpty()
+            && context.getOverlay().hasUnlinkedCarrier(channel.getId()))) {
       context.getOverlay().requestLink(channel.getId());
       return false;
     }
@@ -296,7 +284,9 @@ if (context.getLinks().isEmpty()) { joinMillis = context.getTimeMillis(); }
 
   private void restartTimeouts() {
     comparisonDeadlineMillis = UNSET;
-    settleDeadlineMillis = UNSET; holderDeadlineMillis = UNSET; setPhase(Phase.COMPARING);
+    settleDeadlineMillis = UNSET;
+    holderDeadlineMillis = UNSET;
+    setPhase(Phase.COMPARING);
   }
 
   private void setPhase(Phase newPhase) {

@@ -1,10 +1,10 @@
 package io.balticrelay.protocol.reconciliation;
 
-import java.util.ArrayList;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.port.ChannelLog;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +61,8 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
    * Returns the highest of each author's {@code offeredHeads}, which are adjacent, in place of its
    * head in the log. It omits forked feeds, which the peer then lists.
    */
-  List<SetReconciler.ExpectedItem<FeedPosition>> listExpectedHeads(List<FeedPosition> offeredHeads) {
+  List<SetReconciler.ExpectedItem<FeedPosition>> listExpectedHeads(
+      List<FeedPosition> offeredHeads) {
     List<SetReconciler.ExpectedItem<FeedPosition>> expected = new ArrayList<>(offeredHeads.size());
     for (int index = 0; index < offeredHeads.size(); ) {
       FeedPosition highest = offeredHeads.get(index);
@@ -71,9 +72,12 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
         highest = head.sequence() > highest.sequence() ? head : highest;
       }
       List<FeedPosition> stored = log.getHeads(author);
-      if (stored.isEmpty() || (stored.size() == 1 && stored.get(0).sequence() < highest.sequence())) {
+      if (stored.isEmpty()
+          || (stored.size() == 1 && stored.get(0).sequence() < highest.sequence())) {
         long replacedHash = stored.isEmpty() ? 0 : stored.get(0).getFingerprint();
-        expected.add(new SetReconciler.ExpectedItem<>(highest, author.value(), highest.getFingerprint() - replacedHash));
+        expected.add(
+            new SetReconciler.ExpectedItem<>(
+                highest, author.value(), highest.getFingerprint() - replacedHash));
       }
     }
     return expected;

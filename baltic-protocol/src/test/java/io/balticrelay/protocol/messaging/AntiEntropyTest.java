@@ -1,19 +1,19 @@
 package io.balticrelay.protocol.messaging;
 
-import io.balticrelay.protocol.reconciliation.RequestFrame;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.RequestFrame;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AntiEntropyTest {
   private static final String KIND = "test 1";
@@ -73,7 +73,8 @@ class AntiEntropyTest {
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
     assertThat(phone.getLog().getMessageCount()).isEqualTo(20_000);
     assertThat(fleet.sumCounter("digest_heads_sent")).isBetween(1_000L, 1_200L);
-    assertThat(phone.links).allSatisfy(link -> assertThat(link.getSentFrames(RequestFrame.class)).isNotEmpty());
+    assertThat(phone.links)
+        .allSatisfy(link -> assertThat(link.getSentFrames(RequestFrame.class)).isNotEmpty());
   }
 
   @ParameterizedTest
@@ -96,7 +97,8 @@ class AntiEntropyTest {
     assertThat(phone.getLog().getMessageCount()).isEqualTo(10_005);
   }
 
-  @Test void equalPeersAtRestExchangeNothing() {
+  @Test
+  void equalPeersAtRestExchangeNothing() {
     List<FakeDevice> laptops = fleet.addMesh(4);
     laptops.forEach(FakeDevice::postMessage);
     fleet.advanceTime(20_000);

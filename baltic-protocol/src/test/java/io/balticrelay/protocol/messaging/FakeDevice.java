@@ -29,6 +29,7 @@ final class FakeDevice implements Overlay {
   final List<String> rejections = new ArrayList<>();
   final List<RuntimeException> digestFailures = new ArrayList<>();
   long resumeCount;
+  boolean hasUnlinkedCarrier;
   final Set<MemberId> revokedMembers = new HashSet<>();
   List<ChannelId> archivedChannels = List.of();
   long wallClockOffsetMillis;
@@ -205,7 +206,7 @@ final class FakeDevice implements Overlay {
 
   @Override
   public boolean hasUnlinkedCarrier(ChannelId channel) {
-    return false;
+    return hasUnlinkedCarrier;
   }
 
   @Override

@@ -287,6 +287,17 @@ class SyncStateTest {
   }
 
   @Test
+  void waitsOnlyUntilTimeoutForCarrierThatNeighborLists() {
+    phone.hasUnlinkedCarrier = true;
+    fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
+
+    fleet.advanceTime(14_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.UNKNOWN);
+    fleet.advanceTime(15_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
   void becomesCurrentAsSoleFollower() {
     fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
     fleet.advanceTime(3_000);
