@@ -24,6 +24,12 @@ final class DeliveryRate {
     lastSampleMillis = nowMillis;
   }
 
+  void reset() {
+    recentBytes = 0;
+    recentMillis = 0;
+    bytesPerMilli = DEFAULT_BYTES_PER_MILLI;
+  }
+
   boolean isKnown() {
     return recentBytes > 0;
   }

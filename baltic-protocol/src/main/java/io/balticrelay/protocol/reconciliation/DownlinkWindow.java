@@ -14,13 +14,19 @@ final class DownlinkWindow {
 
   private static final int INITIAL_BYTES = 512 * 1024;
 
+  /** Longer paths are mostly slow, and get half the initial window. */
+  private static final int LONG_ROUND_TRIP_MILLIS = 150;
+
   /** With more in flight, the responses for a single long feed overflow the reorder buffer. */
   private static final int MAX_BYTES = 6 * 1024 * 1024;
 
   private static final int REQUESTS_PER_WINDOW = 6;
   private static final int MIN_ROUND_TRIP_MILLIS = 20;
   private static final int INITIAL_QUEUE_TIME_MILLIS = 120;
-  private static final int MAX_QUEUE_TIME_MILLIS = 2_000;
+
+  // The limit on the queue time is the sum of these: for busy sources, and for retransmissions.
+  private static final int MAX_QUEUE_TIME_MILLIS = 400;
+  private static final int MAX_QUEUE_TIME_ROUND_COUNT = 4;
 
   /** The target queueing delay as a part of the round trip. */
   private static final double TARGET_DELAY_FRACTION = 0.4;
@@ -43,9 +49,10 @@ final class DownlinkWindow {
 
   private final StallMonitor stalls;
   private long dueBytes;
-  private long pendingBytes;
+  private long inFlightBytes;
   private long deliveredBytes;
   private long arrivedBytes;
+  private boolean hasFrame;
   private long busySinceMillis;
   private double roundTripMillis = MIN_ROUND_TRIP_MILLIS;
   private double queueTimeMillis = INITIAL_QUEUE_TIME_MILLIS;
@@ -53,14 +60,14 @@ final class DownlinkWindow {
   private long roundStartMillis;
   private double roundStartBytesPerMilli;
   private int roundDelayMillis = Integer.MAX_VALUE;
-  private boolean isIdle;
 
   DownlinkWindow(StallMonitor stalls) {
     this.stalls = stalls;
   }
 
-  /** Precedes a request on a path of {@code pathMillis}. */
-  void recordRequest(int pathMillis, long nowMillis) {
+  /** Precedes a request for {@code byteCount} bytes on a path of {@code pathMillis}. */
+  void recordRequest(int byteCount, int pathMillis, long nowMillis) {
+    inFlightBytes += byteCount;
     if (requestedBytes == 0) {
       busySinceMillis = nowMillis + pathMillis;
       roundTripMillis = Math.max(MIN_ROUND_TRIP_MILLIS, pathMillis);
@@ -70,6 +77,7 @@ final class DownlinkWindow {
   /** Takes a frame that came over a path of {@code pathMillis}, behind {@code queueMillis}. */
   void recordFrame(int byteCount, int pathMillis, int queueMillis, long nowMillis) {
     deliveredBytes += byteCount;
+    hasFrame = true;
     int delayMillis = Math.max(0, queueMillis - stalls.getStallMillis());
     roundTripMillis +=
         (Math.max(MIN_ROUND_TRIP_MILLIS, pathMillis) - roundTripMillis) / SMOOTHING_COUNT;
@@ -82,10 +90,11 @@ final class DownlinkWindow {
         error = Math.min(0, error);
       }
       double maxMillis =
-          Math.min(MAX_QUEUE_TIME_MILLIS, REMAINING_FRACTION * rate.estimateMillis(dueBytes));
+          Math.min(
+              MAX_QUEUE_TIME_MILLIS + MAX_QUEUE_TIME_ROUND_COUNT * roundTripMillis,
+              REMAINING_FRACTION * rate.estimateMillis(dueBytes));
       queueTimeMillis *= StrictMath.exp(error / SMOOTHING_COUNT);
       queueTimeMillis = Math.max(roundTripMillis, Math.min(queueTimeMillis, maxMillis));
-      isIdle = error > 0.75;
       roundStartMillis = nowMillis;
       roundStartBytesPerMilli = rate.getBytesPerMilli();
       roundDelayMillis = Integer.MAX_VALUE;
@@ -96,11 +105,12 @@ final class DownlinkWindow {
    * Updates the rate. Counting whole frames only would make the requests come in bursts.
    *
    * @param newDueBytes the bytes that all channels have to fetch, the requested ones included
-   * @param newPendingBytes the requested bytes that have arrived and complete no frame yet
+   * @param pendingBytes the requested bytes that have arrived and complete no frame yet
+   * @param newInFlightBytes the requested bytes that are on their way
    */
-  void updateRate(long newDueBytes, long newPendingBytes, long nowMillis) {
+  void updateRate(long newDueBytes, long pendingBytes, long newInFlightBytes, long nowMillis) {
     dueBytes = newDueBytes;
-    pendingBytes = newPendingBytes;
+    inFlightBytes = newInFlightBytes;
     long byteCount = deliveredBytes + pendingBytes - arrivedBytes;
     if (byteCount > 0) {
       arrivedBytes += byteCount;
@@ -109,7 +119,8 @@ final class DownlinkWindow {
     if (dueBytes == 0) {
       queueTimeMillis = INITIAL_QUEUE_TIME_MILLIS;
       meanDelayMillis = 0;
-      isIdle = false;
+      hasFrame = false;
+      rate.reset();
     }
   }
 
@@ -120,11 +131,6 @@ final class DownlinkWindow {
   /** Returns whether the responses pass a queue, which may also be at all of their sources. */
   boolean isFull() {
     return meanDelayMillis >= 0.75 * getTargetDelayMillis();
-  }
-
-  /** Returns whether the last round had a response without a queue, and no gain in rate. */
-  boolean isIdle() {
-    return isIdle;
   }
 
   int getMeanDelayMillis() {
@@ -149,14 +155,14 @@ final class DownlinkWindow {
   }
 
   private int getLimitBytes() {
-    double limit =
-        deliveredBytes > 0 ? rate.getBytesPerMilli() * getLatencyMillis() : INITIAL_BYTES;
+    int initialBytes = roundTripMillis > LONG_ROUND_TRIP_MILLIS ? INITIAL_BYTES / 2 : INITIAL_BYTES;
+    double limit = hasFrame ? rate.getBytesPerMilli() * getLatencyMillis() : initialBytes;
     return (int) Math.max(2 * MIN_REQUEST_BYTES, Math.min(MAX_BYTES, limit));
   }
 
   /** Returns the bytes that must arrive before the next request. Below 0 it can be sent now. */
   long getExcessBytes() {
-    return requestedBytes - pendingBytes - getLimitBytes();
+    return inFlightBytes - getLimitBytes();
   }
 
   /** Returns a size that shares the window among several sources, and fits in one frame. */

@@ -144,10 +144,12 @@ public final class FetchScheduler {
       }
     }
     long pendingBytes = 0;
+    long inFlightBytes = 0;
     for (RequestPipeline pipeline : bulkPipelines.values()) {
       pendingBytes += pipeline.updatePendingBytes();
+      inFlightBytes += pipeline.getInFlightBytes();
     }
-    window.updateRate(dueBytes, pendingBytes, context.getTimeMillis());
+    window.updateRate(dueBytes, pendingBytes, inFlightBytes, context.getTimeMillis());
     candidates.removeIf(candidate -> !hasCapacity(candidate.pipeline()));
     while (!candidates.isEmpty()) {
       Candidate best = Collections.min(candidates, candidateOrder);
@@ -216,9 +218,7 @@ public final class FetchScheduler {
       return pipeline.hasCapacity()
           && (!isCongested() || window.requestedBytes + countRepairBytes() < REPAIR_REQUEST_BYTES);
     }
-    // Requests that wait at slow sources must not keep another source idle.
-    return pipeline.hasCapacity()
-        && (window.getExcessBytes() < 0 || (pipeline.isEmpty() && window.isIdle()));
+    return window.getExcessBytes() < 0 && pipeline.hasCapacity();
   }
 
   /** Returns false if {@code peer} offers nothing that is unclaimed. */

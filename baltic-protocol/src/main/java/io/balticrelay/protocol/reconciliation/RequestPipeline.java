@@ -22,6 +22,8 @@ final class RequestPipeline {
   /** The depth covers this many latencies, so that the rate can grow. */
   private static final int DEPTH_GAIN = 2;
 
+  private static final int SILENCE_LATENCY_COUNT = 2;
+
   /** An unanswered request is forgotten after this many timeouts, and can then be sent again. */
   private static final int ABANDON_TIMEOUT_COUNT = 3;
 
@@ -44,6 +46,9 @@ final class RequestPipeline {
 
   /** The running time of the last frame for the oldest unanswered request. */
   private long progressMillis;
+
+  /** The running time at which any byte last arrived, or the pipeline stopped being empty. */
+  private long arrivalMillis;
 
   RequestPipeline(
       NodeContext context,
@@ -78,8 +83,18 @@ final class RequestPipeline {
   /** Returns the requested bytes that have arrived and complete no frame yet. */
   long updatePendingBytes() {
     long wireBytes = requestedBytes == 0 ? 0 : neighbor.getPathStatistics().pendingBulkBytes();
+    long previousBytes = pendingBytes;
     pendingBytes = Math.min(requestedBytes, (long) (wireBytes * compressionRatio));
+    arrivalMillis = pendingBytes != previousBytes ? stalls.getRunningMillis() : arrivalMillis;
     return pendingBytes;
+  }
+
+  /** Returns the bytes on their way. A silent neighbor must not keep the window from the others. */
+  long getInFlightBytes() {
+    boolean isSilent =
+        stalls.getRunningMillis() - arrivalMillis
+            > SILENCE_LATENCY_COUNT * window.getLatencyMillis();
+    return isSilent ? 0 : requestedBytes - pendingBytes;
   }
 
   private double getDepthBytes() {
@@ -109,8 +124,12 @@ final class RequestPipeline {
     request.sentMillis = context.getTimeMillis();
     request.sentRunningMillis = stalls.getRunningMillis();
     if (isBulk) {
-      window.recordRequest(neighbor.getPathStatistics().minRoundTripMillis(), request.sentMillis);
+      window.recordRequest(
+          request.estimatedBytes,
+          neighbor.getPathStatistics().minRoundTripMillis(),
+          request.sentMillis);
     }
+    arrivalMillis = requests.isEmpty() ? request.sentRunningMillis : arrivalMillis;
     requests.add(request);
     addRequestedBytes(request, request.estimatedBytes);
     context.incrementCounter(
@@ -137,6 +156,7 @@ final class RequestPipeline {
 
   /** Measures a frame of {@code byteCount} bytes, which had {@code compressedBytes} or else 0. */
   void recordFrame(RangeRequest request, int byteCount, int compressedBytes) {
+    arrivalMillis = stalls.getRunningMillis();
     // Otherwise a peer could defer one request for ever by answering later ones.
     if (countUnansweredBytes(request) == request.estimatedBytes) {
       progressMillis = stalls.getRunningMillis();

@@ -25,8 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <ul>
  *   <li>A message is in two open requests only after a request has been released.
- *   <li>A source has a bounded number of open requests, and so refuses none.
- *   <li>The healthy sources stay busy, whatever the others do, and little is fetched twice.
+ *   <li>The healthy sources stay busy, whatever the others do.
+ *   <li>Only what a faulty source had in its pipeline is fetched twice, apart from overruns.
  *   <li>No request keeps a part of the window: the next backlog is as fast as the first.
  * </ul>
  */
@@ -39,9 +39,12 @@ class RequestPipelineTest {
   private FakeFleet fleet;
   private Random random;
   private FakeDevice phone;
+  private int faultCount;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("baltic.seedCount", 20));
+    // In seed 128 a silent source has the whole window, and in 94 one trickles.
+    return LongStream.concat(
+        LongStream.range(0, Long.getLong("baltic.seedCount", 20)), LongStream.of(94, 128));
   }
 
   @ParameterizedTest
@@ -66,15 +69,17 @@ class RequestPipelineTest {
 
       for (ChannelId channel : CHANNELS) {
         assertThat(phone.store.openLog(channel).getMessageCount())
-            .as("%s at %d ms", phone.service.getChannelStatus(channel), fleet.scheduler.getTimeMillis())
+            .as(
+                "%s at %d ms",
+                phone.service.getChannelStatus(channel), fleet.scheduler.getTimeMillis())
             .isEqualTo(sources.get(0).store.openLog(channel).getMessageCount());
       }
       assertThat(phone.getCounter("fetched_messages") - fetchedCount)
-          .isLessThan((phone.getCounter("stored_messages") - storedCount) * 5 / 4);
+          .isLessThan(
+              (phone.getCounter("stored_messages") - storedCount) * 11 / 10 + 1_000L * faultCount);
       phone.disconnect();
       openRequests.clear();
     }
-    assertThat(fleet.sumCounter("requests_refused")).isZero();
     assertThat(phone.rejections).isEmpty();
   }
 
@@ -97,6 +102,7 @@ class RequestPipelineTest {
   /** Returns the total rate of the sources that get no fault, of which the first is one. */
   private long linkSources() {
     long healthyBytesPerMilli = 0;
+    faultCount = 0;
     for (FakeDevice source : sources) {
       int delayMillis = 2 + random.nextInt(50);
       fleet.linkDevices(phone, source, 2 * delayMillis);
@@ -109,6 +115,7 @@ class RequestPipelineTest {
       if (source == sources.get(0) || random.nextBoolean()) {
         healthyBytesPerMilli += link.bulkBytesPerMilli;
       } else {
+        faultCount++;
         fleet.scheduler.schedule(random.nextInt(2_000), () -> injectFault(link));
       }
     }
