@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** A node's HTTP API. It has its own thread, so that clients cannot delay the protocol. */
@@ -46,7 +47,8 @@ public final class ApiServer implements AutoCloseable {
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ConnectionInitializer(
-                    createRouter(node), new AccessPolicy(address.getHostString(), token)))
+                    createRouter(node, new BatchScheduler(eventLoop.next())),
+                    new AccessPolicy(address.getHostString(), token)))
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -58,11 +60,12 @@ public final class ApiServer implements AutoCloseable {
     return new ApiServer(eventLoop, (InetSocketAddress) binding.channel().localAddress());
   }
 
-  static Router createRouter(BalticNode node) {
+  /** Takes the {@code batchExecutor} that runs the batches of streams on the event loop. */
+  static Router createRouter(BalticNode node, Executor batchExecutor) {
     Router router = new Router();
     ReadBudget budget = new ReadBudget();
     new PostRoutes(node, budget).addRoutes(router);
-    new ReadRoutes(node, budget).addRoutes(router);
+    new ReadRoutes(node, budget, batchExecutor).addRoutes(router);
     new NodeRoutes(node, budget).addRoutes(router);
     StaticRoutes.addRoutes(router);
     return router;

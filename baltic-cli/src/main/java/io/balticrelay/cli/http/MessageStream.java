@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class MessageStream {
   private final boolean isChannelStream;
   private final boolean follows;
   private final ReadBudget budget;
+  private final Executor batchExecutor;
   private final ChannelFutureListener closeListener = closed -> releaseResources();
   private @Nullable Future<?> keepAliveTimer;
   private Map<String, Long> headers = Map.of();
@@ -45,7 +47,8 @@ final class MessageStream {
       StreamFormat format,
       boolean isChannelStream,
       boolean follows,
-      ReadBudget budget) {
+      ReadBudget budget,
+      Executor batchExecutor) {
     this.exchange = exchange;
     this.connection = exchange.getConnection();
     this.subscription = subscription;
@@ -53,6 +56,7 @@ final class MessageStream {
     this.isChannelStream = isChannelStream;
     this.follows = follows;
     this.budget = budget;
+    this.batchExecutor = batchExecutor;
   }
 
   /** The first read never waits: it decides the status, which is sent at once. */
@@ -86,7 +90,7 @@ final class MessageStream {
             sendFailure(failure);
           }
         },
-        connection.eventLoop());
+        batchExecutor);
   }
 
   private void sendBatch(List<Message> messages) {

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class ReadRoutes {
   private final BalticNode node;
   private final ReadBudget budget;
+  private final Executor batchExecutor;
 
-  ReadRoutes(BalticNode node, ReadBudget budget) {
+  ReadRoutes(BalticNode node, ReadBudget budget, Executor batchExecutor) {
+    this.batchExecutor = batchExecutor;
     this.node = node;
     this.budget = budget;
   }
@@ -77,7 +80,14 @@ final class ReadRoutes {
       CompletableFuture<Map<String, Long>> headers) {
     StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getAcceptedTypes());
     boolean follows = exchange.getBooleanParameter("follow", format == StreamFormat.EVENTS);
-    new MessageStream(exchange, subscriptionFactory.get(), format, isChannelStream, follows, budget)
+    new MessageStream(
+            exchange,
+            subscriptionFactory.get(),
+            format,
+            isChannelStream,
+            follows,
+            budget,
+            batchExecutor)
         .startResponse(headers);
   }
 

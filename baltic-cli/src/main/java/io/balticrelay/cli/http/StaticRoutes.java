@@ -15,7 +15,12 @@ final class StaticRoutes {
   static void addRoutes(Router router) {
     addResource(router, "/", "dashboard.html", "text/html");
     addResource(router, "/dashboard.css", "dashboard.css", "text/css");
-    for (String name : List.of("dashboard.js", "dashboard-common.js", "dashboard-messages.js")) {
+    for (String name :
+        List.of(
+            "dashboard.js",
+            "dashboard-common.js",
+            "dashboard-drafts.js",
+            "dashboard-messages.js")) {
       addResource(router, "/" + name, name, "text/javascript");
     }
     addResource(router, "/openapi.json", "openapi.json", "application/json");

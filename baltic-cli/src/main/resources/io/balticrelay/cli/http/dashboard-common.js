@@ -2,6 +2,18 @@
 
 const REQUEST_TIMEOUT_MS = 4000;
 
+/** The values of a channel's access, other than "readable". */
+export const ACCESS_TEXTS = {
+  awaiting_key: { label: "waiting for a key", detail: "Some messages are hidden until a member that has their key is online." },
+  removed: { label: "removed", detail: "The administrator has removed this device. It can neither post nor read new messages." },
+  revoked: { label: "revoked", detail: "This device is revoked. It can neither post nor read new messages." },
+  not_a_member: { label: "not a member", detail: "This device is not a member. Ask the administrator to add it." },
+  no_roster: { label: "no roster yet", detail: "No roster has arrived. Check the name, and stay online until a member is online too." },
+};
+
+/** Shortens the name of a private channel to its label. */
+export const formatChannel = (name) => name.replace(/^private:[0-9a-f]{48}:(.+)$/s, "$1 (private)");
+
 export const getElement = (id) => document.getElementById(id);
 export const getChannelPath = (channel) => `/v1/channels/${encodeURIComponent(channel)}`;
 export const createIdentifier = (text) => createElement("span", { className: "identifier" }, text);
@@ -39,7 +51,10 @@ export function showNotice(id, message) {
   getElement(id).hidden = message === "";
 }
 
-/** Returns the response's JSON. No request stays open, since a browser has six connections for all tabs. */
+/**
+ * Returns the response's JSON. No request stays open, since a browser has six connections for all tabs.
+ * An error with isRefusal means that the request had no effect, and that repeating it would not help.
+ */
 export async function callApi(method, path, options = {}) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}`, ...options.headers };
   const response = await fetch(path, { ...options, method, headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
@@ -48,7 +63,7 @@ export async function callApi(method, path, options = {}) {
   }
   const body = JSON.parse((await response.text()) || "{}");
   if (!response.ok) {
-    throw new Error(body.message);
+    throw Object.assign(new Error(body.message), { isRefusal: response.status < 500 && ![401, 429].includes(response.status) });
   }
   return body;
 }

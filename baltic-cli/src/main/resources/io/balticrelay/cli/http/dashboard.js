@@ -1,13 +1,16 @@
 // The node's dashboard: its state, channels and links.
 
 import {
-  callApi, createElement, createHandler, createIdentifier, getChannelPath, getElement, renderList, setText, showNotice,
+  ACCESS_TEXTS, callApi, createElement, createHandler, createIdentifier, formatChannel, getChannelPath, getElement, renderList, setText,
+  showNotice,
 } from "./dashboard-common.js";
 import { getSelectedChannel, refreshMessages, selectChannel } from "./dashboard-messages.js";
 
 const STATUS_INTERVAL_MS = 500;
 
 let nodeStatus = null;
+/** An error is outdated once the node's state, or the access to a channel, has changed. */
+let errorContext = "";
 
 function createSvgElement(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -23,7 +26,7 @@ function createChannelRow(name) {
   const createButton = (text, action) =>
     createElement("button", { className: "text-button", onclick: createHandler(action) }, text);
   return createRow(
-    createButton(name, () => selectChannel(name)),
+    Object.assign(createButton(formatChannel(name), () => selectChannel(name)), { title: name }),
     "",
     "",
     createButton("Unfollow", () => callApi("DELETE", getChannelPath(name))),
@@ -31,11 +34,15 @@ function createChannelRow(name) {
 }
 
 function updateChannelRow(row, name) {
-  const { messageCount, missingCount, syncState } = nodeStatus.channels[name];
+  const { messageCount, missingCount, syncState, priority, access } = nodeStatus.channels[name];
   row.cells[0].firstChild.ariaCurrent = String(name === getSelectedChannel());
   setText(row.cells[1], messageCount.toLocaleString());
-  if (syncState === "current") {
+  if (access !== "readable") {
+    row.cells[2].replaceChildren(createElement("span", { className: "unreadable" }, ACCESS_TEXTS[access].label));
+  } else if (syncState === "current") {
     row.cells[2].replaceChildren(createElement("span", { className: "caught-up" }, "caught up"));
+  } else if (priority === "paused") {
+    row.cells[2].replaceChildren("paused");
   } else if (missingCount > 0) {
     const progress = createElement("progress", { max: messageCount + missingCount, value: messageCount });
     row.cells[2].replaceChildren(progress, `${missingCount.toLocaleString()} missing`);
@@ -49,7 +56,7 @@ const createLinkRow = (link) => createRow(createIdentifier(link.peer), createIde
 function updateLinkRow(row, link) {
   setText(row.cells[2], link.relayed ? "relayed" : "direct");
   setText(row.cells[3], `${link.roundTripMillis} ms`);
-  setText(row.cells[4], link.channels.join(", "));
+  setText(row.cells[4], link.channels.map(formatChannel).join(", "));
 }
 
 function renderTree() {
@@ -70,13 +77,14 @@ function renderTree() {
 }
 
 function renderStatus() {
-  const { id, deviceClass, natType, state, channels } = nodeStatus;
+  const { id, deviceClass, natType, state, channels, version, revoked } = nodeStatus;
   if (getSelectedChannel() === null && Object.keys(channels).length > 0) {
     selectChannel(Object.keys(channels)[0]);
   }
   showState(state);
   setText(getElement("member-id"), id);
-  setText(getElement("device"), ` · ${deviceClass} · NAT: ${natType}`);
+  setText(getElement("device"), ` · ${deviceClass} · NAT: ${natType} · ${version}`);
+  showNotice("revocation", revoked ? "The authority has revoked this device, so no member accepts its links. Enroll it again." : "");
   setText(getElement("toggle-online"), state === "offline" ? "Connect" : "Disconnect");
   renderList(getElement("channels"), Object.keys(channels), (name) => name, createChannelRow, updateChannelRow);
   renderList(getElement("links"), nodeStatus.links, (link) => link.peer + link.broker, createLinkRow, updateLinkRow);
@@ -86,6 +94,11 @@ function renderStatus() {
 function showState(state) {
   Object.assign(getElement("state"), { textContent: state, className: `badge ${state}` });
   getElement("main").classList.toggle("stale", state === "unreachable");
+  const context = [state, ...Object.values(nodeStatus?.channels ?? {}).map(({ access }) => access)].join();
+  if (context !== errorContext) {
+    errorContext = context;
+    showNotice("error", "");
+  }
 }
 
 async function refreshStatus() {
@@ -99,6 +112,7 @@ async function refreshStatus() {
     showNotice("status-error", sessionStorage.getItem("token") === null ? error.message : advice);
     return;
   }
+  showSections();
   renderStatus();
   await refreshMessages(nodeStatus).then(
     () => showNotice("status-error", ""),
@@ -114,16 +128,21 @@ function storeToken(token) {
   }
 }
 
+/** Precedes the rendering, because a hidden list cannot scroll. */
+function showSections() {
+  const hasToken = sessionStorage.getItem("token") !== null;
+  getElement("token-form").hidden = hasToken;
+  for (const id of ["main", "state", "toggle-online"]) {
+    getElement(id).hidden = !hasToken || nodeStatus === null;
+  }
+}
+
 async function pollStatus() {
   for (;;) {
     if (sessionStorage.getItem("token") !== null) {
       await refreshStatus();
     }
-    const hasToken = sessionStorage.getItem("token") !== null;
-    getElement("token-form").hidden = hasToken;
-    for (const id of ["main", "state", "toggle-online"]) {
-      getElement(id).hidden = !hasToken || nodeStatus === null;
-    }
+    showSections();
     await sleep(STATUS_INTERVAL_MS);
   }
 }

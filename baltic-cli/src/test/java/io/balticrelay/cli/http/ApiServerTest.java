@@ -529,6 +529,7 @@ class ApiServerTest {
             "/dashboard.css",
             "/dashboard.js",
             "/dashboard-common.js",
+            "/dashboard-drafts.js",
             "/dashboard-messages.js",
             "/openapi.json")
         .forEach(path -> routes.put("GET " + path, Set.of()));
@@ -546,7 +547,8 @@ class ApiServerTest {
       }
     }
 
-    assertThat(routes).isEqualTo(ApiServer.createRouter(nodes.get(3)).getParametersByRoute());
+    assertThat(routes)
+        .isEqualTo(ApiServer.createRouter(nodes.get(3), Runnable::run).getParametersByRoute());
     assertThat(
             document.at("/components/schemas/Status/properties").properties().stream()
                 .map(Map.Entry::getKey))
