@@ -128,6 +128,7 @@ final class PrivateReader {
     state.writeValue(
         STATE_KEY_PREFIX + author, WireWriter.encodeValue(writer -> writer.writeVarint(offset)));
     engine.store.syncWrites(
+        id,
         failure -> {
           if (failure == null) {
             skippedOffsets.merge(author, offset, Math::max);
