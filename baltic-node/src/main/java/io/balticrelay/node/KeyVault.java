@@ -34,7 +34,8 @@ final class KeyVault {
   private final ChannelCrypto crypto;
   private final KeyWrapper wrapper;
   private final ByteString storageKey;
-  private final Map<Statement, Optional<KeyEpoch>> parsedEpochs = new IdentityHashMap<>();
+  private final IdentityHashMap<Statement, Optional<KeyEpoch>> parsedEpochs =
+      new IdentityHashMap<>();
   private final Map<ByteString, ByteString> keys = new HashMap<>();
 
   /** The parents whose links in an epoch have proved true, for each epoch without a false one. */

@@ -301,7 +301,7 @@ final class FeedMatcher {
     }
     for (PostRow other : records.getView().findPosts(feed.getAuthor().value(), postId, postId)) {
       RecordReader.Message copy = posts == null ? null : records.readMessage(other);
-      if (posts == null || copy == null
+      if ((posts == null || copy == null)
           ? other.payloadDigest() == digest
           : copy.getPost().hasSameContent(posts.get(index))) {
         return true;

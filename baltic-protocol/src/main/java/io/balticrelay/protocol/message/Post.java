@@ -60,7 +60,7 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
 
   /** Returns whether {@code other}, which has the same author and id, has the same plaintext. */
   public boolean hasSameContent(Post other) {
-    return isEncrypted() || other.isEncrypted()
+    return (isEncrypted() || other.isEncrypted())
         ? haveSameNonce(payload, other.payload)
         : payload.equals(other.payload);
   }
