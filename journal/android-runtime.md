@@ -42,3 +42,17 @@ The table-driven CRC-32C was the next largest cost in our own code in the sample
 
 In one run outside the script, a node on ART and one on the JVM, without contacts, found each other by mDNS in a private
 network namespace. The ART node had read the other's ten messages 8.5 s after its launch.
+
+## A shrunk build
+
+An app's release build runs R8, which refused the library for 30 missing optional classes, and then removed fields that Netty and
+protobuf find by name. The rules name each missing package; `-dontwarn **` would hide an app's own errors. Netty is kept whole,
+because its reflection is spread over many classes. The first run of a private channel on ART failed: `Cipher.getInstance` chose the
+platform's Bouncy Castle, which Android refuses for AES-GCM. Private channels now name Conscrypt. Conscrypt's Android classes were not run.
+
+## Windows
+
+The JVM reads its arguments in the ANSI code page, so `Rīga` was saved as `R?ga`, and real Windows may also substitute a similar
+letter, which nothing can detect. A warning would not have been a fix. The JVM reads its environment in Unicode, so `baltic.cmd` passes
+the command line there. Passing each argument in its own variable was my first version; `cmd` splits arguments at commas and equals
+signs, so the line is passed whole. On Wine 8, with `ProcessPrng` added, a name, a channel and a post in Latvian and Russian were stored intact.

@@ -178,3 +178,22 @@ gap probably came from busy machines. What is left of the median is round trips.
 An estimated fifth of an idle node's CPU time goes to packets that carry only an acknowledgement, and a twentieth to Netty's
 probe timer, which it lets fire although the packet has been acknowledged. Both need changes inside Netty's QUIC codec, or a
 `max_ack_delay` that would slow the recovery of a lost offer (transport-cpu.md).
+
+## Third round: more overlap, which gained nothing
+
+With three logs of 39,000 messages, the chain to the first packet is SLF4J, Netty's native library, Conscrypt, the first
+certificate's provider, the bind and the protocol's classes. Four cores, 15 alternating runs, on a host at a load of 75:
+
+| Variant | First packet, ms | CPU, ms |
+| --- | --- | --- |
+| Unchanged | 293 (258-340) | 476 |
+| Conscrypt before Netty, SLF4J and the provider on a third thread, and the logs opened in parallel | 294 (264-414) | 503 |
+| That, and a young generation of 24 MiB | 271 (225-479) | 477 |
+| That, and the default compile thresholds | 286 (263-322) | 472 |
+| That, and a named SLF4J provider | 294 (268-313) | 495 |
+| That, and Netty's unpooled allocator | 283 (245-330) | 489 |
+| That, and transparent huge pages | 316 (232-399) | 514 |
+
+The profile had promised 40 ms for the reordering. I guess that the threads wait for the class loader's locks and for the one
+compiler thread, but did not check. It was taken out. Only the young generation matters: two collections of about 15 ms each fall
+into the start.
