@@ -233,7 +233,11 @@ public final class BalticNode implements AutoCloseable {
     ChannelId id = ChannelId.fromName(name);
     return changeChannels(
         () -> checkCapacity(id),
-        () -> engine.followedChannels.addChannel(name, options),
+        () -> {
+          engine.store.getReader(
+              id); // Opens the log, which may take long, off the protocol thread.
+          engine.followedChannels.addChannel(name, options);
+        },
         () -> {
           engine.applyChannel(name);
           engine.subscriptions.onChannelChanged(id);
@@ -484,7 +488,10 @@ public final class BalticNode implements AutoCloseable {
 
   /** Applies and spreads a revocation. Fails unless the deployment's authority signed it. */
   public CompletableFuture<Void> applyRevocation(Revocation revocation) {
-    return engine.calls.runCall(() -> membership.applyRevocation(revocation));
+    return engine
+        .calls
+        .runCall(() -> membership.applyRevocation(revocation))
+        .thenCompose(applied -> engine.revocations.syncFile());
   }
 
   /**

@@ -156,7 +156,7 @@ final class NodeEngine {
     authorNames = new AuthorNames(identity, authenticator);
     privateChannels = new PrivateChannels(this, identity.getMemberId(), settings.dataDirectory);
     resources.push(privateChannels);
-    revocations = new RevocationFile(settings.dataDirectory);
+    revocations = new RevocationFile(settings.dataDirectory, diskReads);
     incompleteChannels = new IncompleteChannels(store.getState());
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32;
 
@@ -32,7 +33,10 @@ final class RevocationFile implements RevocationStore {
   private final Path file;
   private final Set<MemberId> revokedMembers = ConcurrentHashMap.newKeySet();
 
-  RevocationFile(Path dataDirectory) {
+  private final DiskReads diskTasks;
+
+  RevocationFile(Path dataDirectory, DiskReads diskTasks) {
+    this.diskTasks = diskTasks;
     file = DeviceIdentity.getDirectory(dataDirectory).resolve("revocations");
   }
 
@@ -66,18 +70,19 @@ final class RevocationFile implements RevocationStore {
       byte[] body = WireWriter.encodeValue(revocation::writeTo);
       records.put(body).putInt(computeChecksum(body, 0));
     }
-    if (Files.notExists(file)) {
-      DurableFiles.replaceFile(file, records.array());
-      return;
-    }
     try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
       // An incomplete record of an interrupted write is overwritten.
       output.seek(output.length() / RECORD_BYTES * RECORD_BYTES);
       output.write(records.array());
-      output.getFD().sync();
     } catch (IOException e) {
       throw new StoreException("cannot append to " + file + ": " + e, false, e);
     }
+    CompletableFuture<Void> unused = syncFile();
+  }
+
+  /** Makes the appended revocations durable, on a disk thread, and logs a failure. */
+  CompletableFuture<Void> syncFile() {
+    return diskTasks.submitTask(() -> DurableFiles.syncFile(file));
   }
 
   /**

@@ -2,11 +2,28 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** Durable writes of small files outside a store. */
 public final class DurableFiles {
   private DurableFiles() {}
+
+  /**
+   * Makes {@code file} and its directory entry durable.
+   *
+   * @throws StoreException if a sync fails
+   */
+  public static void syncFile(Path file) {
+    Path path = file.toAbsolutePath();
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      channel.force(false);
+      new Disk().syncDirectory(Disk.getParent(path));
+    } catch (IOException e) {
+      throw Disk.createFailure("sync " + path.getFileName(), Disk.getParent(path), e);
+    }
+  }
 
   /**
    * Atomically and durably replaces the contents of {@code file}.

@@ -9,7 +9,7 @@ public interface RevocationStore {
   List<Revocation> readRevocations();
 
   /**
-   * Appends {@code revocations} durably.
+   * Appends {@code revocations}, which become durable in the background.
    *
    * @throws StoreException if the write fails; it may be retried
    */
