@@ -233,7 +233,8 @@ final class Device {
     }
     store.unsavedPosts.stream().forEach(post -> world.posts.get(post).mayBeReleased = true);
     store = usesBackup ? backup.copyStore() : new ModelStore();
-    storeReplacedMillis = world.getTimeMillis();
+    store.unsavedPosts.stream().forEach(post -> world.posts.get(post).isRestored = true);
+storeReplacedMillis = world.getTimeMillis();
     followings.values().forEach(following -> following.behindMessageCount = -1);
   }
 

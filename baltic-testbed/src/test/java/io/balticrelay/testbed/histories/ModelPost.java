@@ -43,6 +43,9 @@ final class ModelPost {
   /** Whether it was submitted again by a store that may have lacked it. */
   boolean isResubmitted;
 
+  /** Whether a restored backup had it as an unsaved post. */
+  boolean isRestored;
+
   /** Whether its author lost a store that had it before it was saved. */
   boolean mayBeReleased;
 

@@ -51,7 +51,7 @@ final class PageCheck {
     if (post != null && !postIndexes.get(post.index)) {
       postIndexes.set(post.index);
       posts.add(post);
-    } else if (post != null && !(post.isResubmitted && world.mayBePruned(post))) {
+    } else if (post != null && !world.mayBeRepeated(post)) {
       world.reportViolation("page_duplicate", "the pages of %s repeat %s", device, post);
     }
   }
@@ -69,7 +69,7 @@ final class PageCheck {
 
   /** One wrong clock changes only the positions of its own author. */
   private boolean mustFollow(ModelPost post, ModelPost other) {
-    if (post.isResubmitted || other.isResubmitted || post.isLegacy) {
+    if (post.isResubmitted || other.isResubmitted || post.isLegacy || world.mayBeRepeated(post) || world.mayBeRepeated(other)) {
       return false;
     }
     return post.predecessors.get(other.index)
@@ -101,7 +101,7 @@ final class PageCheck {
   private List<ModelPost> selectCommonPosts(PageCheck other) {
     return posts.stream()
         .filter(post -> other.postIndexes.get(post.index) && !post.isLegacy)
-        .filter(post -> !(post.isResubmitted && world.mayBePruned(post)))
+        .filter(post -> !world.mayBeRepeated(post))
         .toList();
   }
 }

@@ -248,8 +248,7 @@ final class QuietPeriod {
           ChannelProgress progress = status.channels().get(post.channel.name);
           if (progress != null
               && offset <= progress.floorOffset()
-              && !post.isLegacy
-              && !post.isResubmitted
+              && !post.isLegacy && !world.mayBeRepeated(post)
               && !device.store.unsavedPosts.get(index)
               && !isOnDisk(device, post)) {
             labels.add(post.label + " ");

@@ -62,7 +62,7 @@ final class StreamReader {
   }
 
   void onChannelFollowed(ModelChannel followed) {
-    mayHaveSkippedChannel |= !cursor.equals(Cursor.START);
+    mayHaveSkippedChannel = true;
     notifiedMillis.remove(followed);
   }
 
@@ -134,7 +134,7 @@ final class StreamReader {
     } else if (!mayBeReplaced && !mayHaveSkippedChannel) {
       world.reportViolation("false_mismatch", "%s is refused: %s", this, failure);
     }
-    boolean canRestart = !cursor.equals(Cursor.START);
+    boolean canRestart = !cursor.equals(Cursor.START) || mayHaveSkippedChannel;
     cursor = Cursor.START;
     mayHaveSkippedChannel = false;
     deliveredPosts.clear();
@@ -146,7 +146,7 @@ final class StreamReader {
 
   private boolean mayBePrunedUnread(ModelPost post) {
     return (channel == null || post.channel == channel)
-        && (!deliveredPosts.get(post.index) || post.isResubmitted)
+        && (!deliveredPosts.get(post.index) || world.mayBeRepeated(post))
         && world.mayBePruned(post);
   }
 
@@ -163,8 +163,7 @@ final class StreamReader {
     // A read from the start begins at the oldest message that is kept.
     notifiedMillis.putIfAbsent(post.channel, cursorMillis);
     if (deliveredPosts.get(post.index)) {
-      // Retention also ends the memory of an idempotency key.
-      if (!post.isResubmitted || !world.mayBePruned(post)) {
+      if (!world.mayBeRepeated(post)) {
         world.reportViolation("duplicate", "%s repeats %s", this, post);
       }
       return;

@@ -130,6 +130,11 @@ final class World {
     return post.channel.mayBePruned(post, getTimeMillis());
   }
 
+  /** Returns whether its author may have signed it again, after retention had removed every trace. */
+  boolean mayBeRepeated(ModelPost post) {
+    return (post.isResubmitted || post.isRestored) && mayBePruned(post);
+  }
+
   /**
    * Returns whether {@code sinceMillis} may exclude {@code post}: its timestamp is older, and so is
    * the time at which some other device can have received it, by that device's clock.
