@@ -157,4 +157,6 @@ def check_record(events: list[Event]) -> Findings:
     for start, end in zip(select_events(events, "quiet"), select_events(events, "quiet_end"), strict=True):
         QuietPeriodChecker(events[events.index(start) : events.index(end)], facts, streams, findings).check_period()
     check_files(events, facts, findings)
+    if not findings.counts["stream_errors_pruned"]:
+        findings.add_violation("nothing_pruned", "the absent node's readers were told of no gap")
     return findings

@@ -1,4 +1,4 @@
-"""One run: two phases of faults and changes, two days apart, each followed by a period without faults."""
+"""One run: two phases of faults and changes, four days apart, each followed by a period without faults."""
 
 from __future__ import annotations
 
@@ -32,6 +32,8 @@ QUIET_DURATION_S = 64
 PARTITION_DURATION_S = 20
 # Long enough for a node to start and join, or for a statement to spread.
 SETTLE_DURATION_S = 10
+# A node prunes within this time of its start.
+PRUNING_DELAY_S = 22
 # With the absent or the revoked node, fewer copies fail in one phase than a saved post has.
 FAULT_KINDS = ["empty_disk", "old_disk", "kill", "kill", "kill", "kill", "pause", "pause", "disconnect"]
 
@@ -64,7 +66,9 @@ class FeatureScenario:
             self._start_nodes()
             self._start_applications()
             self._run_first_phase()
+            # The first pruning only closes the segment that the second deletes.
             self._skip_days(2)
+            self._skip_days(4)
             self._run_second_phase()
             self._scan_files()
             self._recorder.add_event("end")
@@ -210,12 +214,14 @@ class FeatureScenario:
         self._run_quiet_period(self._roles["absent"], sign_policies)
 
     def _skip_days(self, day_count: int) -> None:
+        """Restarts the nodes with clocks that are day_count days after the start of the run."""
         running_nodes = [node for node in self._nodes if node.state.running]
         run_concurrently([self._generator.choice([node.kill_process, node.stop_process]) for node in running_nodes])
         self._recorder.add_event("days_pass")
         for node in self._nodes:
             self._set_clock(node, day_count)
         run_concurrently([node.restart_process for node in running_nodes])
+        time.sleep(PRUNING_DELAY_S)
 
     def _run_second_phase(self) -> None:
         pausing = self._roles["pausing"]
@@ -224,14 +230,14 @@ class FeatureScenario:
                 (5, partial(self._change_channel, pausing, EXPIRING_CHANNEL, "DELETE")),
                 (20, partial(self._change_channel, pausing, EXPIRING_CHANNEL, "PUT")),
                 (25, partial(self._run_command, "device", "revoke", self._roles["revoked"].member_id)),
-                (45, self._roles["absent"].start_process),
+                (30, self._roles["absent"].start_process),
             ]
         )
         time.sleep(SETTLE_DURATION_S)
         self._recorder.add_event("clock_step")
         # Beyond the period of the lasting channel, which must lose nothing.
         for node in self._nodes:
-            self._set_clock(node, 42)
+            self._set_clock(node, 44)
         self._remove_member_unnoticed(self._roles["fast_clock"])
         self._run_quiet_period(self._roles["revoked"], lambda: None)
 
