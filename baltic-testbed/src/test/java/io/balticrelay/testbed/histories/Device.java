@@ -46,6 +46,7 @@ final class Device {
   long storeReplacedMillis = -1;
   long clockErrorMillis;
   long lowestClockErrorMillis;
+  boolean hasHadWrongClock;
   boolean hasPostedWithWrongClock;
   boolean isRevoked;
   boolean isDisconnected;
@@ -107,6 +108,7 @@ final class Device {
   void setClockError(long errorMillis) {
     world.traceStep("%s has a clock error of %.2f h", this, errorMillis / 3.6e6);
     clockErrorMillis = errorMillis;
+ hasHadWrongClock = true;
     lowestClockErrorMillis = Math.min(lowestClockErrorMillis, errorMillis);
   }
 

@@ -23,10 +23,12 @@ final class PageCheck {
 
   private final World world;
   private final Device device;
+  private final boolean hasOneWrongClockAtMost;
 
   PageCheck(World world, Device device, ModelChannel channel) {
     this.world = world;
     this.device = device;
+hasOneWrongClockAtMost = world.devices.stream().filter(other -> other.hasHadWrongClock).count() <= 1;
     HistoryQuery query = HistoryQuery.NEWEST.withLimit(4 + (int) world.drawLogUniform(500));
     History page = world.awaitResult(device.getNode().readHistory(channel.name, query));
     boolean areAllComplete = true;
@@ -74,11 +76,10 @@ final class PageCheck {
     }
     return post.predecessors.get(other.index)
         || other.isLegacy
-        || (!post.author.hasPostedWithWrongClock
-            && !other.author.hasPostedWithWrongClock
+        || (!post.author.hasPostedWithWrongClock && !other.author.hasPostedWithWrongClock
             && (post.readPosts.get(other.index)
                 || (post.postedMillis - ORDER_TOLERANCE_MILLIS > other.publishedMillis
-                    && !world.features.contains(Feature.SHARED_CLOCK_ERROR))));
+                    && hasOneWrongClockAtMost)));
   }
 
   /** Checks that the messages on both devices have one order, apart from those of release 0.1.0. */

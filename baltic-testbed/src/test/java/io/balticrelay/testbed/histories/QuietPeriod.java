@@ -47,6 +47,8 @@ final class QuietPeriod {
     awaitLinks();
     world.runFor(STEP_MILLIS);
     onlineDevices.forEach(this::checkClaims);
+    // A node asks its peers about a pruned dependency only when a reader reaches it.
+    onlineDevices.forEach(device -> device.application.deviceReader.readToEnd());
     world.runFor(STEP_MILLIS);
     world.channels.forEach(this::checkChannel);
     onlineDevices.forEach(this::checkDeviceStream);
@@ -171,7 +173,7 @@ final class QuietPeriod {
           && !reader.deliveredPosts.get(post.index)
           && !post.isResubmitted
           && !post.predecessors.intersects(awaitedPosts)) {
-        world.reportViolation("held_back", "%s has not delivered %s", reader, post);
+        world.reportViolation("held_back", "%s has not delivered %s; %s", reader, post, readStatus(device).channels().values());
       }
     }
   }
