@@ -304,7 +304,7 @@ does not rule out a starved script, as the first round assumed.
 ### Directed cases
 
 I listed the statements of PROMISES.md, the README and the user docs again, and wrote a case for those that no run
-reached; [docs/testing.md](../docs/testing.md#directed-cases) has the list. At their first run (041a877 and c5ffc49), 21 of 22 passed. The other
+reached; [docs/testing.md](../docs/testing.md#the-audit) has the list. At their first run (041a877 and c5ffc49), 21 of 22 passed. The other
 is finding 7.
 
 - `power_loss` shuts five ext4 file systems down without a flush, under load, six times. A file without a sync must vanish each time.

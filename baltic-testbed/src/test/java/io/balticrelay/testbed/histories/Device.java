@@ -108,7 +108,7 @@ final class Device {
   void setClockError(long errorMillis) {
     world.traceStep("%s has a clock error of %.2f h", this, errorMillis / 3.6e6);
     clockErrorMillis = errorMillis;
- hasHadWrongClock = true;
+    hasHadWrongClock = true;
     lowestClockErrorMillis = Math.min(lowestClockErrorMillis, errorMillis);
   }
 
@@ -236,7 +236,7 @@ final class Device {
     store.unsavedPosts.stream().forEach(post -> world.posts.get(post).mayBeReleased = true);
     store = usesBackup ? backup.copyStore() : new ModelStore();
     store.unsavedPosts.stream().forEach(post -> world.posts.get(post).isRestored = true);
-storeReplacedMillis = world.getTimeMillis();
+    storeReplacedMillis = world.getTimeMillis();
     followings.values().forEach(following -> following.behindMessageCount = -1);
   }
 

@@ -35,7 +35,7 @@ final class Operations {
   Operations(World world) {
     this.world = world;
     lastDevice = world.devices.get(0);
-maxWrongClockCount = world.drawChance(0.5) ? 1 : world.devices.size();
+    maxWrongClockCount = world.drawChance(0.5) ? 1 : world.devices.size();
     addOperation(null, 14, device -> world.awaitResult(postMessages(device, 4)));
     addOperation(null, 3, this::readStreams);
     addOperation(null, 2, device -> device.setDisconnected(!device.isDisconnected));
@@ -268,8 +268,9 @@ maxWrongClockCount = world.drawChance(0.5) ? 1 : world.devices.size();
   private void stepClock(Device device) {
     long errorMillis = drawClockError();
     boolean isAllowed =
-        world.devices.stream().filter(other -> other != device && other.hasHadWrongClock).count() < maxWrongClockCount
- && world.devices.stream().filter(other -> other.clockErrorMillis != 0).count() < 2
+        world.devices.stream().filter(other -> other != device && other.hasHadWrongClock).count()
+                < maxWrongClockCount
+            && world.devices.stream().filter(other -> other.clockErrorMillis != 0).count() < 2
             && world.devices.stream().noneMatch(other -> other.clockErrorMillis == errorMillis);
     if (device.clockErrorMillis != 0 || isAllowed) {
       stepClock(device, device.clockErrorMillis == 0 ? errorMillis : 0);

@@ -28,7 +28,8 @@ final class PageCheck {
   PageCheck(World world, Device device, ModelChannel channel) {
     this.world = world;
     this.device = device;
-hasOneWrongClockAtMost = world.devices.stream().filter(other -> other.hasHadWrongClock).count() <= 1;
+    hasOneWrongClockAtMost =
+        world.devices.stream().filter(other -> other.hasHadWrongClock).count() <= 1;
     HistoryQuery query = HistoryQuery.NEWEST.withLimit(4 + (int) world.drawLogUniform(500));
     History page = world.awaitResult(device.getNode().readHistory(channel.name, query));
     boolean areAllComplete = true;
@@ -71,12 +72,17 @@ hasOneWrongClockAtMost = world.devices.stream().filter(other -> other.hasHadWron
 
   /** One wrong clock changes only the positions of its own author. */
   private boolean mustFollow(ModelPost post, ModelPost other) {
-    if (post.isResubmitted || other.isResubmitted || post.isLegacy || world.mayBeRepeated(post) || world.mayBeRepeated(other)) {
+    if (post.isResubmitted
+        || other.isResubmitted
+        || post.isLegacy
+        || world.mayBeRepeated(post)
+        || world.mayBeRepeated(other)) {
       return false;
     }
     return post.predecessors.get(other.index)
         || other.isLegacy
-        || (!post.author.hasPostedWithWrongClock && !other.author.hasPostedWithWrongClock
+        || (!post.author.hasPostedWithWrongClock
+            && !other.author.hasPostedWithWrongClock
             && (post.readPosts.get(other.index)
                 || (post.postedMillis - ORDER_TOLERANCE_MILLIS > other.publishedMillis
                     && hasOneWrongClockAtMost)));

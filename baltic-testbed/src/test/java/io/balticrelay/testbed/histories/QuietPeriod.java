@@ -173,7 +173,12 @@ final class QuietPeriod {
           && !reader.deliveredPosts.get(post.index)
           && !post.isResubmitted
           && !post.predecessors.intersects(awaitedPosts)) {
-        world.reportViolation("held_back", "%s has not delivered %s; %s", reader, post, readStatus(device).channels().values());
+        world.reportViolation(
+            "held_back",
+            "%s has not delivered %s; %s",
+            reader,
+            post,
+            readStatus(device).channels().values());
       }
     }
   }
@@ -250,7 +255,8 @@ final class QuietPeriod {
           ChannelProgress progress = status.channels().get(post.channel.name);
           if (progress != null
               && offset <= progress.floorOffset()
-              && !post.isLegacy && !world.mayBeRepeated(post)
+              && !post.isLegacy
+              && !world.mayBeRepeated(post)
               && !device.store.unsavedPosts.get(index)
               && !isOnDisk(device, post)) {
             labels.add(post.label + " ");

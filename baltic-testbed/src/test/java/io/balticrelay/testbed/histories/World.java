@@ -130,7 +130,9 @@ final class World {
     return post.channel.mayBePruned(post, getTimeMillis());
   }
 
-  /** Returns whether its author may have signed it again, after retention had removed every trace. */
+  /**
+   * Returns whether its author may have signed it again, after retention had removed every trace.
+   */
   boolean mayBeRepeated(ModelPost post) {
     return (post.isResubmitted || post.isRestored) && mayBePruned(post);
   }
