@@ -88,8 +88,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     startMicros = getTimeMicros();
     paths = new PathSet(transport, udpSocket);
     handshake = new Handshake(paths, transport.security, localId);
-    receiver =
-        new ReliableReceiver(transport.reorderBudget, transport.frameDecoder, this::deliverFrame);
+    receiver = new ReliableReceiver(transport.downlink, transport.frameDecoder, this::deliverFrame);
     isKnownToListener = !isInboundSignaling();
   }
 

@@ -11,7 +11,7 @@ import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.PunchPacket;
 import io.balticrelay.transport.packet.VersionPacket;
-import io.balticrelay.transport.recovery.ReliableReceiver;
+import io.balticrelay.transport.recovery.Downlink;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -38,7 +38,7 @@ public abstract class PacedTransport implements Transport {
   final Security security;
   final Function<ByteBuffer, Frame> frameDecoder;
   final ConnectionTable connections = new ConnectionTable();
-  final ReliableReceiver.Budget reorderBudget = new ReliableReceiver.Budget();
+  final Downlink downlink = new Downlink();
   final UplinkEstimator uplink = new UplinkEstimator(connections.getAll());
   final UplinkScheduler scheduler;
   final TcpPool tcpPool;

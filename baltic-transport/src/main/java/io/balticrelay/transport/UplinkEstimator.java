@@ -112,7 +112,7 @@ final class UplinkEstimator {
     if (isLoaded && sample.minQueueMicros >= SATURATED_QUEUE_MICROS) {
       pingIdleConnections(sample, scheduler);
     }
-    if (!isLoaded || sample.measuredCount == 0) {
+    if (!isLoaded || connectionCount == 0) {
       queueMicros = 0;
     } else {
       queueMicros =

@@ -20,6 +20,8 @@ class CongestionTest {
     "1, 10, 60, 20, 100, 0, 10, 1.5, 2",
     "1, 10, 60, 25, 100, 0, 30, 6, 2",
     "1, 10, 600, 1, 100, 0, 12, 6.8, 12",
+    "4, 2, 150, 4, 200, 0, 20, 1.65, 10",
+    "4, 4, 100, 2, 20, 0, 20, 3.3, 15",
     "4, 4, 60, 0, 0, 32000, 9, 3.7, 30",
     "4, 4, 0.5, 0, 0, 32000, 9, 3.7, 35",
   })
@@ -60,6 +62,97 @@ class CongestionTest {
 
     assertThat(transfer.measureGoodput(30_000)).isGreaterThan(0.85);
     assertThat(transfer.getLiveDelayMillis(99)).isLessThan(2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // senders, Mbit/s, queue, whether CoDel manages it
+    "1, 20, 20, false",
+    "1, 20, 1000, true",
+    "4, 20, 20, false",
+    "4, 20, 100, false",
+    "4, 20, 1000, true",
+    "8, 20, 20, false",
+    "8, 20, 500, false",
+    "8, 20, 1000, true",
+  })
+  void sharesDownlinkWithTcpDownload(
+      int senderCount, int mbitPerSecond, int queueMillis, boolean isManaged) {
+    Transfer transfer = new Transfer(1, senderCount, 1, 60);
+    transfer.getDownlink().mbitPerSecond = mbitPerSecond;
+    transfer.getDownlink().queueMillis = queueMillis;
+    transfer.getDownlink().isManaged = isManaged;
+    transfer.connectHosts();
+    CubicDownload download = transfer.startTcpDownload();
+    transfer.clock.runFor(5000);
+    download.receivedBytes = 0;
+    transfer.connections.forEach(Transfer::fillQueue);
+
+    assertThat(transfer.measureGoodput(20_000)).isGreaterThan(0.2 * mbitPerSecond);
+    assertThat(8e-6 * (double) download.receivedBytes / 20).isGreaterThan(0.25 * mbitPerSecond);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // senders, Mbit/s, hold, period, loss
+    "1, 8, 130, 170, 0",
+    "4, 8, 130, 170, 0",
+    "1, 8, 40, 100, 2",
+    "1, 50, 20, 30, 0",
+  })
+  void fillsLinkThatDeliversInBatches(
+      int senderCount, int mbitPerSecond, int holdMillis, int periodMillis, double lossPercent) {
+    Transfer transfer = new Transfer(1, senderCount, 1, 20);
+    transfer.getDownlink().mbitPerSecond = mbitPerSecond;
+    transfer.getDownlink().queueMillis = 300;
+    transfer.setBatches(holdMillis, periodMillis);
+    transfer.setLossPercent(lossPercent);
+    transfer.startTransfer();
+
+    assertThat(transfer.measureGoodput(10_000)).isGreaterThan(0.87 * mbitPerSecond);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 4, 14", "false, 1, 17"})
+  void takesNoStallOfProcessForSlowPath(boolean isSenderStalled, int senderCount, int minGoodput) {
+    Transfer transfer = new Transfer(1, senderCount, 1, 60);
+    transfer.getDownlink().mbitPerSecond = 20;
+    for (VirtualHost host : isSenderStalled ? transfer.senders : transfer.receivers) {
+      host.stallMillis = 85;
+      host.stallPeriodMillis = 100;
+    }
+    transfer.startTransfer();
+
+    assertThat(transfer.measureGoodput(10_000)).isGreaterThan(minGoodput);
+  }
+
+  @Test
+  void reportsNoQueueForStallsOfReceiver() {
+    Transfer transfer = new Transfer(1, 1, 1, 60);
+    transfer.receivers.get(0).stallMillis = 70;
+    transfer.receivers.get(0).stallPeriodMillis = 100;
+    transfer.connectHosts();
+    Connection connection = transfer.connections.get(0);
+    transfer.clock.repeatTask(
+        7, () -> connection.sendFrame(TestFrame.createRandom(Lane.LIVE, 1, 1)));
+    transfer.clock.runFor(1000);
+
+    for (int index = 0; index < 20; index++) {
+      transfer.clock.runFor(37);
+      assertThat(connection.getPathStatistics().outboundQueueMillis()).isLessThan(10);
+    }
+  }
+
+  @Test
+  void lastSourceFillsDownlinkAfterOthersHaveEnded() {
+    Transfer transfer = new Transfer(1, 8, 1, 70);
+    transfer.getDownlink().mbitPerSecond = 50;
+    transfer.startTransfer();
+    transfer.clock.runFor(3000);
+    transfer.connections.subList(1, 8).forEach(Connection::close);
+    transfer.clock.runFor(1200);
+
+    assertThat(transfer.measureGoodput(1000)).isGreaterThan(42);
   }
 
   @Test
@@ -137,6 +230,7 @@ class CongestionTest {
     for (int index = 0; index < 4; index++) {
       Transfer.fillQueue(transfer.connections.get(4 * index));
     }
+    transfer.startTcpDownload();
     Connection reverse = transfer.receivers.get(0).connected.get(0);
     reverse.sendFrame(TestFrame.createRandom(Lane.LIVE, 1, 1));
     transfer.clock.repeatTask(

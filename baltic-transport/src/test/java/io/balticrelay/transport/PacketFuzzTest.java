@@ -184,7 +184,11 @@ class PacketFuzzTest {
                   index == 0 ? 3 + (int) (number % 1000) / 8 : 1 + (int) (ranges[index - 1] & 0xFF),
                   random));
       packet.acknowledgement =
-          new Acknowledgement(drawValue(100_000, random), (short) random.nextInt(), ranges);
+          new Acknowledgement(
+              drawValue(100_000, random),
+              (short) random.nextInt(),
+              1 + random.nextInt(Acknowledgement.MAX_SOURCE_COUNT),
+              ranges);
     }
     for (int count = random.nextInt(4); count > 0; count--) {
       long offset = drawValue(3000, random) & ((1L << 61) - 1);

@@ -43,6 +43,19 @@ final class Transfer {
     receivers.get(0).uplink.lossPercent = percent;
   }
 
+  /** Makes both directions of the receiver's link deliver in batches, as Wi-Fi does. */
+  void setBatches(int holdMillis, int periodMillis) {
+    for (VirtualLink link : List.of(getDownlink(), receivers.get(0).uplink)) {
+      link.holdMillis = holdMillis;
+      link.holdPeriodMillis = periodMillis;
+    }
+  }
+
+  /** Starts a TCP download that shares the receiver's downlink, with the same round trip. */
+  CubicDownload startTcpDownload() {
+    return new CubicDownload(clock, getDownlink(), 3 * getDownlink().delayMicros);
+  }
+
   void connectHosts() {
     for (VirtualHost sender : senders) {
       receivers.forEach(receiver -> connections.add(sender.dialContact(receiver)));

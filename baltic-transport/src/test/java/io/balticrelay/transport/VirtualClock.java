@@ -26,9 +26,17 @@ final class VirtualClock {
   }
 
   Scheduler.Timer scheduleTask(long delayMicros, Runnable task) {
-    Event event = new Event(nowMicros + delayMicros, eventCount++, task);
-    events.add(event);
-    return () -> events.removeIf(other -> other.sequence() == event.sequence());
+    boolean[] isCancelled = {false};
+    events.add(
+        new Event(
+            nowMicros + delayMicros,
+            eventCount++,
+            () -> {
+              if (!isCancelled[0]) {
+                task.run();
+              }
+            }));
+    return () -> isCancelled[0] = true;
   }
 
   void repeatTask(long intervalMillis, Runnable task) {

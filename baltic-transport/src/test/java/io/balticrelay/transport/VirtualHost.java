@@ -43,6 +43,10 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
   /** The session of the latest handshake, with which a test can act as a faulty member. */
   Security.Session lastSession;
 
+  /** The process does not run in the first {@code stallMillis} of each period. */
+  int stallMillis;
+
+  int stallPeriodMillis = 1;
   long sentPacketCount;
   private final VirtualClock clock;
   private final long clockOffsetMicros;
@@ -110,7 +114,23 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
         clock,
         ipBytes,
         () ->
-            target.downlink.carryPacket(clock, ipBytes, () -> target.receiveBytes(bytes, source)));
+            target.downlink.carryPacket(
+                clock,
+                ipBytes,
+                () -> target.runAfterStall(() -> target.receiveBytes(bytes, source))));
+  }
+
+  private long getStallMicros(long delayMicros) {
+    return Math.max(
+        0, 1000L * stallMillis - (getTimeMicros() + delayMicros) % (1000L * stallPeriodMillis));
+  }
+
+  private void runAfterStall(Runnable task) {
+    if (stallMillis == 0) {
+      task.run();
+    } else {
+      clock.scheduleTask(getStallMicros(0), task);
+    }
   }
 
   @Override
@@ -120,7 +140,7 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
 
   @Override
   public Scheduler.Timer scheduleTask(long delayMicros, Runnable task) {
-    return clock.scheduleTask(delayMicros, task);
+    return clock.scheduleTask(delayMicros + getStallMicros(delayMicros), task);
   }
 
   @Override

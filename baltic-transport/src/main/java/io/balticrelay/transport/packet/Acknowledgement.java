@@ -10,11 +10,14 @@ import java.io.IOException;
  *
  * @param delayMicros the time since the highest ack-eliciting packet arrived
  * @param arrivalMillis the low 16 bits of the receiver's clock at that arrival
+ * @param sourceCount the connections from which the receiver is taking bulk data, from 1 to 8
  * @param ranges the highest and the lowest number of each range, in descending order
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-public record Acknowledgement(long delayMicros, short arrivalMillis, long[] ranges) {
+public record Acknowledgement(
+    long delayMicros, short arrivalMillis, int sourceCount, long[] ranges) {
   public static final int MAX_RANGE_COUNT = 32;
+  public static final int MAX_SOURCE_COUNT = 8;
 
   int getByteCount() {
     int byteCount = CodedOutputStream.computeUInt64SizeNoTag(delayMicros) + Short.BYTES + 1;
@@ -28,7 +31,7 @@ public record Acknowledgement(long delayMicros, short arrivalMillis, long[] rang
     output.writeUInt64NoTag(delayMicros);
     output.write((byte) (arrivalMillis >> 8));
     output.write((byte) arrivalMillis);
-    output.write((byte) (ranges.length / 2));
+    output.write((byte) ((sourceCount - 1) * MAX_RANGE_COUNT + ranges.length / 2 - 1));
     for (int index = 0; index < ranges.length; index++) {
       output.writeUInt64NoTag(getDifference(index));
     }
@@ -41,12 +44,11 @@ public record Acknowledgement(long delayMicros, short arrivalMillis, long[] rang
   static Acknowledgement readFrom(CodedInputStream input) throws IOException {
     long delayMicros = input.readUInt64();
     short arrivalMillis = (short) ((input.readRawByte() << 8) | (input.readRawByte() & 0xFF));
-    int rangeCount = input.readRawByte();
-    if (delayMicros < 0 || rangeCount < 1 || rangeCount > MAX_RANGE_COUNT) {
-      throw new MalformedDataException(
-          "an acknowledgement has delayMicros " + delayMicros + " and rangeCount " + rangeCount);
+    int counts = input.readRawByte() & 0xFF;
+    if (delayMicros < 0) {
+      throw new MalformedDataException("an acknowledgement has delayMicros " + delayMicros);
     }
-    long[] ranges = new long[2 * rangeCount];
+    long[] ranges = new long[2 * (counts % MAX_RANGE_COUNT + 1)];
     for (int index = 0; index < ranges.length; index++) {
       long difference = input.readUInt64();
       ranges[index] = index == 0 ? difference : ranges[index - 1] - difference;
@@ -54,6 +56,6 @@ public record Acknowledgement(long delayMicros, short arrivalMillis, long[] rang
         throw new MalformedDataException("an acknowledgement has a negative packet number");
       }
     }
-    return new Acknowledgement(delayMicros, arrivalMillis, ranges);
+    return new Acknowledgement(delayMicros, arrivalMillis, counts / MAX_RANGE_COUNT + 1, ranges);
   }
 }

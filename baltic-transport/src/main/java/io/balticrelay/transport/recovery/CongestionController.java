@@ -3,433 +3,585 @@ package io.balticrelay.transport.recovery;
 import io.balticrelay.transport.packet.Packet;
 
 /**
- * The pacing rate and the window of one path, after BBR: both follow from the highest recent
- * delivery rate and the lowest recent round trip. Rates are in bytes per second.
- * journal/paced-transport.md has the gain of each deviation from BBR.
+ * The pacing rate and the window of one path: BBR after draft-ietf-ccwg-bbr. Each deviation is
+ * marked with the link that needs it, and journal/standard-bbr.md has its gain.
  */
 final class CongestionController {
+  /** Deviation: a post of 60 KB, and from eight sources a phone's downlink, take one round trip. */
   private static final int INITIAL_WINDOW_BYTES = 64 * Packet.BASE_BYTES;
+
   private static final int RESTART_WINDOW_BYTES = 10 * Packet.BASE_BYTES;
   private static final int MIN_WINDOW_BYTES = 4 * Packet.BASE_BYTES;
   private static final int MAX_WINDOW_BYTES = 8 << 20;
   private static final long MIN_PACING_RATE = 12_000;
+  private static final long NO_LIMIT = Long.MAX_VALUE / 1000;
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-  private static final int BANDWIDTH_ROUND_COUNT = 10;
-  private static final int CRUISE_ROUND_COUNT = 6;
+  // The draft's constants.
+  private static final int LOSS_THRESHOLD_PERCENT = 2;
+  private static final int BETA_PERCENT = 70;
   private static final int PLATEAU_ROUND_COUNT = 3;
-  private static final double POLICED_LOSS = 0.08;
-  private static final long MIN_ROUND_MICROS = 10_000;
-  private static final long EMPTY_QUEUE_MICROS = 10_000;
-  private static final long STANDING_QUEUE_MICROS = 30_000;
-  private static final long EXCESSIVE_QUEUE_MICROS = 150_000;
-  private static final long IDLE_RESTART_MICROS = 1_000_000;
-  private static final long LOSS_MEMORY_MICROS = 5_000_000;
+  private static final int STARTUP_LOSS_COUNT = 6;
+  private static final int MAX_CYCLE_ROUND_COUNT = 63;
+  private static final long PROBE_WAIT_MICROS = 2_000_000;
   private static final long MIN_ROUND_TRIP_EXPIRY_MICROS = 10_000_000;
+  private static final long PROBE_RTT_MICROS = 200_000;
 
-  /** How much of other flows' standing queue the window covers, to compete with them. */
-  private static final long MAX_FOREIGN_QUEUE_MICROS = 250_000;
-
-  /** A longer round trip is a queue, also if it persists while this flow slows down. */
-  private static final long MAX_PATH_ROUND_TRIP_MICROS = 1_500_000;
+  // Those of the deviations.
+  private static final int MIN_CYCLE_ROUND_COUNT = 6;
+  private static final long EMPTY_QUEUE_MICROS = 3000;
+  private static final long DEEP_QUEUE_MICROS = 25_000;
+  private static final long DEEP_QUEUE_MEMORY_MICROS = 1_000_000;
+  private static final long STARTUP_QUEUE_MICROS = 30_000;
+  private static final long EXCESSIVE_QUEUE_MICROS = 150_000;
+  private static final long EXCESS_DURATION_MICROS = 500_000;
+  private static final long MAX_AGGREGATION_MICROS = 400_000;
+  private static final long MAX_FOREIGN_QUEUE_MICROS = 400_000;
+  private static final long LONG_PATH_MICROS = 250_000;
+  private static final long IDLE_RESTART_MICROS = 1_000_000;
 
   private enum State {
-    STARTUP,
-    PROBE_UP,
-    DRAIN,
-    CRUISE,
-    /** Refreshes the lowest round trip, at half the rate. */
-    PROBE_ROUND_TRIP,
-    /** Empties this flow's queue, to tell a lower rate from a longer path. */
-    PROBE_PATH
+    STARTUP(277, 200),
+    DRAIN(50, 200),
+    PROBE_DOWN(90, 200),
+    CRUISE(100, 200),
+    REFILL(100, 200),
+    PROBE_UP(125, 225),
+    PROBE_RTT(100, 50);
+
+    final int pacingPercent;
+    final int windowPercent;
+
+    State(int pacingPercent, int windowPercent) {
+      this.pacingPercent = pacingPercent;
+      this.windowPercent = windowPercent;
+    }
   }
 
   private final RoundTripEstimator roundTrip;
+  private final PathModel model = new PathModel();
   private final LossMonitor losses = new LossMonitor();
+  private final FairShareLimit fairShare = new FairShareLimit();
   private State state = State.STARTUP;
+  private long windowBytes;
+  private long pacingRate;
+  private int sourceCount = 1;
+  private long busyMicros = LONG_AGO;
+  private boolean isIdleRestart;
+
+  // The search for the bandwidth.
   private int stateRoundCount;
-  private int startupWindowBytes = INITIAL_WINDOW_BYTES;
-  private long lossMemoryEndMicros = Long.MIN_VALUE;
-  private long busyMicros;
-
-  private long inFlightBytes;
-  private long deliveredBytes;
-  private long deliveredMicros;
-  private long intervalStartMicros;
-
-  /** Packets are application-limited until {@link #deliveredBytes} exceeds this. */
-  private long applicationLimitBytes;
-
-  private final long[] roundBandwidths = new long[BANDWIDTH_ROUND_COUNT];
-  private int roundIndex;
-  private long bandwidth;
-
-  /** The bandwidth that the current probe, or round of start-up, has to exceed. */
-  private long probedBandwidth;
-
-  private boolean hasProbeSucceeded;
-
-  private long plateauBandwidth;
+  private int cycleRoundCount;
+  private long probeDeadlineMicros;
+  private long probeStartRate;
+  private long plateauRate;
   private int plateauRoundCount;
+  private boolean isPipeFull;
+  private boolean isProbeInFlight;
+  private boolean isProbeStopping;
 
-  private long roundEndBytes;
-  private long roundStartMicros;
-  private long roundQueueMicros = Long.MAX_VALUE;
-  private boolean isRoundPathLimited;
-  private long standingQueueMicros;
+  // The response to loss.
+  private long longTermBytes = NO_LIMIT;
+  private long shortTermBytes = NO_LIMIT;
+  private long shortTermRate = NO_LIMIT;
+  private long lostBytes;
+  private long ignoredUntilMicros = LONG_AGO;
+  private int refutingCount;
+  private long policedMicros = LONG_AGO;
+  private long policedBytes;
+  private long deepQueueMicros = LONG_AGO;
 
+  // The current round.
+  private long roundMaxRate;
+  private long roundMaxBytes;
+  private long roundMinMicros = NO_LIMIT;
+  private int roundLossCount;
+  private boolean isRoundPoliced;
+  private boolean isRoundWindowLimited;
+
+  // The previous round.
+  private boolean hasStandingQueue;
+  private boolean isRoundApplicationLimited;
+
+  // The lowest round trip.
   private long minRoundTripMicros;
   private long minRoundTripTimeMicros;
-  private long probedRoundTripMicros;
-  private long probeStartRoundTripMicros;
-  private long probeStartBytes;
+  private long probeWindowBytes;
+  private long priorWindowBytes;
+  private long probeEndMicros;
+  private boolean hasPathChanged;
+  private long excessStartMicros = NO_LIMIT;
+  private long excessStartBytes;
 
-  /** Whether the next sample is the first after an idle time, and so contains no own queue. */
-  private boolean isFirstFlight;
-
-  /** The highest bandwidth since the lowest round trip was last confirmed. */
-  private long peakBandwidth;
-
-  /** The lowest round trip since this flow last had too little in flight to cause a queue. */
-  private long baseRoundTripMicros;
-
-  CongestionController(RoundTripEstimator roundTrip) {
+  CongestionController(RoundTripEstimator roundTrip, long nowMicros) {
     this.roundTrip = roundTrip;
     minRoundTripMicros = roundTrip.getMinMicros();
-    baseRoundTripMicros = minRoundTripMicros;
+    minRoundTripTimeMicros = nowMicros;
+    enterStartup(INITIAL_WINDOW_BYTES);
   }
 
+  /** Returns bytes per second, like all rates here. */
   long getBandwidth() {
-    return bandwidth;
+    return Math.min(model.getMaxRate(), shortTermRate);
   }
 
   long getInFlightBytes() {
-    return inFlightBytes;
+    return model.inFlightBytes;
   }
 
   boolean isInStartup() {
     return state == State.STARTUP;
   }
 
+  /** Tells whether a queue or a policer has lately dropped packets. */
+  boolean isCongested() {
+    return fairShare.isActive() || isPoliced();
+  }
+
+  private boolean isPoliced() {
+    return busyMicros - policedMicros < PROBE_WAIT_MICROS;
+  }
+
   long getWindowBytes() {
-    long ackDelayBytes = getBytesIn(RoundTripEstimator.MAX_ACK_DELAY_MICROS);
-    long pathBytes = getBytesIn(minRoundTripMicros);
-    long windowBytes =
-        switch (state) {
-          case STARTUP -> Math.max(startupWindowBytes, pathBytes * 5 / 2 + ackDelayBytes);
-          case PROBE_ROUND_TRIP -> pathBytes / 2;
-          case PROBE_PATH -> MIN_WINDOW_BYTES;
-          default -> pathBytes * 3 / 2 + ackDelayBytes + 2 * Packet.BASE_BYTES;
-        };
-    return Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, addRandomLoss(windowBytes)));
+    return windowBytes;
   }
 
   long getPacingRate() {
-    int cruisePercent = standingQueueMicros < EMPTY_QUEUE_MICROS && !hasRecentLoss() ? 104 : 99;
-    long rate =
-        switch (state) {
-          case STARTUP ->
-              Math.max(
-                  bandwidth * 277 / 100,
-                  2_000_000L * startupWindowBytes / Math.max(MIN_ROUND_MICROS, minRoundTripMicros));
-          case PROBE_UP -> bandwidth * 5 / 4;
-          case DRAIN ->
-              inFlightBytes
-                      > getBytesIn(minRoundTripMicros + RoundTripEstimator.MAX_ACK_DELAY_MICROS)
-                  ? bandwidth * 3 / 4
-                  : bandwidth;
-          default -> bandwidth * cruisePercent / 100;
-        };
-    return Math.max(MIN_PACING_RATE, addRandomLoss(rate));
+    return pacingRate;
   }
 
-  /** The delivery rate lacks the random losses, so sending at that rate would lower it further. */
-  private long addRandomLoss(long byteCount) {
-    return standingQueueMicros < EMPTY_QUEUE_MICROS
-        ? (long) ((double) byteCount / (1 - losses.getBackgroundLoss()))
-        : byteCount;
+  private long getPathBytes() {
+    return getBandwidth() * minRoundTripMicros / 1_000_000;
   }
 
-  private long getBytesIn(long micros) {
-    return bandwidth * micros / 1_000_000;
-  }
-
-  private boolean hasRecentLoss() {
-    return deliveredMicros < lossMemoryEndMicros;
+  /** The wait behind this flow's own burst, which has at least two packets, is no queue. */
+  private boolean isQueue(long delayMicros) {
+    long linkRate = Math.max(1, model.getMaxRate() * sourceCount);
+    return delayMicros
+        > EMPTY_QUEUE_MICROS
+            + Math.max(
+                isCongested() ? 0 : ReliableSender.BURST_MICROS / Math.max(1, sourceCount / 3),
+                2_000_000L * Packet.MAX_BYTES / linkRate);
   }
 
   /** Records that a frame was queued while nothing waited. {@code uplinkRate} is 0 if unknown. */
   void onApplicationLimited(long uplinkRate, long nowMicros) {
-    if (inFlightBytes < getWindowBytes()) {
-      applicationLimitBytes = deliveredBytes + inFlightBytes;
+    if (model.inFlightBytes < windowBytes) {
+      model.markApplicationLimited();
     }
-    // The share of the path that this flow had during its last transfer is out of date.
+    // Deviation: the share that this flow had among the sources of its last transfer is outdated.
     if (nowMicros - busyMicros > IDLE_RESTART_MICROS + 2 * roundTrip.getSmoothedMicros()
-        && inFlightBytes <= MIN_WINDOW_BYTES) {
+        && model.inFlightBytes <= MIN_WINDOW_BYTES) {
       busyMicros = nowMicros;
-      enterStartup(nowMicros < lossMemoryEndMicros ? RESTART_WINDOW_BYTES : INITIAL_WINDOW_BYTES);
-    }
-    if (uplinkRate > 0) {
-      startupWindowBytes =
-          (int)
-              Math.min(
-                  startupWindowBytes,
-                  Math.max(RESTART_WINDOW_BYTES, uplinkRate * minRoundTripMicros / 1_000_000));
+      isIdleRestart = true;
+      long limitBytes = uplinkRate == 0 ? NO_LIMIT : uplinkRate * minRoundTripMicros / 1_000_000;
+      limitBytes = lostBytes == 0 ? limitBytes : Math.min(limitBytes, getPathBytes() * sourceCount);
+      enterStartup(Math.max(RESTART_WINDOW_BYTES, Math.min(INITIAL_WINDOW_BYTES, limitBytes)));
     }
   }
 
-  /** Records that the path delivers again after several probe timeouts. */
+  /** Records that this process has not run in time, so that the next samples are too low. */
+  void onLocalStall() {
+    model.markApplicationLimited();
+  }
+
+  /** Records that the packets in flight are lost to an outage or to their size. */
   void onOutageEnded(long nowMicros) {
-    losses.ignoreSentPackets(nowMicros);
-    limitBandwidth(bandwidth / 2);
-    if (!hasRecentLoss()) {
-      enterStartup(RESTART_WINDOW_BYTES);
-    }
-  }
-
-  /** Records that the recent losses were due to the packet size. */
-  void onBlackHole(long nowMicros) {
-    lossMemoryEndMicros = Long.MIN_VALUE;
-    onOutageEnded(nowMicros);
+    ignoredUntilMicros = nowMicros;
+    minRoundTripTimeMicros = nowMicros;
   }
 
   void onSent(SentPacket packet) {
-    packet.isApplicationLimited = deliveredBytes <= applicationLimitBytes;
-    if (inFlightBytes == 0 && packet.isApplicationLimited) {
-      isFirstFlight = true;
-      intervalStartMicros = packet.sentMicros;
-      deliveredMicros = packet.sentMicros;
-    }
-    packet.deliveredBytes = deliveredBytes;
-    packet.deliveredMicros = deliveredMicros;
-    packet.intervalStartMicros = intervalStartMicros;
-    packet.inFlightBytes = inFlightBytes;
-    packet.pacingRate = getPacingRate();
-    inFlightBytes += packet.byteCount;
+    isIdleRestart |= model.onSent(packet);
+    packet.lostBytes = lostBytes;
+    isRoundWindowLimited |= model.inFlightBytes >= windowBytes;
   }
 
   void onDelivered(SentPacket packet, long nowMicros) {
-    inFlightBytes -= packet.byteCount;
-    deliveredBytes += packet.byteCount;
-    deliveredMicros = nowMicros;
-    losses.onDelivered(packet, nowMicros);
+    model.onDelivered(packet, nowMicros);
   }
 
-  void onLost(SentPacket packet) {
-    inFlightBytes -= packet.byteCount;
-    losses.onLost(packet);
-  }
-
-  void onSpuriousLoss() {
-    if (losses.onSpuriousLoss()) {
-      lossMemoryEndMicros = Long.MIN_VALUE;
-      enterStartup(RESTART_WINDOW_BYTES);
+  void onLost(SentPacket packet, long nowMicros) {
+    model.inFlightBytes -= packet.byteCount;
+    boolean hasQueue = isQueue(packet.queueMicros);
+    // Deviation: a receiver's requests keep a queue, in which a phone's rare loss is still random.
+    boolean isQueueIntended =
+        packet.isApplicationLimited || nowMicros - deepQueueMicros < DEEP_QUEUE_MEMORY_MICROS;
+    if (packet.sentMicros <= ignoredUntilMicros) {
+      return;
+    } else if (!losses.onLost(hasQueue, isQueueIntended)) {
+      if (losses.isLossRandom()) {
+        fairShare.removeLimit();
+        longTermBytes = NO_LIMIT;
+      }
+      return;
     }
+    isRoundPoliced = !hasQueue && (isRoundPoliced || roundLossCount == 0);
+    refutingCount =
+        roundLossCount++ == 0
+            ? 1
+            : Math.min(refutingCount + 1, LossDetector.MAX_REMEMBERED_LOSS_COUNT);
+    lostBytes += packet.byteCount;
+    if (state == State.STARTUP) {
+      // Deviation: at a policer, the initial window would be lost again in each round trip.
+      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - packet.byteCount);
+    } else if (hasQueue && !losses.isLossRandom() && minRoundTripMicros < LONG_PATH_MICROS) {
+      // The limit grows once in a round trip, which is too slow for a satellite link.
+      long usedBytes =
+          packet.isApplicationLimited
+              ? windowBytes
+              : Math.max(getPathBytes(), packet.inFlightBytes);
+      fairShare.onCongestion(packet, Math.min(windowBytes, usedBytes), sourceCount, nowMicros);
+    }
+    if (isProbeInFlight && isLossTooHigh(packet)) {
+      isProbeInFlight = false;
+      if (!packet.isApplicationLimited) {
+        longTermBytes =
+            Math.max(
+                packet.inFlightBytes, Math.min(getPathBytes(), windowBytes) * BETA_PERCENT / 100);
+      }
+      if (state == State.PROBE_UP) {
+        startProbeDown(nowMicros);
+      }
+    }
+  }
+
+  private boolean isLossTooHigh(SentPacket packet) {
+    return 100 * (lostBytes - packet.lostBytes) > LOSS_THRESHOLD_PERCENT * packet.inFlightBytes;
+  }
+
+  /** Undoes the response to a round's losses once half of them have proved to be reordering. */
+  void onSpuriousLoss() {
+    losses.onSpuriousLoss();
+    boolean isRefuted = refutingCount == 1 || refutingCount == 2;
+    refutingCount = Math.max(0, refutingCount - 2);
+    if (isRefuted) {
+      roundLossCount = 0;
+      forgetPolicer();
+      fairShare.removeLimit();
+      enterStartup(Math.max(windowBytes, getPathBytes()));
+    }
+  }
+
+  private void forgetPolicer() {
+    isRoundPoliced = false;
+    policedMicros = LONG_AGO;
   }
 
   /** Updates the model after an acknowledgement whose highest packet is {@code newest}. */
-  void updateModel(SentPacket newest, long nowMicros) {
-    updateMinRoundTrip(newest, nowMicros);
-    isFirstFlight = false;
-    long queueMicros =
-        Math.min(
-            roundTrip.getLatestOutboundQueueMicros(),
-            roundTrip.getLatestMicros() - minRoundTripMicros);
-    roundQueueMicros = Math.min(roundQueueMicros, queueMicros);
-    if (!newest.isApplicationLimited
-        || (queueMicros > STANDING_QUEUE_MICROS && newest.inFlightBytes > 2 * MIN_WINDOW_BYTES)) {
-      isRoundPathLimited = true;
+  void updateModel(SentPacket newest, int newSourceCount, long nowMicros) {
+    model.takeSample(newest, isPoliced() ? pacingRate * 5 / 4 : NO_LIMIT, nowMicros);
+    losses.onDelivered(
+        model.newlyDeliveredCount, isQueue(roundTrip.getLatestOutboundQueueMicros()));
+    // Deviation: at the end of a catch-up, the remaining sources must fill the downlink.
+    if (newSourceCount < sourceCount) {
+      longTermBytes = NO_LIMIT;
+      probeDeadlineMicros = nowMicros;
+    }
+    sourceCount = newSourceCount;
+    if (!newest.isApplicationLimited || newest.inFlightBytes > RESTART_WINDOW_BYTES) {
       busyMicros = nowMicros;
     }
-
-    intervalStartMicros = newest.sentMicros;
-    long intervalMicros =
-        Math.max(
-            newest.sentMicros - newest.intervalStartMicros, nowMicros - newest.deliveredMicros);
-    long rate =
-        (deliveredBytes - newest.deliveredBytes) * 1_000_000 / Math.max(100, intervalMicros);
-    // One burst passes a policer at line rate, which says nothing about the sustained rate.
-    rate = Math.min(rate, newest.pacingRate);
-    roundBandwidths[roundIndex] = Math.max(roundBandwidths[roundIndex], rate);
-    bandwidth = Math.max(bandwidth, rate);
-
-    if (newest.deliveredBytes >= roundEndBytes
-        && nowMicros - roundStartMicros >= MIN_ROUND_MICROS) {
-      endRound(nowMicros);
-      roundEndBytes = deliveredBytes;
-      roundStartMicros = nowMicros;
-      roundQueueMicros = Long.MAX_VALUE;
-      isRoundPathLimited = false;
+    if (roundTrip.getLatestOutboundQueueMicros() > DEEP_QUEUE_MICROS) {
+      deepQueueMicros = nowMicros;
     }
+    roundMaxRate = Math.max(roundMaxRate, model.sampleRate);
+    roundMaxBytes = Math.max(roundMaxBytes, model.sampleBytes);
+    roundMinMicros = Math.min(roundMinMicros, roundTrip.getLatestMicros());
+    model.updateAggregation(getBandwidth(), windowBytes, nowMicros);
+    if (model.isRoundStart) {
+      endRound(newest, nowMicros);
+    }
+    if (longTermBytes != NO_LIMIT && !isLossTooHigh(newest)) {
+      longTermBytes = Math.max(longTermBytes, newest.inFlightBytes);
+    }
+    advanceState(nowMicros);
+    detectPathChange(nowMicros);
+    updateMinRoundTrip(nowMicros);
+    updateLimits();
   }
 
-  private void endRound(long nowMicros) {
-    standingQueueMicros = roundQueueMicros;
-    // Under random loss, the bandwidth grows until a queue forms. Behind a policer it does not.
-    if (losses.getBackgroundLoss() < POLICED_LOSS
-        || bandwidth > plateauBandwidth * 5 / 4
-        || roundTrip.getOutboundQueueMicros() > EMPTY_QUEUE_MICROS / 2) {
-      plateauBandwidth = bandwidth;
-      plateauRoundCount = 0;
-    } else if (isRoundPathLimited && ++plateauRoundCount > BANDWIDTH_ROUND_COUNT) {
-      losses.suspendBackground(nowMicros);
-    }
-    long sustainedRate = losses.evaluateSample(bandwidth, nowMicros);
-    if (sustainedRate > 0) {
-      // Where a queue announces the loss, it also ends the next start-up in time.
-      if (roundTrip.getOutboundQueueMicros() < EXCESSIVE_QUEUE_MICROS) {
-        lossMemoryEndMicros = nowMicros + LOSS_MEMORY_MICROS;
-      }
-      limitBandwidth(sustainedRate);
-      peakBandwidth = bandwidth;
-      if (!isProbingRoundTrip()) {
-        endProbing();
-      }
-    } else if (isRoundPathLimited) {
-      // A deep queue makes rounds long, so the filter would keep an outdated rate for too long.
-      if (standingQueueMicros > Math.max(EXCESSIVE_QUEUE_MICROS, minRoundTripMicros)) {
-        limitBandwidth(roundBandwidths[roundIndex]);
-      }
-      advanceState();
-      roundIndex = (roundIndex + 1) % BANDWIDTH_ROUND_COUNT;
-      roundBandwidths[roundIndex] = 0;
-      limitBandwidth(bandwidth);
-    }
-  }
-
-  private void advanceState() {
+  private void endRound(SentPacket newest, long nowMicros) {
     stateRoundCount++;
-    boolean hasQueue = standingQueueMicros > STANDING_QUEUE_MICROS;
+    isRoundApplicationLimited = newest.isApplicationLimited;
+    cycleRoundCount++;
+    hasStandingQueue =
+        isQueue(
+            Math.min(
+                roundMinMicros - roundTrip.getMinMicros(),
+                roundTrip.getLatestOutboundQueueMicros()));
+    if (losses.endRound(model.getMaxRate())) {
+      forgetPolicer();
+    }
+    boolean isAfterStartup = isPipeFull && newest.sentMicros > ignoredUntilMicros;
+    fairShare.endRound(
+        hasStandingQueue && isAfterStartup, isRoundWindowLimited, sourceCount, nowMicros);
+    detectPlateau(newest);
+    respondToLoss(nowMicros);
+    if (isProbeStopping) {
+      isProbeStopping = false;
+      isProbeInFlight = false;
+      if (!newest.isApplicationLimited) {
+        model.advanceCycle();
+      }
+    }
+    roundMaxRate = model.sampleRate;
+    roundMaxBytes = model.sampleBytes;
+    roundMinMicros = NO_LIMIT;
+    roundLossCount = 0;
+    isRoundPoliced = false;
+    isRoundWindowLimited = false;
+  }
+
+  private void detectPlateau(SentPacket newest) {
+    if (!newest.isApplicationLimited) {
+      boolean isGrowing = model.sampleRate >= plateauRate * 5 / 4;
+      plateauRate = isGrowing ? model.sampleRate : plateauRate;
+      plateauRoundCount = isGrowing ? 0 : plateauRoundCount + 1;
+    }
+    // Deviation: beside TCP, a loss does not end a start-up whose rate still grows.
+    boolean hasLossyStartup =
+        state == State.STARTUP
+            && (plateauRoundCount > 0 || newest.isApplicationLimited)
+            && ((roundLossCount >= STARTUP_LOSS_COUNT && isLossTooHigh(newest))
+                || (roundLossCount > 0 && hasStandingQueue && newest.isApplicationLimited));
+    if (hasLossyStartup) {
+      longTermBytes = Math.max(getPathBytes(), roundMaxBytes);
+      plateauRoundCount = PLATEAU_ROUND_COUNT;
+    } else if (state == State.STARTUP
+        && (plateauRoundCount > 0
+            ? roundMinMicros > getStartupLimitMicros()
+            : isExcessive(roundMinMicros) && newest.inFlightBytes > RESTART_WINDOW_BYTES)) {
+      plateauRoundCount = PLATEAU_ROUND_COUNT;
+    } else if (state == State.PROBE_UP && isRoundWindowLimited && windowBytes >= longTermBytes) {
+      longTermBytes += (long) Packet.MAX_BYTES << Math.min(stateRoundCount - 1, 12);
+      plateauRoundCount = 0;
+    }
+  }
+
+  /**
+   * Deviation: eight start-ups would overflow a phone's queue, so each stops at this round trip.
+   */
+  private long getStartupLimitMicros() {
+    return minRoundTripMicros + Math.max(STARTUP_QUEUE_MICROS, minRoundTripMicros / 2);
+  }
+
+  private boolean isExcessive(long roundTripMicros) {
+    return roundTripMicros > 2 * minRoundTripMicros + EXCESSIVE_QUEUE_MICROS;
+  }
+
+  private void respondToLoss(long nowMicros) {
+    // Deviation: a policer passes bursts at line rate. Between two drops, it passes its own rate.
+    if (isRoundPoliced) {
+      long rate =
+          (model.deliveredBytes - policedBytes)
+              * 1_000_000
+              / Math.max(1, nowMicros - policedMicros);
+      model.limitMaxRate(Math.max(rate, model.getMaxRate() * BETA_PERCENT / 100));
+      policedMicros = nowMicros;
+      policedBytes = model.deliveredBytes;
+      plateauRoundCount = PLATEAU_ROUND_COUNT;
+    }
+    if (roundLossCount > 0
+        && state != State.STARTUP
+        && state != State.REFILL
+        && state != State.PROBE_UP) {
+      shortTermRate = Math.max(roundMaxRate, getBandwidth() * BETA_PERCENT / 100);
+      shortTermBytes =
+          Math.max(roundMaxBytes, Math.min(shortTermBytes, windowBytes) * BETA_PERCENT / 100);
+    }
+  }
+
+  private void advanceState(long nowMicros) {
+    long ackDelayBytes =
+        Math.min(
+            model.getExtraBytes(),
+            getBandwidth() * ReliableSender.MAX_ACK_INTERVAL_MICROS / 1_000_000);
+    boolean isDrained =
+        model.inFlightBytes <= Math.max(getPathBytes() + ackDelayBytes, MIN_WINDOW_BYTES);
+    boolean hasPlateau = plateauRoundCount >= PLATEAU_ROUND_COUNT;
     switch (state) {
       case STARTUP -> {
-        if (bandwidth >= probedBandwidth * 5 / 4) {
-          probedBandwidth = bandwidth;
-          stateRoundCount = 0;
-        } else if (hasQueue || stateRoundCount >= PLATEAU_ROUND_COUNT) {
-          endProbing();
+        if (hasPlateau) {
+          isPipeFull = true;
+          ignoredUntilMicros = nowMicros; // The exit has responded to these packets' losses.
+          enterState(State.DRAIN);
         }
       }
-      case PROBE_UP -> enterState(State.DRAIN);
       case DRAIN -> {
-        // This round has acknowledged the packets of the probe.
-        if (hasQueue || bandwidth < probedBandwidth * 11 / 10) {
-          enterState(State.CRUISE);
-          probedBandwidth = bandwidth;
-        } else if (hasProbeSucceeded && !hasRecentLoss()) {
-          enterStartup(RESTART_WINDOW_BYTES);
-        } else {
-          startProbe(true);
+        if (isDrained || stateRoundCount > PLATEAU_ROUND_COUNT) {
+          startProbeDown(nowMicros);
         }
       }
-      case CRUISE -> {
-        boolean isGrowing =
-            bandwidth > probedBandwidth * 103 / 100 && standingQueueMicros < EMPTY_QUEUE_MICROS / 2;
-        if (isGrowing || stateRoundCount >= CRUISE_ROUND_COUNT) {
-          startProbe(isGrowing);
+      case PROBE_DOWN, CRUISE -> {
+        if (isTimeToProbe(nowMicros)) {
+          resetShortTermModel();
+          isProbeStopping = false;
+          enterState(State.REFILL);
+        } else if (isDrained) {
+          state = State.CRUISE;
         }
       }
-      case PROBE_ROUND_TRIP, PROBE_PATH -> {}
+      case REFILL -> {
+        if (stateRoundCount > 0) {
+          isProbeInFlight = true;
+          plateauRate = model.sampleRate;
+          plateauRoundCount = 0;
+          probeStartRate = model.getMaxRate();
+          enterState(State.PROBE_UP);
+        }
+      }
+      case PROBE_UP -> {
+        // Deviation: live frames wait in a deep queue, so a probe ends once it has caused one.
+        long probeBytes = getPathBytes() * 5 / 4 + ackDelayBytes;
+        if (hasPlateau || (stateRoundCount > 0 && model.inFlightBytes > probeBytes)) {
+          startProbeDown(nowMicros);
+        } else if (model.getMaxRate() > probeStartRate * 7 / 5 && !isPoliced()) {
+          // Deviation: a mobile link has regained a multiple of its rate.
+          enterStartup(windowBytes);
+        }
+      }
+      case PROBE_RTT -> advanceProbeRtt(nowMicros);
     }
   }
 
-  private void updateMinRoundTrip(SentPacket newest, long nowMicros) {
+  private boolean isTimeToProbe(long nowMicros) {
+    long renoRoundCount = Math.min(getPathBytes(), windowBytes) / Packet.MAX_BYTES;
+    // Deviation: without a queue or loss, no TCP flow needs the time. A mobile link's rate varies.
+    boolean isUncontended = state == State.CRUISE && !hasStandingQueue && !isCongested();
+    return nowMicros >= probeDeadlineMicros
+        || (cycleRoundCount >= MIN_CYCLE_ROUND_COUNT
+            && (isUncontended
+                || cycleRoundCount >= Math.min(renoRoundCount, MAX_CYCLE_ROUND_COUNT)));
+  }
+
+  /**
+   * Deviation: a mobile link loses most of its rate, or a handover lengthens the path. PROBE_RTT
+   * tells the two apart. A stalled peer delays one batch of packets, and so does not count.
+   */
+  private void detectPathChange(long nowMicros) {
+    if (!isExcessive(roundTrip.getLatestMicros())
+        || state == State.PROBE_RTT
+        || isIdleRestart
+        || model.inFlightBytes <= RESTART_WINDOW_BYTES) {
+      excessStartMicros = NO_LIMIT;
+    } else if (excessStartMicros == NO_LIMIT) {
+      excessStartMicros = nowMicros;
+      excessStartBytes = model.deliveredBytes;
+    } else if (nowMicros - excessStartMicros > EXCESS_DURATION_MICROS) {
+      model.limitMaxRate(
+          (model.deliveredBytes - excessStartBytes) * 1_000_000 / (nowMicros - excessStartMicros));
+      model.forgetAggregation();
+      isPipeFull = true;
+      minRoundTripTimeMicros = LONG_AGO;
+      hasPathChanged = true;
+    }
+  }
+
+  private void updateMinRoundTrip(long nowMicros) {
     long sampleMicros = roundTrip.getLatestMicros();
-    long ageMicros = nowMicros - minRoundTripTimeMicros;
-    baseRoundTripMicros = Math.min(baseRoundTripMicros, sampleMicros);
-    if (isProbingRoundTrip()) {
-      probedRoundTripMicros = Math.min(probedRoundTripMicros, sampleMicros);
-      if (newest.sentMicros > minRoundTripTimeMicros && newest.inFlightBytes <= getWindowBytes()) {
-        endRoundTripProbe(nowMicros);
+    // Deviation: a transfer that begins behind another program's deep queue must cover it.
+    if (isIdleRestart && sampleMicros > 2 * minRoundTripMicros + STARTUP_QUEUE_MICROS) {
+      minRoundTripMicros =
+          Math.min(
+              sampleMicros,
+              Math.min(minRoundTripMicros, roundTrip.getMinMicros()) + MAX_FOREIGN_QUEUE_MICROS);
+    }
+    boolean isExpired = nowMicros - minRoundTripTimeMicros > MIN_ROUND_TRIP_EXPIRY_MICROS;
+    if (isExpired && state != State.PROBE_RTT && !isIdleRestart) {
+      probeWindowBytes = getPathBytes() / 2;
+      priorWindowBytes = windowBytes;
+      probeEndMicros = 0;
+      isProbeStopping = true;
+      enterState(State.PROBE_RTT);
+    }
+    // Deviation: a sample near the minimum confirms it. PROBE_RTT costs a satellite link a second.
+    if (isExpired || isIdleRestart || sampleMicros < minRoundTripMicros + EMPTY_QUEUE_MICROS) {
+      minRoundTripMicros = isExpired ? sampleMicros : Math.min(minRoundTripMicros, sampleMicros);
+      minRoundTripTimeMicros = nowMicros;
+    }
+    isIdleRestart = false;
+  }
+
+  private void advanceProbeRtt(long nowMicros) {
+    model.markApplicationLimited();
+    if (probeEndMicros == 0 && model.inFlightBytes <= windowBytes) {
+      // Only now does a sample lie wholly after the change.
+      model.limitMaxRate(hasPathChanged ? model.sampleRate : NO_LIMIT);
+      hasPathChanged = false;
+      probeEndMicros = nowMicros + PROBE_RTT_MICROS;
+      enterState(State.PROBE_RTT);
+    } else if (probeEndMicros != 0 && stateRoundCount > 0 && nowMicros > probeEndMicros) {
+      minRoundTripTimeMicros = nowMicros;
+      windowBytes = Math.max(windowBytes, priorWindowBytes);
+      resetShortTermModel();
+      if (isPipeFull) {
+        startProbeDown(nowMicros);
+        state = State.CRUISE;
+      } else {
+        enterStartup(windowBytes);
       }
-    } else if (sampleMicros <= minRoundTripMicros + EMPTY_QUEUE_MICROS) {
-      setMinRoundTrip(Math.min(minRoundTripMicros, sampleMicros), nowMicros);
-    } else if (state == State.STARTUP) {
-      boolean isOutdated =
-          ageMicros > MIN_ROUND_TRIP_EXPIRY_MICROS
-              || sampleMicros > 2 * minRoundTripMicros + STANDING_QUEUE_MICROS;
-      if (isFirstFlight && isOutdated && sampleMicros < MAX_PATH_ROUND_TRIP_MICROS) {
-        baseRoundTripMicros = sampleMicros;
-        setMinRoundTrip(sampleMicros, nowMicros);
-      }
-    } else {
-      peakBandwidth = Math.max(peakBandwidth, bandwidth);
-      // A window that is too small for a longer round trip lowers the bandwidth in every round.
-      boolean hasPathChanged =
-          bandwidth < peakBandwidth / 2
-              || (state == State.CRUISE
-                  && roundTrip.getSmoothedMicros() > 2 * minRoundTripMicros + EXCESSIVE_QUEUE_MICROS
-                  && sampleMicros > roundTrip.getSmoothedMicros());
-      if (hasPathChanged || ageMicros > MIN_ROUND_TRIP_EXPIRY_MICROS) {
-        enterState(hasPathChanged ? State.PROBE_PATH : State.PROBE_ROUND_TRIP);
-        probedRoundTripMicros = sampleMicros;
-        probeStartRoundTripMicros = sampleMicros;
-        probeStartBytes = deliveredBytes;
-        minRoundTripTimeMicros = nowMicros;
-      }
     }
   }
 
-  private boolean isProbingRoundTrip() {
-    return state == State.PROBE_ROUND_TRIP || state == State.PROBE_PATH;
-  }
-
-  private void endRoundTripProbe(long nowMicros) {
-    if (state == State.PROBE_PATH) {
-      limitBandwidth(
-          (deliveredBytes - probeStartBytes)
-              * 1_000_000
-              / Math.max(
-                  MIN_ROUND_MICROS, nowMicros - minRoundTripTimeMicros - probedRoundTripMicros));
+  private void updateLimits() {
+    // Deviation: the delivery rate lacks the random losses, so sending at it would lower it.
+    double lossGain = hasStandingQueue ? 0.99 : 1.01 / (1 - losses.getBackgroundLoss());
+    // Deviation: the sources of a catch-up take turns, and each must use what the others leave.
+    boolean isGainRaised =
+        isRoundApplicationLimited && !isCongested() && model.inFlightBytes < getPathBytes() * 3 / 2;
+    int percent = Math.max(state.pacingPercent, isGainRaised ? State.PROBE_UP.pacingPercent : 0);
+    long rate = (long) (0.01 * lossGain * (double) (getBandwidth() * percent));
+    pacingRate = Math.max(isPipeFull ? MIN_PACING_RATE : pacingRate, rate);
+    long targetBytes =
+        (long) (0.01 * lossGain * (double) (getPathBytes() * state.windowPercent))
+            + Math.min(model.getExtraBytes(), getBandwidth() * MAX_AGGREGATION_MICROS / 1_000_000)
+            + (state == State.PROBE_UP ? 2 * Packet.MAX_BYTES : 0);
+    targetBytes = Math.max(targetBytes, getBandwidth() * ReliableSender.BURST_MICROS / 1_000_000);
+    if (isPipeFull) {
+      windowBytes = Math.min(windowBytes + model.newlyDeliveredBytes, targetBytes);
+    } else if (windowBytes < targetBytes && roundTrip.getLatestMicros() < getStartupLimitMicros()) {
+      windowBytes += model.newlyDeliveredBytes;
     }
-    boolean isLonger =
-        probedRoundTripMicros > 2 * minRoundTripMicros
-            && probedRoundTripMicros > probeStartRoundTripMicros * 3 / 4
-            && probedRoundTripMicros < MAX_PATH_ROUND_TRIP_MICROS;
-    if (state == State.PROBE_PATH && isLonger) {
-      baseRoundTripMicros =
-          Math.max(baseRoundTripMicros, probedRoundTripMicros - MAX_FOREIGN_QUEUE_MICROS);
-      enterStartup(MIN_WINDOW_BYTES);
-    } else {
-      startProbe(true);
-    }
-    setMinRoundTrip(probedRoundTripMicros, nowMicros);
+    // Deviation: FairShareLimit replaces the headroom, which leaves a short queue's link idle.
+    long limitBytes =
+        state == State.PROBE_RTT ? Math.min(probeWindowBytes, getPathBytes() / 2) : longTermBytes;
+    limitBytes =
+        Math.min(Math.min(limitBytes, shortTermBytes), fairShare.getWindowBytes(sourceCount));
+    windowBytes =
+        Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, Math.min(windowBytes, limitBytes)));
   }
 
-  /** The bound keeps flows that share a deep queue from raising each other's windows for ever. */
-  private void setMinRoundTrip(long micros, long nowMicros) {
-    minRoundTripMicros = Math.min(micros, baseRoundTripMicros + MAX_FOREIGN_QUEUE_MICROS);
-    minRoundTripTimeMicros = nowMicros;
-    peakBandwidth = bandwidth;
+  private void resetShortTermModel() {
+    shortTermRate = NO_LIMIT;
+    shortTermBytes = NO_LIMIT;
   }
 
-  /** Caps the filter's samples at {@code maxRate}, and takes their maximum. */
-  private void limitBandwidth(long maxRate) {
-    bandwidth = 0;
-    for (int index = 0; index < BANDWIDTH_ROUND_COUNT; index++) {
-      roundBandwidths[index] = Math.min(roundBandwidths[index], maxRate);
-      bandwidth = Math.max(bandwidth, roundBandwidths[index]);
-    }
+  private void enterStartup(long initialBytes) {
+    state = State.STARTUP;
+    isPipeFull = false;
+    isProbeInFlight = false;
+    plateauRate = 0;
+    plateauRoundCount = 0;
+    longTermBytes = NO_LIMIT;
+    resetShortTermModel();
+    windowBytes = initialBytes;
+    pacingRate =
+        Math.max(MIN_PACING_RATE, 2_000_000 * initialBytes / Math.max(10_000, minRoundTripMicros));
   }
 
-  private void enterStartup(int windowBytes) {
-    enterState(State.STARTUP);
-    startupWindowBytes = windowBytes;
-    probedBandwidth = 0;
-  }
-
-  private void startProbe(boolean followsSuccess) {
-    enterState(State.PROBE_UP);
-    hasProbeSucceeded = followsSuccess;
-    probedBandwidth = bandwidth;
-  }
-
-  private void endProbing() {
-    enterState(State.DRAIN);
-    hasProbeSucceeded = false;
-    probedBandwidth = 2 * bandwidth;
+  private void startProbeDown(long nowMicros) {
+    roundLossCount = 0;
+    isProbeStopping = true;
+    // The low digits of the clock are the draft's random numbers.
+    cycleRoundCount = (int) (nowMicros & 1);
+    probeDeadlineMicros = nowMicros + PROBE_WAIT_MICROS + nowMicros % 1000 * 1000;
+    enterState(State.PROBE_DOWN);
   }
 
   private void enterState(State nextState) {
     state = nextState;
     stateRoundCount = 0;
+    model.startRound();
   }
 }

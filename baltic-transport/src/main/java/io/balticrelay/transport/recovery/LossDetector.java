@@ -117,6 +117,11 @@ final class LossDetector {
   /** Reports the lost packets. Returns the time of the next check, or {@link Long#MAX_VALUE}. */
   long detectLosses(RoundTripEstimator roundTrip, long nowMicros) {
     long deadlineMicros = Long.MAX_VALUE;
+    for (int index = overtakenPackets.size() - 1;
+        index >= 0 && overtakenPackets.get(index).queueMicros < 0;
+        index--) {
+      overtakenPackets.get(index).queueMicros = roundTrip.getLatestOutboundQueueMicros();
+    }
     int lostCount = 0;
     for (; lostCount < overtakenPackets.size(); lostCount++) {
       SentPacket packet = overtakenPackets.get(lostCount);

@@ -1,119 +1,124 @@
 package io.balticrelay.transport.recovery;
 
 /**
- * Separates the loss of a policer or a full queue from random loss. Random loss does not fall when
- * the sender slows down, so a rate that persists through the last samples is taken as the
- * background.
+ * Separates congestion from the random loss of a radio link, which BBR would leave half empty.
+ * Random loss is as frequent without a queue as with one, and is ignored up to a token bucket's
+ * rate. Beyond that rate, loss without a queue is a policer's, unless it persists at lower rates.
  */
 final class LossMonitor {
-  private static final int MIN_SAMPLE_PACKETS = 24;
   private static final double TOLERATED_LOSS = 0.08;
-  private static final long SUSPENSION_MICROS = 5_000_000;
-  private static final int TOLERATED_PACKETS = 3;
+  private static final double TOLERATED_QUEUE_LOSS = 0.005;
+  private static final int BURST_LOSS_COUNT = 7;
   private static final double MAX_BACKGROUND_LOSS = 0.3;
 
-  /** A short outage loses a whole sample, and must not leave a rate near zero. */
-  private static final double MIN_FIRST_FACTOR = 0.35;
+  /** Up to this many loss events without a queue may be bursts that overflowed an empty one. */
+  private static final int ACCIDENTAL_EVENT_COUNT = 2;
 
-  private final double[] recentLosses = new double[4];
-  private int sampleCount;
-  private double backgroundLoss;
-  private long suspensionEndMicros;
+  private static final int MIN_SAMPLE_PACKETS = 24;
+  private static final int MAX_SAMPLE_PACKETS = 400;
+  private static final int SAMPLE_LOSS_COUNT = 3;
 
-  /** How many losses of the last congested sample must prove spurious to refute it. */
-  private int refutingCount;
+  /** Recent packets and loss events. The losses that one acknowledgement shows are one event. */
+  private static final class EventRate {
+    private static final int MAX_EVENT_COUNT = 16;
+    private static final int MAX_PACKET_COUNT = 8000;
 
-  /** Whether the last sample lost too much to pass for background. */
-  private boolean hadSevereLoss;
+    double eventCount;
+    double packetCount = MIN_SAMPLE_PACKETS;
 
-  private long ignoredUntilMicros = Long.MIN_VALUE;
-  private long startMicros;
-  private long deliveredBytes;
-  private int deliveredCount;
-  private int lostCount;
-
-  void onDelivered(SentPacket packet, long nowMicros) {
-    if (packet.sentMicros < ignoredUntilMicros) {
-      startMicros = nowMicros;
-    } else {
-      deliveredCount++;
-      deliveredBytes += packet.byteCount;
+    void addPackets(int count) {
+      packetCount += count;
+      if (eventCount > MAX_EVENT_COUNT || packetCount > MAX_PACKET_COUNT) {
+        eventCount /= 2;
+        packetCount /= 2;
+      }
     }
   }
 
-  void onLost(SentPacket packet) {
-    lostCount += packet.sentMicros < ignoredUntilMicros ? 0 : 1;
-  }
+  private final EventRate withQueue = new EventRate();
+  private final EventRate withoutQueue = new EventRate();
+  private boolean isInEvent;
+  private double deepQueueTokens = SAMPLE_LOSS_COUNT;
+  private double tokens = BURST_LOSS_COUNT;
+
+  // The loss rates of the last samples of packets that met no queue.
+  private final double[] recentLosses = new double[4];
+  private final long[] recentRates = new long[recentLosses.length];
+  private int sampleIndex;
+  private int samplePacketCount;
+  private int sampleLostCount;
+  private double backgroundLoss;
 
   double getBackgroundLoss() {
     return backgroundLoss;
   }
 
-  /** Takes no loss for random for a while, because sending more has not delivered more. */
-  void suspendBackground(long nowMicros) {
-    suspensionEndMicros = nowMicros + SUSPENSION_MICROS;
+  boolean isLossRandom() {
+    double eventCount = withoutQueue.eventCount - ACCIDENTAL_EVENT_COUNT;
+    return eventCount > 0
+        && 2 * eventCount * withQueue.packetCount
+            >= withQueue.eventCount * withoutQueue.packetCount;
   }
 
-  /** Returns true if the last report of congestion was due to reordering. */
-  boolean onSpuriousLoss() {
-    lostCount = Math.max(0, lostCount - 1);
-    return refutingCount > 0 && --refutingCount == 0;
-  }
-
-  /** Discards the current sample, and the fate of all packets that have been sent. */
-  void ignoreSentPackets(long nowMicros) {
-    ignoredUntilMicros = nowMicros;
-    startSample(nowMicros);
+  void onDelivered(int packetCount, boolean hasQueue) {
+    double rate = Math.max(TOLERATED_LOSS, 1.5 * backgroundLoss / (1 - backgroundLoss));
+    tokens = Math.min(BURST_LOSS_COUNT + MIN_SAMPLE_PACKETS * rate, tokens + rate * packetCount);
+    (hasQueue ? withQueue : withoutQueue).addPackets(packetCount);
+    samplePacketCount += hasQueue ? 0 : packetCount;
+    isInEvent = false;
+    deepQueueTokens =
+        Math.min(SAMPLE_LOSS_COUNT, deepQueueTokens + TOLERATED_QUEUE_LOSS * packetCount);
   }
 
   /**
-   * Ends the sample if it is large enough.
+   * Records a loss, and returns whether it shows congestion.
    *
-   * @return the bytes per second that the path sustains, or 0 if the loss shows no congestion
+   * @param isQueueIntended whether the queue is deep, or the receiver's requests limit the flow
    */
-  long evaluateSample(long bandwidth, long nowMicros) {
-    int packetCount = deliveredCount + lostCount;
-    if (packetCount < MIN_SAMPLE_PACKETS) {
-      return 0;
+  boolean onLost(boolean hasQueue, boolean isQueueIntended) {
+    (hasQueue ? withQueue : withoutQueue).eventCount += isInEvent ? 0 : 1;
+    isInEvent = true;
+    samplePacketCount += hasQueue ? 0 : 1;
+    sampleLostCount += hasQueue ? 0 : 1;
+    if (isQueueIntended && deepQueueTokens >= 1) {
+      deepQueueTokens--;
+      return false;
     }
-    double background = backgroundLoss;
-    double loss = (double) lostCount / packetCount;
-    double minFactor = hadSevereLoss ? 0 : MIN_FIRST_FACTOR;
-    hadSevereLoss = loss > 1.5 * MAX_BACKGROUND_LOSS;
-    recentLosses[sampleCount++ & (recentLosses.length - 1)] =
-        hadSevereLoss || nowMicros < suspensionEndMicros ? 0 : loss;
-    updateBackgroundLoss();
-    if (lostCount < (TOLERATED_LOSS + 1.25 * background) * packetCount + TOLERATED_PACKETS) {
-      startSample(nowMicros);
-      refutingCount = 0;
-      return 0;
-    }
-    // The average is too low if the sender paused, and the product if it sent above bandwidth.
-    double averageRate =
-        1e6 * (double) deliveredBytes / (double) Math.max(1, nowMicros - startMicros);
-    refutingCount = Math.min(lostCount, LossDetector.MAX_REMEMBERED_LOSS_COUNT) / 2;
-    ignoreSentPackets(nowMicros);
-    return 1
-        + (long)
-            (Math.max(averageRate, (double) bandwidth * Math.max(minFactor, 1 - loss))
-                / (1 - background));
+    boolean isTolerated = tokens >= 1 && (!hasQueue || isLossRandom());
+    tokens -= isTolerated ? 1 : 0;
+    return !isTolerated;
   }
 
-  /** The samples are small, so their minimum alone would be far too low. */
-  private void updateBackgroundLoss() {
+  void onSpuriousLoss() {
+    sampleLostCount = Math.max(0, sampleLostCount - 1);
+  }
+
+  /** Returns true if the loss that passed for a policer's has turned out to be random. */
+  boolean endRound(long rate) {
+    if (samplePacketCount
+        < (sampleLostCount < SAMPLE_LOSS_COUNT ? MAX_SAMPLE_PACKETS : MIN_SAMPLE_PACKETS)) {
+      return false;
+    }
+    double loss = (double) sampleLostCount / samplePacketCount;
+    sampleIndex = (sampleIndex + 1) % recentLosses.length;
+    recentLosses[sampleIndex] = loss > 1.5 * MAX_BACKGROUND_LOSS ? 0 : loss;
+    // The flows behind one policer also lose steadily, but not after they have all slowed down.
+    boolean hasSlowedDown = rate < recentRates[sampleIndex] * 0.6;
+    recentRates[sampleIndex] = rate;
+    samplePacketCount = 0;
+    sampleLostCount = 0;
+    // The samples are small, so their minimum alone would be far too low.
     double sum = 0;
     double limit = MAX_BACKGROUND_LOSS;
-    for (double loss : recentLosses) {
-      sum += loss;
-      limit = Math.min(limit, 2 * loss);
+    for (double recent : recentLosses) {
+      sum += recent;
+      limit = Math.min(limit, 2 * recent);
     }
+    boolean wasTolerated = backgroundLoss < TOLERATED_LOSS;
     backgroundLoss = Math.min(limit, sum / recentLosses.length);
-  }
-
-  private void startSample(long nowMicros) {
-    startMicros = nowMicros;
-    deliveredBytes = 0;
-    deliveredCount = 0;
-    lostCount = 0;
+    if (wasTolerated && !hasSlowedDown && backgroundLoss >= TOLERATED_LOSS) {
+      backgroundLoss = 0;
+    }
+    return wasTolerated && backgroundLoss >= TOLERATED_LOSS;
   }
 }

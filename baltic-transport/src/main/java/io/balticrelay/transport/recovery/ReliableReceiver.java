@@ -24,11 +24,6 @@ public final class ReliableReceiver {
   /** The memory of a buffered chunk beyond its content. */
   private static final int CHUNK_OVERHEAD_BYTES = 128;
 
-  /** The memory that the connections of one device use for reordering. */
-  public static final class Budget {
-    private long usedBytes;
-  }
-
   private static final class LaneState {
     final FrameReader reader;
     final TreeMap<Long, Chunk> earlyChunks = new TreeMap<>();
@@ -52,7 +47,8 @@ public final class ReliableReceiver {
 
   private final ReceivedNumbers numbers = new ReceivedNumbers();
   private final LaneState[] lanes = new LaneState[Chunk.LANE_COUNT];
-  private final Budget budget;
+  private final Downlink downlink;
+  private long countedPeriod = -1;
   private long bufferedBytes;
   private boolean isAcknowledgementPending;
   private long ackDeadlineMicros = Long.MAX_VALUE;
@@ -60,8 +56,8 @@ public final class ReliableReceiver {
   private long arrivalMicros;
 
   public ReliableReceiver(
-      Budget budget, Function<ByteBuffer, Frame> decoder, Consumer<Frame> consumer) {
-    this.budget = budget;
+      Downlink downlink, Function<ByteBuffer, Frame> decoder, Consumer<Frame> consumer) {
+    this.downlink = downlink;
     for (int index = 0; index < lanes.length; index++) {
       lanes[index] = new LaneState(decoder, consumer);
     }
@@ -91,6 +87,9 @@ public final class ReliableReceiver {
     }
     boolean revealsLoss = isBehindGap && packet.number > numbers.getNextNumber();
     numbers.addNumber(packet.number);
+    if (packet.isBulk()) {
+      countedPeriod = downlink.countSource(countedPeriod, nowMicros);
+    }
     if (packet.ackMode == DataPacket.AckMode.NONE) {
       return true;
     }
@@ -110,7 +109,7 @@ public final class ReliableReceiver {
 
   private boolean isFull() {
     return bufferedBytes > MAX_CONNECTION_BYTES
-        || (bufferedBytes > GUARANTEED_BYTES && budget.usedBytes > MAX_DEVICE_BYTES);
+        || (bufferedBytes > GUARANTEED_BYTES && downlink.bufferedBytes > MAX_DEVICE_BYTES);
   }
 
   /**
@@ -162,7 +161,7 @@ public final class ReliableReceiver {
 
   private void addBufferedBytes(long byteCount) {
     bufferedBytes += byteCount;
-    budget.usedBytes += byteCount;
+    downlink.bufferedBytes += byteCount;
   }
 
   /** Returns the bytes of the bulk lane that have arrived and are in no delivered frame. */
@@ -184,7 +183,10 @@ public final class ReliableReceiver {
     isAcknowledgementPending = false;
     ackDeadlineMicros = Long.MAX_VALUE;
     return new Acknowledgement(
-        nowMicros - arrivalMicros, (short) (arrivalMicros / 1000), numbers.reportRanges());
+        nowMicros - arrivalMicros,
+        (short) (arrivalMicros / 1000),
+        downlink.getSourceCount(),
+        numbers.reportRanges());
   }
 
   /** Returns the buffered chunks' memory to the device's budget. */

@@ -25,15 +25,21 @@ public final class ReliableSender implements LossDetector.Listener {
   private static final long NEVER = Long.MAX_VALUE;
 
   /** Each burst costs a wake-up at both ends, and queues for its duration at the bottleneck. */
-  private static final long BURST_MICROS = 8000;
+  static final long BURST_MICROS = 8000;
+
+  /** The burst, while a short queue or a policer drops packets. */
+  private static final long CONGESTED_BURST_MICROS = 2000;
 
   /** Below the burst allowance of common policers. Only a millisecond of data may exceed it. */
   private static final int MAX_BURST_BYTES = 16 * Packet.MAX_BYTES;
 
-  /** How much of a late timer's delay the pacer makes up for. */
-  private static final long MAX_PACING_CREDIT_MICROS = 12_000;
+  /** A pacing timer that is later than this shows that the process has not run. */
+  private static final long STALL_MICROS = 12_000;
 
-  private static final long MAX_ACK_INTERVAL_MICROS = 16_000;
+  /** How much of a late timer's delay the pacer makes up for: a period of a CPU quota. */
+  private static final long MAX_PACING_CREDIT_MICROS = 100_000;
+
+  static final long MAX_ACK_INTERVAL_MICROS = 16_000;
   private static final long MAX_PROBE_INTERVAL_MICROS = 1_000_000;
   private static final int OUTAGE_TIMEOUT_COUNT = 3;
   private static final int MAX_PIGGYBACKED_COUNT = 2;
@@ -53,13 +59,17 @@ public final class ReliableSender implements LossDetector.Listener {
   private final long[] inFlightBytes = new long[Chunk.LANE_COUNT];
   private final LossDetector detector = new LossDetector(this);
   private RoundTripEstimator roundTrip = new RoundTripEstimator(0);
-  private CongestionController controller = new CongestionController(roundTrip);
+  private CongestionController controller = new CongestionController(roundTrip, 0);
   private MtuDiscovery mtu = new MtuDiscovery(Packet.BASE_BYTES);
 
   /** For each lane, when the pacer has paid for its own and the more urgent bytes. */
   private final long[] pacedUntilMicros = new long[Chunk.LANE_COUNT];
 
+  /** For each lane, whether only the pacer has held it back since its last burst. */
+  private final boolean[] isPacingLimited = new boolean[Chunk.LANE_COUNT];
+
   private long lastSentMicros;
+  private long silenceStartMicros;
   private long ackRequestMicros;
   private long lossCheckMicros = NEVER;
   private int timeoutCount;
@@ -77,7 +87,7 @@ public final class ReliableSender implements LossDetector.Listener {
   public void startPath(long roundTripMicros, int maxPacketBytes, long nowMicros) {
     detector.abandonPackets(nowMicros);
     roundTrip = new RoundTripEstimator(roundTripMicros);
-    controller = new CongestionController(roundTrip);
+    controller = new CongestionController(roundTrip, nowMicros);
     mtu = new MtuDiscovery(maxPacketBytes);
     Arrays.fill(pacedUntilMicros, nowMicros);
     lossCheckMicros = NEVER;
@@ -176,6 +186,7 @@ public final class ReliableSender implements LossDetector.Listener {
 
   private long getReadyMicros(int laneIndex) {
     if (!canSend(laneIndex)) {
+      isPacingLimited[laneIndex] = false;
       return NEVER;
     }
     // Urgent frames come singly, so several of them may share the allowance of one burst.
@@ -201,9 +212,20 @@ public final class ReliableSender implements LossDetector.Listener {
     }
     long rate = controller.getPacingRate();
     int packetBytes = mtu.getPacketBytes();
+    // A flow that the processor or the uplink has held back makes up for it.
+    boolean isLate =
+        isPacingLimited[laneIndex] && nowMicros - pacedUntilMicros[laneIndex] > STALL_MICROS;
+    long burstMicros =
+        isLate
+            ? MAX_PACING_CREDIT_MICROS
+            : controller.isCongested() ? CONGESTED_BURST_MICROS : BURST_MICROS;
     long burstBytes =
-        Math.max(rate / 1000, Math.min(MAX_BURST_BYTES, rate * BURST_MICROS / 1_000_000));
+        Math.max(rate / 1000, Math.min(MAX_BURST_BYTES, rate * burstMicros / 1_000_000));
     burstBytes = Math.min(maxBytes, Math.max(burstBytes, 2L * packetBytes));
+    long creditMicros = isPacingLimited[laneIndex] ? MAX_PACING_CREDIT_MICROS : BURST_MICROS / 2;
+    if (isLate) {
+      controller.onLocalStall();
+    }
     long sentBytes = 0;
     boolean isLast = false;
     while (!isLast) {
@@ -232,9 +254,10 @@ public final class ReliableSender implements LossDetector.Listener {
     }
     for (int index = laneIndex; index < Chunk.LANE_COUNT; index++) {
       pacedUntilMicros[index] =
-          Math.max(pacedUntilMicros[index], nowMicros - MAX_PACING_CREDIT_MICROS)
+          Math.max(pacedUntilMicros[index], nowMicros - creditMicros)
               + sentBytes * 1_000_000 / rate;
     }
+    isPacingLimited[laneIndex] = canSend(laneIndex);
     if (sentBytes >= packetBytes && laneIndex != Chunk.CONTROL_LANE) {
       sendMtuProbe(output, nowMicros);
     }
@@ -243,7 +266,9 @@ public final class ReliableSender implements LossDetector.Listener {
   private boolean isAcknowledgementDue(long nowMicros) {
     long intervalMicros = Math.min(MAX_ACK_INTERVAL_MICROS, roundTrip.getMinMicros() / 4);
     return nowMicros - ackRequestMicros
-        >= (controller.isInStartup() ? intervalMicros / 4 : intervalMicros);
+        >= (controller.isInStartup() || controller.isCongested()
+            ? intervalMicros / 4
+            : intervalMicros);
   }
 
   /** Sends what the window allows of the control lane, without pacing, before a close. */
@@ -262,7 +287,10 @@ public final class ReliableSender implements LossDetector.Listener {
         lane.fillPacket(packet, Packet.BASE_BYTES);
       }
       packet.ackMode = DataPacket.AckMode.IMMEDIATE;
-      trackPacket(packet, true, nowMicros);
+      int byteCount = trackPacket(packet, true, nowMicros).byteCount;
+      pacedUntilMicros[Chunk.BULK_LANE] =
+          Math.max(pacedUntilMicros[Chunk.BULK_LANE], nowMicros)
+              + byteCount * 1_000_000L / controller.getPacingRate();
       output.sendPacket(packet);
     } while (--probeCount > 0 && hasData());
     probeCount = 0;
@@ -286,7 +314,11 @@ public final class ReliableSender implements LossDetector.Listener {
       sent.isInFlight = true;
       inFlightBytes[sent.laneIndex] += sent.byteCount;
       controller.onSent(sent);
-      lastSentMicros = nowMicros;
+      silenceStartMicros = getInFlightBytes() == sent.byteCount ? nowMicros : silenceStartMicros;
+      // A steady stream of frames into a dead path must not postpone the probe timeout for ever.
+      if (probeCount > 0 || nowMicros - silenceStartMicros < roundTrip.getProbeTimeoutMicros()) {
+        lastSentMicros = nowMicros;
+      }
     }
     return sent;
   }
@@ -309,6 +341,8 @@ public final class ReliableSender implements LossDetector.Listener {
         controller.onOutageEnded(nowMicros);
       }
       timeoutCount = 0;
+      silenceStartMicros = nowMicros;
+      lastSentMicros = Math.max(lastSentMicros, nowMicros - roundTrip.getSmoothedMicros());
     }
     for (int count = detector.detectSpuriousLosses(ranges, roundTrip, nowMicros);
         count > 0;
@@ -317,7 +351,7 @@ public final class ReliableSender implements LossDetector.Listener {
     }
     lossCheckMicros = detector.detectLosses(roundTrip, nowMicros);
     if (newestInFlight != null && newest != null) {
-      controller.updateModel(newestInFlight, nowMicros);
+      controller.updateModel(newestInFlight, acknowledgement.sourceCount(), nowMicros);
     }
     newestInFlight = null;
   }
@@ -336,13 +370,13 @@ public final class ReliableSender implements LossDetector.Listener {
   @Override
   public void onLost(SentPacket packet, long nowMicros) {
     if (mtu.onLost(packet, nowMicros)) {
-      controller.onBlackHole(nowMicros);
+      controller.onOutageEnded(nowMicros);
     }
     requeueChunks(packet);
     if (packet.isInFlight) {
       lostBytes += packet.byteCount;
       inFlightBytes[packet.laneIndex] -= packet.byteCount;
-      controller.onLost(packet);
+      controller.onLost(packet, nowMicros);
     }
   }
 

@@ -11,7 +11,6 @@ public final class RoundTripEstimator {
 
   private static final long GRANULARITY_MICROS = 1000;
   private static final long MINIMUM_PERIOD_MICROS = 30_000_000;
-  private static final long QUEUE_SMOOTHING_MICROS = 60_000;
 
   private long smoothedMicros;
   private long variationMicros;
@@ -26,8 +25,30 @@ public final class RoundTripEstimator {
 
   private short clockOffsetMillis;
   private long latestOutboundMicros;
-  private long outboundQueueMicros;
-  private long inboundQueueMicros;
+  private final StandingQueue outboundQueue = new StandingQueue();
+  private final StandingQueue inboundQueue = new StandingQueue();
+
+  /**
+   * The lowest delay of the last 100 to 200 ms. Wi-Fi's batches and a stall of either process delay
+   * only some packets, whereas a queue delays all.
+   */
+  private static final class StandingQueue {
+    private static final long PERIOD_MICROS = 100_000;
+
+    private long sampleMicros;
+    private long periodMinMicros;
+    long minMicros;
+
+    void addSample(long delayMicros, long nowMicros) {
+      if (nowMicros / PERIOD_MICROS != sampleMicros / PERIOD_MICROS) {
+        minMicros = nowMicros - sampleMicros < PERIOD_MICROS ? periodMinMicros : delayMicros;
+        periodMinMicros = delayMicros;
+      }
+      sampleMicros = nowMicros;
+      periodMinMicros = Math.min(periodMinMicros, delayMicros);
+      minMicros = Math.min(minMicros, delayMicros);
+    }
+  }
 
   /** Uses {@code initialMicros} until the first sample. */
   RoundTripEstimator(long initialMicros) {
@@ -75,11 +96,8 @@ public final class RoundTripEstimator {
       latestOutboundMicros = queueMicros;
       clockOffsetMillis = (short) (transitMillis - (queueMicros + 999) / 1000);
     }
-    double weight =
-        Math.min(1, 0.1 + (double) (nowMicros - sampleTimeMicros) / QUEUE_SMOOTHING_MICROS);
-    outboundQueueMicros += (long) (weight * (double) (latestOutboundMicros - outboundQueueMicros));
-    inboundQueueMicros +=
-        (long) (weight * (double) (queueMicros - latestOutboundMicros - inboundQueueMicros));
+    outboundQueue.addSample(latestOutboundMicros, nowMicros);
+    inboundQueue.addSample(queueMicros - latestOutboundMicros, nowMicros);
     sampleTimeMicros = nowMicros;
   }
 
@@ -92,11 +110,11 @@ public final class RoundTripEstimator {
   }
 
   public long getOutboundQueueMicros() {
-    return outboundQueueMicros;
+    return outboundQueue.minMicros;
   }
 
   public long getInboundQueueMicros() {
-    return inboundQueueMicros;
+    return inboundQueue.minMicros;
   }
 
   public boolean hasSampleSince(long timeMicros) {

@@ -21,12 +21,15 @@ final class SentPacket {
 
   boolean isMtuProbe;
 
+  /** The queueing delay that the packet which overtook this one met, or -1. */
+  long queueMicros = -1;
+
   // The connection's state at the transmission, for delivery rate samples.
   long deliveredBytes;
   long deliveredMicros;
   long intervalStartMicros;
   long inFlightBytes;
-  long pacingRate;
+  long lostBytes;
   boolean isApplicationLimited;
 
   SentPacket(DataPacket packet, long nowMicros) {

@@ -9,7 +9,7 @@ import io.balticrelay.transport.packet.QueuedFrame;
 import org.junit.jupiter.api.Test;
 
 class ReliableReceiverTest {
-  private final ReliableReceiver.Budget budget = new ReliableReceiver.Budget();
+  private final Downlink budget = new Downlink();
 
   /** Returns the bytes that {@code receiver} accepts behind a gap. */
   private static long fillReceiver(ReliableReceiver receiver) {

@@ -162,8 +162,8 @@ class SimulatedTransportTest {
     runFor(5000);
 
     assertThat(receiver.frames).hasSize(200);
-    // 10 MB take 8 s at 10 Mbit/s, and 5.7% more with the packet headers.
-    assertThat(receiver.lastEventMillis - startMillis).isBetween(8450L, 9000L);
+    // 10 MB take 8 s at 10 Mbit/s, and 4% more with the packet headers.
+    assertThat(receiver.lastEventMillis - startMillis).isBetween(8320L, 9000L);
   }
 
   @Test

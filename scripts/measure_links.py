@@ -1,0 +1,177 @@
+#!/usr/bin/env python3
+"""Measures a catch-up of real nodes over shaped links, alone or beside one TCP download with CUBIC.
+
+Prints Mbit/s of payload: TCP alone, the catch-up, and TCP beside it. Needs root, iproute2 and /dev/net/tun.
+Everything runs in new network, mount and process namespaces, so it reaches no real network.
+"""
+
+from __future__ import annotations
+
+import argparse
+import ctypes
+import multiprocessing
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from check_nat import LAUNCHER, UNSHARE
+from link_shaper import LinkShape, open_tun_device, run_shaper
+from loopback_node import LoopbackNode, wait_until
+from nat_network import run_ip
+
+SERVER_HOST = "198.51.100.1"
+PHONE_HOST = "203.0.113.2"
+FIRST_PORT = 7400
+PAYLOAD_BYTES = 20_000
+CLONE_NEWNET = 0x40000000
+
+# Each link's shape, and whether a TCP download competes with the catch-up.
+LINKS = {
+    "plain": (LinkShape(20, 60), False),
+    "lossy": (LinkShape(4, 100, loss_percent=2), False),
+    "policer": (LinkShape(4, 60, policer_bytes=32_000), False),
+    "satellite": (LinkShape(10, 600, loss_percent=1), False),
+    "wifi": (LinkShape(8, 20, queue_ms=300, hold_ms=130, hold_period_ms=170), False),
+    "mild-wifi": (LinkShape(8, 20, queue_ms=300, hold_ms=50, hold_period_ms=100), False),
+    "short-queue": (LinkShape(20, 60, queue_ms=20), True),
+    "codel": (LinkShape(20, 60, queue_ms=1000, is_managed=True), True),
+    "medium-queue": (LinkShape(20, 60), True),
+    "deep-queue": (LinkShape(20, 60, queue_ms=500), True),
+}
+
+
+@contextmanager
+def enter_namespace(name: str) -> Iterator[None]:
+    """Moves the calling thread, and the processes that it starts, into a network namespace."""
+    set_namespace = ctypes.CDLL(None, use_errno=True).setns
+    with open("/proc/thread-self/ns/net") as outer, open(f"/run/netns/{name}") as inner:
+        if set_namespace(inner.fileno(), CLONE_NEWNET) != 0:
+            raise OSError(ctypes.get_errno(), f"cannot enter the namespace {name}")
+        try:
+            yield
+        finally:
+            set_namespace(outer.fileno(), CLONE_NEWNET)
+
+
+@contextmanager
+def connect_phone(name: str, shape: LinkShape) -> Iterator[None]:
+    """Creates the namespace name behind a shaped link."""
+    run_ip(f"netns add {name}")
+    descriptors = [open_tun_device("access")]
+    with enter_namespace(name):
+        descriptors.append(open_tun_device("access"))
+        for command in ("link set lo up", "link set access up txqueuelen 9000", f"address add {PHONE_HOST} dev access"):
+            run_ip(command)
+        run_ip("route add default dev access")
+    run_ip("link set access up txqueuelen 9000")
+    run_ip(f"route add {PHONE_HOST} dev access")
+    shaper = multiprocessing.get_context("fork").Process(target=run_shaper, args=(shape, *descriptors))
+    shaper.start()
+    os.setpriority(os.PRIO_PROCESS, shaper.pid or 0, -15)  # A late shaper would add jitter.
+    try:
+        yield
+    finally:
+        shaper.kill()
+        shaper.join()
+        for descriptor in descriptors:
+            os.close(descriptor)
+
+
+class TcpDownload:
+    def __init__(self, namespace: str) -> None:
+        self.received_bytes = 0
+        with enter_namespace(namespace):
+            self._client = socket.socket()
+        with socket.create_server((SERVER_HOST, 0)) as listener:
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+            self._client.connect(listener.getsockname())
+            self._server = listener.accept()[0]
+        for target in (self._send_bytes, self._receive_bytes):
+            threading.Thread(target=target, daemon=True).start()
+
+    def _send_bytes(self) -> None:
+        with suppress(OSError), self._server:
+            while True:
+                self._server.sendall(bytes(1 << 16))
+
+    def _receive_bytes(self) -> None:
+        with suppress(OSError), self._client:
+            while block := self._client.recv(1 << 20):
+                self.received_bytes += len(block)
+
+    def close(self) -> None:
+        self._client.shutdown(socket.SHUT_RDWR)
+
+
+def count_messages(node: LoopbackNode) -> int:
+    return int(node.get_json("/v1/status")["channels"]["crew"]["messageCount"])
+
+
+def start_sources(launcher: Path, directory: Path, source_count: int, backlog_bytes: float) -> None:
+    sources = []
+    for index in range(source_count):
+        options = [f"--listen={SERVER_HOST}:{FIRST_PORT + index}", "--http=127.0.0.1:0", "--firewall=public", "--follow=crew"]
+        sources.append(LoopbackNode(launcher, directory / f"source{index}", options))
+        sources[-1].start_process(launcher, *([f"--contact={SERVER_HOST}:{FIRST_PORT}"] if index else []))
+    message_count = int(backlog_bytes / PAYLOAD_BYTES)
+    for index in range(message_count):
+        sources[index % source_count].call_api("POST", "/v1/channels/crew/messages?wait=stored", os.urandom(PAYLOAD_BYTES))
+    wait_until(lambda: all(count_messages(source) == message_count for source in sources), "the sources have the backlog")
+
+
+def measure_link(launcher: Path, directory: Path, name: str, duration_s: float) -> None:
+    shape, has_competitor = LINKS[name]
+    options = [f"--listen={PHONE_HOST}:{FIRST_PORT}", "--http=127.0.0.1:0", f"--contact={SERVER_HOST}:{FIRST_PORT}", "--follow=crew"]
+    phone = LoopbackNode(launcher, directory / name, options)
+    with connect_phone(name, shape):
+        download = TcpDownload(name)
+        time.sleep(duration_s / 2)
+        reference_bytes = -download.received_bytes
+        time.sleep(duration_s / 2)
+        reference_bytes += download.received_bytes
+        if not has_competitor:
+            download.close()
+            time.sleep(1)
+        with enter_namespace(name):
+            phone.start_process(launcher)
+            wait_until(lambda: count_messages(phone), "the catch-up begins")
+            first_count, first_bytes = count_messages(phone), download.received_bytes
+            time.sleep(duration_s)
+            byte_counts = [2 * reference_bytes, (count_messages(phone) - first_count) * PAYLOAD_BYTES]
+            byte_counts += [download.received_bytes - first_bytes] * has_competitor
+        phone.stop_process()
+        if has_competitor:
+            download.close()
+    print(f"{name:14}", *(f"{8e-6 * count / duration_s:6.2f}" for count in byte_counts), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("links", nargs="*", default=list(LINKS), help=f"any of: {', '.join(LINKS)}")
+    parser.add_argument("--launcher", type=Path, default=Path(LAUNCHER))
+    parser.add_argument("--sources", type=int, default=4)
+    parser.add_argument("--seconds", type=float, default=20)
+    arguments = parser.parse_args()
+    if unknown := set(arguments.links) - set(LINKS):
+        parser.error(f"unknown links: {', '.join(sorted(unknown))}")
+    if os.getpid() != 1:
+        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv])
+    subprocess.run(["mount", "-n", "-t", "tmpfs", "tmpfs", "/run"], check=True)
+    run_ip("link set lo up")
+    run_ip(f"address add {SERVER_HOST} dev lo")
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+        max_mbit_per_s = max(LINKS[name][0].mbit_per_s for name in arguments.links)
+        start_sources(arguments.launcher, Path(directory), arguments.sources, 150_000 * max_mbit_per_s * arguments.seconds)
+        for name in arguments.links:
+            measure_link(arguments.launcher, Path(directory), name, arguments.seconds)
+
+
+if __name__ == "__main__":
+    main()
