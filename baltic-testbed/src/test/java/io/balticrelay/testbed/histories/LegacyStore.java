@@ -27,6 +27,7 @@ final class LegacyStore {
     addPosts(world, device, unfollowed, "former");
     for (ModelPost post : world.posts) {
       device.store.ownPosts.set(post.index, post.author == device);
+      post.mayBeReleased = post.author == otherAuthor;
       if (!post.label.equals("unsaved")) {
         post.savedMillis = post.postedMillis;
         device.store.heldPosts.set(post.index);

@@ -62,6 +62,11 @@ final class ModelPost {
     return end < 0 ? payloadText : payloadText.substring(0, end);
   }
 
+  /** Returns whether only a message that {@code sinceMillis} may exclude links it to later ones. */
+  boolean mayBeUnlinked(long sinceMillis) {
+    return isLegacy && mayBeReleased && sinceMillis > 0;
+  }
+
   byte[] encodePayload() {
     return payloadText.getBytes(StandardCharsets.UTF_8);
   }

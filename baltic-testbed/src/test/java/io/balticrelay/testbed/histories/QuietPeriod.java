@@ -190,7 +190,7 @@ final class QuietPeriod {
       // A message that is on the disk may itself wait.
       return following.isFollowed && !post.predecessors.isEmpty() && isOnDisk(device, post);
     } else if (post.channel.isPrivate() && !canRead(device, post.channel)) {
-      return following.isMember || !isAdministered(post.channel);
+      return following.isMember || !isAdministered(post.channel) || !reachablePosts.get(post.index);
     }
     return !reachablePosts.get(post.index) || isRequested(device, post) || isOnDisk(device, post);
   }

@@ -192,7 +192,8 @@ final class StreamReader {
       ModelPost earlier = world.posts.get(index);
       if (earlier.channel == post.channel
           && !post.channel.mayBePruned(earlier, notifiedMillis.get(post.channel))
-          && !world.mayBeExcluded(earlier, sinceMillis)) {
+          && !world.mayBeExcluded(earlier, sinceMillis)
+          && !earlier.mayBeUnlinked(sinceMillis)) {
         String kind = world.mayBePruned(earlier) ? "silent_pruning" : "gap";
         world.reportViolation(kind, "%s delivers %s without %s", this, post, earlier);
       }
@@ -203,7 +204,9 @@ final class StreamReader {
   private void checkLateMessage(ModelPost post) {
     Following following = device.getFollowing(post.channel);
     // History that extends a feed downwards has no order with what was delivered before.
-    if (world.mayBeExcluded(post, following.highestSinceMillis) || world.mayBePruned(post)) {
+    if (world.mayBeExcluded(post, following.highestSinceMillis)
+        || post.mayBeUnlinked(following.highestSinceMillis)
+        || world.mayBePruned(post)) {
       return;
     }
     boolean isAwaited =
