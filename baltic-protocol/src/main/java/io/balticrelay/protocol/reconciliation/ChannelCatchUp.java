@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.FetchPriority;
@@ -18,6 +19,9 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
   /** Without priority, a shorter backlog is not worth the duplicates of a preview. */
   private static final int MIN_PREVIEWED_BACKLOG_COUNT = 10 * PreviewRequestFrame.MESSAGE_COUNT;
 
+  /** An application reads a page after each change of the preview, so pushes share one event. */
+  private static final int PUSH_PREVIEW_DELAY_MILLIS = 500;
+
   private final Channel channel;
   private final NodeContext context;
   private final FetchScheduler scheduler;
@@ -29,6 +33,7 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
   private final BacklogEvidence evidence;
   private final PreviewFetcher preview;
   private final SyncStateMachine state;
+  private final Alarm previewAlarm;
   private boolean hadBacklog;
 
   /** The other parts of the channel. */
@@ -59,6 +64,7 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
     this.context = channel.getContext();
     this.scheduler = scheduler;
     this.listener = listener;
+    previewAlarm = context.createAlarm(listener::onPreviewChanged);
     pushTimeout = new PushTimeout(channel);
     missingFeeds =
         new MissingFeeds(
@@ -261,6 +267,7 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
   /** Ends the catch-up of a channel whose peers have all been removed. */
   public void close() {
     verifier.close();
+    previewAlarm.cancel();
     scheduler.removeDownload(download);
   }
 
@@ -335,7 +342,8 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
     }
     if (!channel.isCaughtUp() && channel.getRole() == Channel.Role.FOLLOWER) {
       preview.addRange(incoming.verified());
-      listener.onPreviewChanged();
+      previewAlarm.scheduleWithin(
+          incoming.origin() == IncomingRange.Origin.PREVIEW ? 0 : PUSH_PREVIEW_DELAY_MILLIS);
     }
   }
 }

@@ -136,21 +136,9 @@ public final class FetchScheduler {
   }
 
   private void sendRequests() {
+    updateWindow();
     List<Candidate> candidates = new ArrayList<>();
-    long dueBytes = 0;
-    for (Download download : downloads.keySet()) {
-      if (!download.missingFeeds.isEmpty()) {
-        dueBytes += addCandidates(download, candidates);
-      }
-    }
-    long pendingBytes = 0;
-    long inFlightBytes = 0;
-    for (RequestPipeline pipeline : bulkPipelines.values()) {
-      pendingBytes += pipeline.updatePendingBytes();
-      inFlightBytes += pipeline.getInFlightBytes();
-    }
-    window.updateRate(dueBytes, pendingBytes, inFlightBytes, context.getTimeMillis());
-    candidates.removeIf(candidate -> !hasCapacity(candidate.pipeline()));
+    downloads.keySet().forEach(download -> addCandidates(download, candidates));
     while (!candidates.isEmpty()) {
       Candidate best = Collections.min(candidates, candidateOrder);
       if (!sendRequest(best.download(), best.peer(), best.pipeline())) {
@@ -167,10 +155,26 @@ public final class FetchScheduler {
     }
   }
 
-  /** Returns the due bytes of {@code download}. */
-  private long addCandidates(Download download, List<Candidate> candidates) {
+  private void updateWindow() {
+    long dueBytes = 0;
+    for (Download download : downloads.keySet()) {
+      download.missingFeeds.promoteDueFeeds();
+      dueBytes += download.getDueBytes();
+    }
+    long pendingBytes = 0;
+    long inFlightBytes = 0;
+    for (RequestPipeline pipeline : bulkPipelines.values()) {
+      pendingBytes += pipeline.updatePendingBytes();
+      inFlightBytes += pipeline.getInFlightBytes();
+    }
+    window.updateRate(dueBytes, pendingBytes, inFlightBytes, context.getTimeMillis());
+  }
+
+  private void addCandidates(Download download, List<Candidate> candidates) {
     MissingFeeds missingFeeds = download.missingFeeds;
-    missingFeeds.promoteDueFeeds();
+    if (missingFeeds.isEmpty() || (missingFeeds.hasBacklog() && window.getExcessBytes() >= 0)) {
+      return;
+    }
     long dueBytes = download.getDueBytes();
     boolean hasPriority = download.channel.getPriority() == FetchPriority.HIGH;
     int rank = dueBytes <= Download.SMALL_BACKLOG_BYTES ? 0 : hasPriority ? 1 : 2;
@@ -185,10 +189,11 @@ public final class FetchScheduler {
           && (!isLanOnly || peer.getLink().getNeighbor().isOnLan())) {
         // Expired offers do not count as due, so they may be of any size.
         RequestPipeline pipeline = getPipeline(peer, isBulk || announcer.isStalled);
-        candidates.add(new Candidate(download, peer, pipeline, dueBytes, rank));
+        if (hasCapacity(pipeline)) {
+          candidates.add(new Candidate(download, peer, pipeline, dueBytes, rank));
+        }
       }
     }
-    return dueBytes;
   }
 
   /**

@@ -24,7 +24,7 @@ final class RangeVerifier {
   private static final int MAX_VERIFYING_PUSH_BYTES = 2 * 1024 * 1024;
 
   /** A sync for each range costs more CPU time than its verification (journal/node-cpu.md). */
-  private static final int BULK_SYNC_INTERVAL_MILLIS = 100;
+  private static final int BULK_SYNC_INTERVAL_MILLIS = 250;
 
   /** Each sync rewrites a page of every changed log. Acknowledgements do not wait for this. */
   private static final int METERED_SYNC_INTERVAL_MILLIS = 1_000;

@@ -1,0 +1,127 @@
+package io.balticrelay.testbed.simulator;
+
+import static io.balticrelay.testbed.simulator.Simulations.CREW;
+import static io.balticrelay.testbed.simulator.Simulations.addLaptops;
+import static io.balticrelay.testbed.simulator.Simulations.createSimulation;
+import static io.balticrelay.testbed.simulator.Simulations.finishCleanly;
+import static io.balticrelay.testbed.simulator.Simulations.getCounter;
+import static io.balticrelay.testbed.simulator.Simulations.getCrewStatus;
+import static io.balticrelay.testbed.simulator.Simulations.getLinkedDevices;
+import static io.balticrelay.testbed.simulator.Simulations.runUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.LocalNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How a return uses its downlink and its sources. All times are virtual. */
+class DownlinkUseTest {
+  private static final int LAPTOP_COUNT = 24;
+
+  private final List<Integer> laptops = new ArrayList<>();
+
+  private Scenario createScenario(long seed, int messageCount, double durationSeconds) {
+    Scenario scenario = new Scenario("downlink", seed, durationSeconds);
+    laptops.add(scenario.addLaptop(NatType.PUBLIC, CREW));
+    laptops.addAll(addLaptops(scenario, LAPTOP_COUNT - 1, CREW));
+    scenario.addHistory(CREW, laptops, messageCount / LAPTOP_COUNT);
+    return scenario;
+  }
+
+  private static int addReturn(Scenario scenario, AccessLink link, LocalNetwork network) {
+    int phone = scenario.addDevice(DeviceClass.PHONE, NatType.CONE, link, false, network, CREW);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    return phone;
+  }
+
+  /** The path's round trip is 70 ms, and each link's measurement includes the downlink's queue. */
+  @ParameterizedTest
+  @CsvSource({"1, 50, 100", "2, 50, 2000", "3, 20, 100", "4, 20, 2000"})
+  void keepsTheDownlinkFullAndItsQueueShort(long seed, int downMbit, int queueMillis) {
+    Scenario scenario = createScenario(seed, downMbit * 1_000, 15);
+    AccessLink link = new AccessLink(downMbit, 10, 25, 0.1, queueMillis);
+    int phone = addReturn(scenario, link, LocalNetwork.DEFAULT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      SimulatedDevice device = simulation.getDevice(phone);
+      runUntil(simulation, 4);
+      long startBytes = device.getHost().getReceivedBytes();
+      for (double seconds = 5; seconds <= 10; seconds++) {
+        runUntil(simulation, seconds);
+        assertThat(device.getMembership().getLinks())
+            .filteredOn(status -> status.roundTripMillis() < 140)
+            .hasSizeGreaterThan(device.getMembership().getLinks().size() / 2);
+      }
+
+      assertThat((device.getHost().getReceivedBytes() - startBytes) / 6.0)
+          .isGreaterThan(0.98 * link.getDownBytesPerSecond());
+      finishCleanly(simulation);
+    }
+  }
+
+  /** Four uplinks would need 3.3 s for the backlog, which is too small for more at the start. */
+  @Test
+  void addsSourcesWhileTheRateRises() {
+    Scenario scenario = createScenario(1, 30_000, 10);
+    int phone = addReturn(scenario, new AccessLink(300, 30, 10, 0), LocalNetwork.DEFAULT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 4.3);
+
+      assertThat(getCrewStatus(simulation, phone).isCaughtUp()).isTrue();
+    }
+  }
+
+  /** A policer shows no queue, and further links would only add their costs. */
+  @Test
+  void addsNoSourcesOnSlowPolicedLink() {
+    Scenario scenario = createScenario(1, 8_000, 60);
+    int phone = addReturn(scenario, new AccessLink(1.5, 0.5, 25, 0.1, 0), LocalNetwork.DEFAULT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 20);
+
+      assertThat(getLinkedDevices(simulation, phone)).hasSizeLessThanOrEqualTo(6);
+      finishCleanly(simulation);
+    }
+  }
+
+  /** The downlink has no queue, because the processor limits the rate. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void attributesItsOwnStallsToNoSource(long seed) {
+    Scenario scenario = createScenario(seed, 90_000, 50);
+    int phone = addReturn(scenario, new AccessLink(100, 10, 25, 0.1), LocalNetwork.DEFAULT);
+    SimulationOptions options = SimulationOptions.DEFAULT.withCpuLimit(new CpuLimit(1, 0.15));
+    try (Simulation simulation = new Simulation(scenario.build(), options)) {
+      runUntil(simulation, 25);
+      assertThat(getLinkedDevices(simulation, phone)).hasSizeLessThanOrEqualTo(6);
+      runUntil(simulation, 40);
+
+      assertThat(getCrewStatus(simulation, phone).isCaughtUp()).isTrue();
+      assertThat(getCounter(simulation, phone, "fetched_messages")).isLessThan(91_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void fetchesSharedBacklogAboutOnceOverOneHotspot(long seed) {
+    Scenario scenario = createScenario(seed, 24_000, 30);
+    LocalNetwork hotspot = new LocalNetwork(1_024, false, "hotspot");
+    for (int index = 0; index < 5; index++) {
+      addReturn(scenario, new AccessLink(20, 5, 25, 0.1), hotspot);
+    }
+    try (Simulation simulation = createSimulation(scenario)) {
+      finishCleanly(simulation);
+
+      long servedBytes =
+          laptops.stream().mapToLong(laptop -> getCounter(simulation, laptop, "served_bytes")).sum();
+      assertThat((double) servedBytes).isLessThan(1.3 * 24_000 * Scenario.POST_BYTES);
+    }
+  }
+}
