@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** One author's messages that peers offer and the log lacks, and which of them are requested. */
 final class MissingFeed {
   /** A further span is this many times as long as the overrun, to keep their overlap small. */
-  private static final int SPLIT_OVERRUN_FACTOR = 4;
+  private static final int SPLIT_OVERRUN_FACTOR = 8;
 
   private static final int MIN_SPLIT_SPAN_COUNT = 32;
 

@@ -21,7 +21,10 @@ final class SourceTarget {
   /** A new source needs about this many round trips to deliver. */
   private static final int PERIOD_ROUND_COUNT = 8;
 
-  /** A queue may be at all sources, so a backlog of this duration tries one more in any case. */
+  /** A delay does not locate its queue: so many sources may all have saturated uplinks. */
+  private static final int MAX_SATURATED_COUNT = 7;
+
+  /** A backlog of this duration tries one more source in spite of a queue. */
   private static final int LONG_BACKLOG_MILLIS = 10_000;
 
   /**
@@ -91,7 +94,8 @@ final class SourceTarget {
   private int probeRate(int presentCount) {
     long nowMillis = download.channel.getContext().getTimeMillis();
     long elapsedMillis = nowMillis - periodStartMillis;
-    wasFull |= window.isFull();
+    int linkCount = download.channel.getContext().getLinks().size();
+    wasFull |= window.isFull() && linkCount > MAX_SATURATED_COUNT;
     int addedCount = 0;
     if (periodStartMillis >= 0) {
       if (elapsedMillis < PERIOD_ROUND_COUNT * Math.max(50, window.getRoundTripMillis())) {
@@ -99,7 +103,6 @@ final class SourceTarget {
       }
       double bytesPerMilli = (double) (window.getArrivedBytes() - periodStartBytes) / elapsedMillis;
       boolean isLong = window.getDueBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
-      int linkCount = download.channel.getContext().getLinks().size();
       if (bytesPerMilli >= DownlinkWindow.MIN_RATE_GAIN * maxBytesPerMilli
           && bytesPerMilli * window.getRoundTripMillis() > MIN_BYTES_PER_ROUND_TRIP * linkCount
           && (isLong || !wasFull)) {

@@ -19,6 +19,7 @@ final class StallMonitor {
   private long totalStallMillis;
   private double recentStallMillis;
   private double stalledFraction;
+  private double periodMillis = SMOOTHING_MILLIS / 8.0;
 
   StallMonitor(NodeContext context, Runnable onTick) {
     this.context = context;
@@ -53,7 +54,9 @@ final class StallMonitor {
     dueMillis = Long.MAX_VALUE;
     totalStallMillis += stallMillis;
     double elapsedMillis = (double) (TICK_MILLIS + stallMillis);
-    double weight = Math.min(1, elapsedMillis / SMOOTHING_MILLIS);
+    // A new process decides on its sources within a few ticks, so its first stalls weigh more.
+    periodMillis = Math.min(SMOOTHING_MILLIS, periodMillis + elapsedMillis);
+    double weight = elapsedMillis / Math.max(elapsedMillis, periodMillis);
     stalledFraction += weight * (stallMillis / elapsedMillis - stalledFraction);
     recentStallMillis =
         Math.max(

@@ -15,8 +15,9 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.LocalNetwork;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,31 +27,43 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DownlinkUseTest {
   private static final int LAPTOP_COUNT = 24;
 
-  private final List<Integer> laptops = new ArrayList<>();
+  /** The index of the first phone. */
+  private static final int PHONE = LAPTOP_COUNT;
 
-  private Scenario createScenario(long seed, int messageCount, double durationSeconds) {
+  /**
+   * Returns laptops with a history of {@code messageCount}, and a returning phone on each network.
+   */
+  private static Scenario createScenario(
+      long seed,
+      int messageCount,
+      double durationSeconds,
+      AccessLink link,
+      List<LocalNetwork> networks) {
     Scenario scenario = new Scenario("downlink", seed, durationSeconds);
-    laptops.add(scenario.addLaptop(NatType.PUBLIC, CREW));
-    laptops.addAll(addLaptops(scenario, LAPTOP_COUNT - 1, CREW));
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    addLaptops(scenario, LAPTOP_COUNT - 1, CREW);
+    for (LocalNetwork network : networks) {
+      int phone = scenario.addDevice(DeviceClass.PHONE, NatType.CONE, link, false, network, CREW);
+      scenario.addOnline(1, phone, Event.Disk.INTACT);
+    }
+    List<Integer> laptops = IntStream.range(0, LAPTOP_COUNT).boxed().toList();
     scenario.addHistory(CREW, laptops, messageCount / LAPTOP_COUNT);
     return scenario;
   }
 
-  private static int addReturn(Scenario scenario, AccessLink link, LocalNetwork network) {
-    int phone = scenario.addDevice(DeviceClass.PHONE, NatType.CONE, link, false, network, CREW);
-    scenario.addOnline(1, phone, Event.Disk.INTACT);
-    return phone;
+  private static Scenario createScenario(
+      long seed, int messageCount, double durationSeconds, AccessLink link) {
+    return createScenario(seed, messageCount, durationSeconds, link, List.of(LocalNetwork.DEFAULT));
   }
 
   /** The path's round trip is 70 ms, and each link's measurement includes the downlink's queue. */
   @ParameterizedTest
   @CsvSource({"1, 50, 100", "2, 50, 2000", "3, 20, 100", "4, 20, 2000"})
   void keepsTheDownlinkFullAndItsQueueShort(long seed, int downMbit, int queueMillis) {
-    Scenario scenario = createScenario(seed, downMbit * 1_000, 15);
     AccessLink link = new AccessLink(downMbit, 10, 25, 0.1, queueMillis);
-    int phone = addReturn(scenario, link, LocalNetwork.DEFAULT);
+    Scenario scenario = createScenario(seed, downMbit * 1_100, 20, link);
     try (Simulation simulation = createSimulation(scenario)) {
-      SimulatedDevice device = simulation.getDevice(phone);
+      SimulatedDevice device = simulation.getDevice(PHONE);
       runUntil(simulation, 4);
       long startBytes = device.getHost().getReceivedBytes();
       for (double seconds = 5; seconds <= 10; seconds++) {
@@ -69,24 +82,22 @@ class DownlinkUseTest {
   /** Four uplinks would need 3.3 s for the backlog, which is too small for more at the start. */
   @Test
   void addsSourcesWhileTheRateRises() {
-    Scenario scenario = createScenario(1, 30_000, 10);
-    int phone = addReturn(scenario, new AccessLink(300, 30, 10, 0), LocalNetwork.DEFAULT);
+    Scenario scenario = createScenario(1, 30_000, 10, new AccessLink(300, 30, 10, 0));
     try (Simulation simulation = createSimulation(scenario)) {
       runUntil(simulation, 4.3);
 
-      assertThat(getCrewStatus(simulation, phone).isCaughtUp()).isTrue();
+      assertThat(getCrewStatus(simulation, PHONE).isCaughtUp()).isTrue();
     }
   }
 
   /** A policer shows no queue, and further links would only add their costs. */
   @Test
   void addsNoSourcesOnSlowPolicedLink() {
-    Scenario scenario = createScenario(1, 8_000, 60);
-    int phone = addReturn(scenario, new AccessLink(1.5, 0.5, 25, 0.1, 0), LocalNetwork.DEFAULT);
+    Scenario scenario = createScenario(1, 8_000, 60, new AccessLink(1.5, 0.5, 25, 0.1, 0));
     try (Simulation simulation = createSimulation(scenario)) {
       runUntil(simulation, 20);
 
-      assertThat(getLinkedDevices(simulation, phone)).hasSizeLessThanOrEqualTo(6);
+      assertThat(getLinkedDevices(simulation, PHONE)).hasSizeLessThanOrEqualTo(6);
       finishCleanly(simulation);
     }
   }
@@ -95,32 +106,32 @@ class DownlinkUseTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void attributesItsOwnStallsToNoSource(long seed) {
-    Scenario scenario = createScenario(seed, 90_000, 50);
-    int phone = addReturn(scenario, new AccessLink(100, 10, 25, 0.1), LocalNetwork.DEFAULT);
+    Scenario scenario = createScenario(seed, 48_000, 40, new AccessLink(100, 10, 25, 0.1));
     SimulationOptions options = SimulationOptions.DEFAULT.withCpuLimit(new CpuLimit(1, 0.15));
     try (Simulation simulation = new Simulation(scenario.build(), options)) {
+      runUntil(simulation, 5.7);
+      long handshakeCount = getCounter(simulation, PHONE, "handshakes_completed");
       runUntil(simulation, 25);
-      assertThat(getLinkedDevices(simulation, phone)).hasSizeLessThanOrEqualTo(6);
-      runUntil(simulation, 40);
 
-      assertThat(getCrewStatus(simulation, phone).isCaughtUp()).isTrue();
-      assertThat(getCounter(simulation, phone, "fetched_messages")).isLessThan(91_000);
+      assertThat(getCrewStatus(simulation, PHONE).isCaughtUp()).isTrue();
+      assertThat(getCounter(simulation, PHONE, "fetched_messages")).isLessThan(48_500);
+      assertThat(getCounter(simulation, PHONE, "handshakes_completed")).isEqualTo(handshakeCount);
     }
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void fetchesSharedBacklogAboutOnceOverOneHotspot(long seed) {
-    Scenario scenario = createScenario(seed, 24_000, 30);
+    AccessLink link = new AccessLink(20, 5, 25, 0.1);
     LocalNetwork hotspot = new LocalNetwork(1_024, false, "hotspot");
-    for (int index = 0; index < 5; index++) {
-      addReturn(scenario, new AccessLink(20, 5, 25, 0.1), hotspot);
-    }
+    Scenario scenario = createScenario(seed, 24_000, 30, link, Collections.nCopies(5, hotspot));
     try (Simulation simulation = createSimulation(scenario)) {
       finishCleanly(simulation);
 
       long servedBytes =
-          laptops.stream().mapToLong(laptop -> getCounter(simulation, laptop, "served_bytes")).sum();
+          IntStream.range(0, LAPTOP_COUNT)
+              .mapToLong(laptop -> getCounter(simulation, laptop, "served_bytes"))
+              .sum();
       assertThat((double) servedBytes).isLessThan(1.3 * 24_000 * Scenario.POST_BYTES);
     }
   }
