@@ -39,7 +39,9 @@ A reader at offset 5 that gets 410 needs a different `after` to resume from, so 
 | A gap when the floor is added | Ends streams for feeds that never continue, and stops a reader before other authors' messages. |
 | A gap before each first message above a floor | One 410 for each of 1,200 authors. |
 | Before the first such message, covering all floors so far | Chosen. |
-| No gap for a feed that the log did not know | Silent for an author who began during the absence. The log's start time now decides. |
+| No gap for a feed that the log did not know | Silent for an author who began during the absence. |
+| The same, unless the floor is newer than the log | Silent in 8 of 500 random histories: paused channels, and floors of 0.1.0 without a clock. |
+| A gap for every floor after the log's first message, which a reader from the start skips if no author's messages surround it | Chosen. It needs no clock, and a new device's history still reads in one request. |
 
 In the device stream, pruned and kept channels interleave, so skipping "only those" by position means a 410 for every run.
 The cursor instead carries the number of pruned messages that its reader knows of. My first version added that to every

@@ -15,6 +15,11 @@ final class ChannelSource implements MessageSource {
   private final MessageFactory messageFactory;
   private Consumer<ChannelReader> startCheck;
 
+  /**
+   * For a reader from offset 0, the last offset at its first read. It skips leading gaps to there.
+   */
+  private long historyEnd;
+
   /** {@code startCheck} runs before each read, until it has passed once. */
   ChannelSource(
       String name,
@@ -34,6 +39,7 @@ final class ChannelSource implements MessageSource {
     List<Message> messages = new ArrayList<>();
     Cursor end = cursor;
     boolean hadMore;
+    historyEnd = cursor.offset() == 0 ? reader.getMessageCount() : historyEnd;
     try {
       long afterOffset = Math.max(cursor.offset(), reader.getFloorOffset());
       if (cursor.offset() == 0 || cursor.offset() == afterOffset) {
@@ -50,7 +56,11 @@ final class ChannelSource implements MessageSource {
       }
       if (afterOffset > cursor.offset()) {
         Cursor resumeCursor = new Cursor(afterOffset, reader.getPrefixHash(afterOffset));
-        if (cursor.offset() > 0) {
+        boolean isOldLeadingGap =
+            afterOffset == cursor.offset() + 1
+                && afterOffset <= historyEnd
+                && reader.isLeadingGap(afterOffset);
+        if (cursor.offset() > 0 && !isOldLeadingGap) {
           throw MessageSource.createPrunedException(cursor, resumeCursor);
         }
         return new Batch(messages, resumeCursor, Remainder.AVAILABLE);

@@ -65,6 +65,7 @@ final class DeviceStream {
         state.isAtStart |= cursor.offset() == 0;
         if (state.isAtStart) {
           state.startPrunedCount = countPrunedMessages(selection);
+          state.historyEnds = streams.getLastOffsets(selection.names().keySet());
         }
         Batch batch = readMessages(cursor, state, selection, maxPayloadBytes);
         state.isAtStart &= batch.messages().isEmpty();
@@ -210,7 +211,7 @@ final class DeviceStream {
           isPruningKnown = count == prunedCount || count == state.startPrunedCount;
           prunedCount = count;
         }
-        if (isPruned ? !isPruningKnown : !(state.isAtStart && messages.isEmpty())) {
+        if (isPruned ? !isPruningKnown : !isGapSkipped(record, state, messages.isEmpty())) {
           if (!messages.isEmpty() || state.isAtStart) {
             return new Batch(messages, end, Remainder.AVAILABLE);
           }
@@ -237,6 +238,12 @@ final class DeviceStream {
         messages,
         end,
         records.size() < selection.records().size() ? Remainder.AVAILABLE : selection.remainder());
+  }
+
+  private boolean isGapSkipped(IndexRecord gap, ReaderState state, boolean isBatchEmpty) {
+    return (state.isAtStart && isBatchEmpty)
+        || (gap.offset() <= state.historyEnds.getOrDefault(gap.channel(), 0L)
+            && streams.getReader(gap.channel()).isLeadingGap(gap.offset()));
   }
 
   private long countPrunedMessages(Selection selection) {
@@ -322,6 +329,7 @@ final class DeviceStream {
   private static final class ReaderState {
     boolean isAtStart;
     long startPrunedCount;
+    Map<ChannelId, Long> historyEnds = Map.of();
   }
 
   private interface LogAction<T> {

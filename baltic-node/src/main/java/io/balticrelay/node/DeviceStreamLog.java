@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -67,6 +68,7 @@ final class DeviceStreamLog {
       resetOrder("its first records are missing");
     } else {
       replayRecords(recordCount);
+      appendEntries(merger.finishReplay());
     }
   }
 
@@ -90,8 +92,9 @@ final class DeviceStreamLog {
         }
       }
       for (IndexRecord record : records) {
+        long maxOffset = Objects.requireNonNull(lastRecords.get(record.channel())).offset();
         if (!merger.replayDelivery(
-            record.channel(), record.offset(), record.author(), record.isGap())) {
+            record.channel(), record.offset(), record.author(), record.isGap(), maxOffset)) {
           throw new BalticException(
               Reason.DAMAGED, "channel " + record.channel() + " has a damaged message");
         }
@@ -140,15 +143,19 @@ final class DeviceStreamLog {
   StreamMerger.Step extendOrder() throws IOException {
     merger.setChannels(channels);
     StreamMerger.Step step = merger.mergeMessages(STEP_MESSAGE_COUNT);
+    appendEntries(step.entries());
+    writeCheckpointIfBehind(CHECKPOINT_INTERVAL_COUNT);
+    return step;
+  }
+
+  private void appendEntries(List<StreamEntry> entries) throws IOException {
     List<IndexRecord> records = new ArrayList<>();
-    for (StreamEntry entry : step.entries()) {
+    for (StreamEntry entry : entries) {
       IndexRecord record = IndexRecord.fromEntry(entry, lastStreamHash);
       records.add(record);
       lastStreamHash = record.streamHash();
     }
     index.appendRecords(records);
-    writeCheckpointIfBehind(CHECKPOINT_INTERVAL_COUNT);
-    return step;
   }
 
   void onChannelReplaced(ChannelId channel) throws IOException {

@@ -6,10 +6,12 @@ import io.balticrelay.protocol.delivery.StreamEntry;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.StoredMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +51,13 @@ final class StoreStreams implements ChannelStreams {
     return store.getReader(channel);
   }
 
+  /** Returns the last offset of each of {@code channels}. */
+  Map<ChannelId, Long> getLastOffsets(Set<ChannelId> channels) {
+    Map<ChannelId, Long> offsets = new HashMap<>();
+    channels.forEach(channel -> offsets.put(channel, getLastOffset(channel)));
+    return offsets;
+  }
+
   /** Returns false if the log was replaced since it had {@code prefixHash} at {@code offset}. */
   boolean hasPrefix(ChannelId channel, long offset, int prefixHash) {
     ChannelReader reader = getReader(channel);
@@ -74,7 +83,8 @@ final class StoreStreams implements ChannelStreams {
 
   @Override
   public boolean followsFloor(StreamEntry entry) {
-    return getReader(entry.channel()).followsFloor(entry.author(), entry.sequence());
+    return getReader(entry.channel()).getFloors(entry.author()).stream()
+        .anyMatch(floor -> floor.sequence() == entry.sequence() - 1);
   }
 
   @Override
@@ -161,6 +171,14 @@ final class StoreStreams implements ChannelStreams {
     }
     ChannelReader reader = getReader(dependency.channel());
     long offset = reader.findOffset(author, dependency.sequence(), dependency.tag());
+    long awaitedSequence = dependency.sequence();
+    if (offset == ChannelReader.BELOW_FLOOR) {
+      List<FeedFloor> floors = reader.getFloors(author);
+      if (floors.stream().noneMatch(dependency::isBelow)) {
+        offset = ABSENT;
+        awaitedSequence = 1 + floors.stream().mapToLong(FeedFloor::sequence).max().orElse(0);
+      }
+    }
     long releaseSequence =
         offset == ABSENT ? releases.findRelease(author, dependency) : Releases.NONE;
     if (releaseSequence == 0) {
@@ -170,7 +188,8 @@ final class StoreStreams implements ChannelStreams {
       offset = reader.findOffset(author, releaseSequence);
     }
     if (offset == ABSENT && isFetched(dependency.channel())) {
-      releases.requestFloor(author, dependency);
+      releases.requestFloor(
+          author, new Dependency(dependency.channel(), awaitedSequence, dependency.tag()));
       return ABSENT;
     }
     return offset == ABSENT || offset == ChannelReader.BELOW_FLOOR ? SKIPPED : offset;

@@ -250,6 +250,24 @@ class DeviceStreamTest {
     assertThat(decodePayloads(messages)).isEqualTo(expected);
   }
 
+  @Test
+  void tellsOnlyEarlierReadersOfGapBeforeFirstMessageOfFeed() throws Exception {
+    author.storeMessages("chat", "jobs");
+    Cursor cursor = readAndClose().get(3).cursor();
+    LogFixture otherAuthor = new LogFixture(dataDirectory);
+    otherAuthor.signMessages("jobs", 8);
+    otherAuthor.signMessages("jobs", 9);
+    otherAuthor.storeAfterGap("jobs");
+    BalticNode node = startNode();
+
+    assertThat(decodePayloads(readAll(node, getResumeCursor(node.subscribeAll(cursor)))))
+        .containsExactly("9");
+    assertThat(getResumeCursor(node.subscribe("jobs", 2)).offset()).isEqualTo(3);
+    assertThat(readAll(node, Cursor.START)).hasSize(5);
+    assertThat(decodePayloads(readMessages(node.subscribe("jobs", 0), 3)))
+        .containsExactly("1", "3", "9");
+  }
+
   private static Cursor getResumeCursor(Subscription subscription) {
     Throwable failure = catchThrowable(() -> awaitResult(subscription.readNext()));
     assertThat(failure).hasCauseInstanceOf(BalticException.class);

@@ -37,6 +37,9 @@ final class ChannelIndex {
   /** The end of the last record since the checkpoint that follows a gap, or 0. */
   private long lastGapPosition;
 
+  /** Likewise, for a gap within a feed that the log had before. */
+  private long lastInnerGapPosition;
+
   /** Whether floors or damage have left some feed with an available message above all its heads. */
   private boolean hasMessageAboveHeads;
 
@@ -139,7 +142,9 @@ final class ChannelIndex {
       return false;
     }
     Branch previous = feed.getBranches().get(header.previousBranch());
-    return previous.isGapPending() && previous.getStartPosition() >= lastGapPosition;
+    return previous.isGapPending()
+        && previous.getStartPosition()
+            >= (previous.getIndex() > 0 ? lastInnerGapPosition : lastGapPosition);
   }
 
   /** Adds a stored record, unless it does not fit its feed. It does not update the vector. */
@@ -325,7 +330,10 @@ final class ChannelIndex {
     }
     branch.extendTo(lastSequence, lastHash, maxTimestamp);
     boolean isAfterGap = header.isGap() && start == 0;
-    lastGapPosition = isAfterGap ? end.position() : lastGapPosition;
+    if (isAfterGap) {
+      lastGapPosition = end.position();
+      lastInnerGapPosition = branch.getIndex() > 0 ? lastGapPosition : lastInnerGapPosition;
+    }
     long lastOffset =
         end.lastOffset()
             + (isAfterGap ? 1 : 0)

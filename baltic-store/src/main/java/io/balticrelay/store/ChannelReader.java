@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -80,10 +81,16 @@ public final class ChannelReader {
                 && records.getView().getExtentAt(offset).isGap(offset));
   }
 
-  /** Returns whether the predecessor of message {@code sequence} is pruned or excluded. */
-  public boolean followsFloor(MemberId author, long sequence) {
-    return logSupplier.get().getFloors(author).stream()
-        .anyMatch(floor -> floor.sequence() == sequence - 1);
+  /** Returns whether the gap at {@code offset} precedes all that the log has had of its feeds. */
+  public boolean isLeadingGap(long offset) {
+    return readLog(
+        (log, end, records) ->
+            offset > records.getView().getFloor().lastOffset()
+                && records.getView().getExtentAt(offset).getBranch() == 0);
+  }
+
+  public List<FeedFloor> getFloors(MemberId author) {
+    return logSupplier.get().getFloors(author);
   }
 
   /**

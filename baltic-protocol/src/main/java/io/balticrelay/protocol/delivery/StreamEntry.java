@@ -3,6 +3,7 @@ package io.balticrelay.protocol.delivery;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import java.util.List;
@@ -46,7 +47,7 @@ public record StreamEntry(
         sequence,
         post.getTag(),
         header == null ? 0 : header.timestampMillis(),
-        header == null ? List.of() : header.dependencies(),
+        header == null ? List.of() : HeaderExtension.getDependencies(header),
         post.payload().remaining(),
         prefixHash);
   }

@@ -68,6 +68,9 @@ public final class StreamMerger {
   /** The gaps that must precede the next message of the output. */
   private final Map<ChannelId, StreamEntry> pendingGaps = new TreeMap<>();
 
+  /** For each channel, the skipped pruned messages that the replay has not found delivered. */
+  private final Map<ChannelId, Long> unreplayedCounts = new TreeMap<>();
+
   public StreamMerger(ChannelStreams streams) {
     this.streams = streams;
   }
@@ -178,16 +181,23 @@ public final class StreamMerger {
   /**
    * Repeats a delivery that followed the checkpoint.
    *
+   * @param maxOffset an offset of {@code channel} that the earlier process has scanned
    * @return false if a damaged message prevents it
    */
-  public boolean replayDelivery(ChannelId channel, long offset, MemberId author, boolean isGap) {
+  public boolean replayDelivery(
+      ChannelId channel, long offset, MemberId author, boolean isGap, long maxOffset) {
+    long skippedCount = streams.getFloorOffset(channel) - getScanOffset(channel);
+    if (skippedCount > 0) {
+      unreplayedCounts.merge(channel, skippedCount, Long::sum);
+      skipPrunedMessages(channel);
+    }
     if (offset <= streams.getFloorOffset(channel)) {
       replayPrunedDelivery(channel, offset, author, isGap);
       return true;
     }
-    skipPrunedMessages(channel);
     while (getScanOffset(channel) < offset) {
-      List<StreamEntry> entries = scanChannel(channel);
+      List<StreamEntry> entries =
+          scanChannel(channel, (int) Math.min(READ_BATCH_SIZE, maxOffset - getScanOffset(channel)));
       if (entries.isEmpty()) {
         return false;
       }
@@ -203,6 +213,14 @@ public final class StreamMerger {
     return true;
   }
 
+  /** Ends a replay. Returns the gaps that it has found, which no checkpoint would keep. */
+  public List<StreamEntry> finishReplay() {
+    List<StreamEntry> gaps = new ArrayList<>();
+    flushGaps(gaps);
+    unreplayedCounts.clear();
+    return gaps;
+  }
+
   /** Pruned messages cannot be scanned, so only their number tells whether all were delivered. */
   private void replayPrunedDelivery(
       ChannelId channel, long offset, MemberId author, boolean isGap) {
@@ -211,11 +229,12 @@ public final class StreamMerger {
       removeFirstMessage(author, run, offset);
       return;
     }
-    StreamEntry floor = streams.getFloorEntry(channel);
-    long scanOffset = getScanPosition(channel).offset();
-    if (scanOffset < floor.offset()) {
-      scanOffset = isGap ? Math.max(scanOffset, offset) : scanOffset + 1;
-      scanPositions.put(channel, new ScanPosition(scanOffset, floor.prefixHash(), 0));
+    long count = unreplayedCounts.getOrDefault(channel, 0L);
+    // A recorded gap stands for all messages up to its offset.
+    count = isGap ? Math.min(count - 1, streams.getFloorOffset(channel) - offset) : count - 1;
+    unreplayedCounts.put(channel, count);
+    if (count <= 0) {
+      pendingGaps.remove(channel);
     }
   }
 
@@ -242,7 +261,7 @@ public final class StreamMerger {
     candidates.sort(
         Comparator.comparingLong(channel -> getScanPosition(channel).timestampMillis()));
     for (ChannelId channel : candidates) {
-      List<StreamEntry> entries = scanChannel(channel);
+      List<StreamEntry> entries = scanChannel(channel, READ_BATCH_SIZE);
       for (StreamEntry entry : entries) {
         if (entry.isGap()) {
           output.add(entry);
@@ -267,9 +286,8 @@ public final class StreamMerger {
     return getScanPosition(channel).offset();
   }
 
-  private List<StreamEntry> scanChannel(ChannelId channel) {
-    List<StreamEntry> entries =
-        streams.readEntries(channel, getScanOffset(channel), READ_BATCH_SIZE);
+  private List<StreamEntry> scanChannel(ChannelId channel, int maxCount) {
+    List<StreamEntry> entries = streams.readEntries(channel, getScanOffset(channel), maxCount);
     if (!entries.isEmpty()) {
       StreamEntry last = entries.get(entries.size() - 1);
       scanPositions.put(

@@ -12,14 +12,25 @@ import io.balticrelay.protocol.wire.WireWriter;
  *     tag.
  * @param tag the {@link Post#getTag} of that message. It selects among the author's own branches,
  *     and is no identity: a collision can misorder only that author's messages.
+ * @param draftTimestampMillis that message's timestamp if {@code sequence} may be far too low, or
+ *     0. It is encoded in the header's extension; see {@link HeaderExtension}.
  */
-public record Dependency(ChannelId channel, long sequence, int tag) {
+public record Dependency(ChannelId channel, long sequence, int tag, long draftTimestampMillis) {
+  public Dependency(ChannelId channel, long sequence, int tag) {
+    this(channel, sequence, tag, 0);
+  }
+
+  /** Returns whether the message, if a log lacks it, is at or below {@code floor}. */
+  public boolean isBelow(FeedFloor floor) {
+    return sequence <= floor.sequence() && draftTimestampMillis <= floor.timestampMillis();
+  }
+
   public static Dependency readFrom(WireReader reader) {
     return new Dependency(ChannelId.readFrom(reader), reader.readVarint(), reader.readInt());
   }
 
   public Dependency withChannel(ChannelId newChannel) {
-    return new Dependency(newChannel, sequence, tag);
+    return new Dependency(newChannel, sequence, tag, draftTimestampMillis);
   }
 
   public void writeTo(WireWriter writer) {

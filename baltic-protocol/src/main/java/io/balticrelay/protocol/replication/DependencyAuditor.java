@@ -1,7 +1,5 @@
 package io.balticrelay.protocol.replication;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StoredValue;
@@ -9,12 +7,12 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,13 +32,6 @@ final class DependencyAuditor {
    * The limit for each channel. Only the latest posts can be unsaved, so the oldest are dropped.
    */
   private static final int MAX_UNRESOLVED_COUNT = 4096;
-
-  /** The extension of a header that names a post which is not yet saved. */
-  static final ByteString UNSAVED_DEPENDENCY =
-      ReplicationSchema.HeaderExtension.newBuilder()
-          .setHasUnsavedDependency(true)
-          .build()
-          .toByteString();
 
   /** The seconds for which a feed must seem complete, so that holders have time to be found. */
   private static final int RELEASE_TICK_COUNT = 60;
@@ -70,23 +61,13 @@ final class DependencyAuditor {
   void addDependencies(ChannelId channel, Collection<Post> posts) {
     for (Post post : posts) {
       MessageHeader header = post.header();
-      if (header != null && hasUnsavedDependency(header)) {
-        for (Dependency dependency : header.dependencies()) {
+      if (header != null && HeaderExtension.hasUnsavedDependency(header)) {
+        for (Dependency dependency : HeaderExtension.getDependencies(header)) {
           if (!dependency.channel().equals(channel)) {
             addDependency(dependency);
           }
         }
       }
-    }
-  }
-
-  private static boolean hasUnsavedDependency(MessageHeader header) {
-    try {
-      return !header.extension().isEmpty()
-          && ReplicationSchema.HeaderExtension.parseFrom(header.extension())
-              .getHasUnsavedDependency();
-    } catch (InvalidProtocolBufferException e) {
-      return false;
     }
   }
 
@@ -187,7 +168,7 @@ final class DependencyAuditor {
 
   private boolean isStoredOrPruned(Channel channel, Dependency dependency) {
     FeedFloor floor = channel.findHighestFloor(self);
-    return (floor != null && dependency.sequence() <= floor.sequence())
+    return (floor != null && dependency.isBelow(floor))
         || channel.getLog().findMessage(self, dependency.sequence(), dependency.tag()) != null;
   }
 

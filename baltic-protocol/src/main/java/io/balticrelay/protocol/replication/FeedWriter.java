@@ -120,8 +120,14 @@ final class FeedWriter {
       return ownFeed.getFrontier();
     }
     long sequence = ownFeed.getNextSequence() - 1 + drafts.size() - recoveredCount;
+    // Until the first post is sequenced, peers may still reveal a floor above that bound.
+    MessageHeader header = lastSequencedMillis == 0 ? drafts.getLast().header() : null;
     return List.of(
-        new Dependency(channel.getId(), Math.max(1, sequence), drafts.getLast().getTag()));
+        new Dependency(
+            channel.getId(),
+            Math.max(1, sequence),
+            drafts.getLast().getTag(),
+            header == null ? 0 : header.timestampMillis()));
   }
 
   /** Returns the clock of a post made now, or 0 if only a comparison with peers can tell it. */

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -88,7 +89,7 @@ public final class Publisher {
                 applyAliases(dependencies),
                 0,
                 dependencies.stream().anyMatch(this::mayBeUnsaved)
-                    ? DependencyAuditor.UNSAVED_DEPENDENCY
+                    ? HeaderExtension.encodeUnsavedDependencies(dependencies)
                     : ByteString.EMPTY));
     order.markUnrecorded(channel);
     context.getStore().getOutbox().addPost(channel, draft);
@@ -101,7 +102,10 @@ public final class Publisher {
     List<Dependency> aliased = new ArrayList<>(dependencies);
     aliased.replaceAll(
         dependency ->
-            dependency.withChannel(context.getPrivacyPolicy().getAlias(dependency.channel())));
+            new Dependency(
+                context.getPrivacyPolicy().getAlias(dependency.channel()),
+                dependency.sequence(),
+                dependency.tag()));
     return aliased;
   }
 

@@ -6,6 +6,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
@@ -179,6 +180,7 @@ final class SaveTracker {
   }
 
   private void retryBatches() {
+    addFloorBatch();
     long nowMillis = context.getTimeMillis();
     List<FeedPosition> lateEnds = new ArrayList<>();
     for (FeedPosition end : getOldestEnds(MAX_RETRY_BATCH_COUNT)) {
@@ -254,16 +256,12 @@ final class SaveTracker {
     Map<FeedPosition, Batch> acknowledged = new LinkedHashMap<>();
     Set<FeedPosition> ends = new HashSet<>(acknowledgement.positions());
     ends.removeIf(end -> !batches.containsKey(end));
-    // A holder has a message's predecessors too, or has pruned them and cannot name them.
-    long coveredSequence =
-        channel.getLog().getHeads(context.getSelf()).size() == 1
-            ? ends.stream().mapToLong(FeedPosition::sequence).max().orElse(0)
-            : 0;
+    long lastSequence = ends.stream().mapToLong(FeedPosition::sequence).max().orElse(0);
     for (Map.Entry<FeedPosition, Batch> entry : batches.entrySet()) {
       if (ends.isEmpty()) {
         break;
       }
-      if ((ends.remove(entry.getKey()) || entry.getKey().sequence() < coveredSequence)
+      if ((ends.remove(entry.getKey()) || isPredecessor(entry, lastSequence))
           && entry.getValue().needsHolder(holder)) {
         acknowledged.put(entry.getKey(), entry.getValue());
       }
@@ -280,6 +278,38 @@ final class SaveTracker {
           batch.holders.put(holder, sender);
           saveIfHeld(end);
         });
+  }
+
+  /**
+   * Returns whether {@code batch} precedes the own message at {@code sequence}. A holder of that
+   * has it too, or has pruned it and so cannot name it.
+   */
+  private boolean isPredecessor(Map.Entry<FeedPosition, Batch> batch, long sequence) {
+    if (batch.getKey().sequence() >= sequence) {
+      return false;
+    }
+    FeedFloor floor = channel.findHighestFloor(context.getSelf());
+    return floor == null || floor.sequence() < batch.getKey().sequence()
+        ? channel.getLog().getHeads(context.getSelf()).size() == 1
+        : floor.sequence() <= sequence && isOlderThan(batch.getValue(), floor);
+  }
+
+  private static boolean isOlderThan(Batch batch, FeedFloor floor) {
+    return batch.posts.stream()
+        .map(Post::header)
+        .allMatch(
+            header ->
+                header == null || floor.coversTimes(header.clock(), header.timestampMillis()));
+  }
+
+  /** After a restore, peers may have pruned beyond a batch. They acknowledge only their floor. */
+  private void addFloorBatch() {
+    FeedFloor floor = batches.isEmpty() ? null : channel.findHighestFloor(context.getSelf());
+    if (floor != null
+        && !batches.containsKey(floor.getPosition())
+        && isPredecessor(batches.entrySet().iterator().next(), floor.sequence())) {
+      addBatches(Map.of(floor.getPosition(), List.of()), selectHolders(), false);
+    }
   }
 
   private void saveIfHeld(FeedPosition end) {

@@ -54,7 +54,6 @@ public final class FloorNegotiator implements OfferFilter {
   private final ProvisionalFloors provisionalFloors;
   private final FloorServer server;
   private final HoldingTimes holdingTimes;
-  private final GapDetector gaps;
   private final Alarm alarm;
   private final Map<FeedPosition, Query> queries = new LinkedHashMap<>();
   private final Set<FeedPosition> ownPositions = new HashSet<>();
@@ -132,7 +131,6 @@ public final class FloorNegotiator implements OfferFilter {
     this.provisionalFloors = new ProvisionalFloors(channel);
     this.server = new FloorServer(channel, provisionalFloors, holdingTimes);
     this.holdingTimes = holdingTimes;
-    this.gaps = new GapDetector(channel);
     this.alarm = context.createAlarm(this::advancePoll);
     hasRetentionPolicy = RetentionPolicy.findPolicy(statements) != null;
     statements.addListener(
@@ -292,9 +290,6 @@ public final class FloorNegotiator implements OfferFilter {
   /** Asks each new peer for the history below those provisional floors that may be too high. */
   public void runMaintenance() {
     holdingTimes.recordPosition(log.getAppendPosition());
-    if (hasRetentionPolicy) {
-      gaps.writeStartTime();
-    }
     startSequences.keySet().removeIf(log::contains);
     awaitedMessages
         .entrySet()
@@ -463,8 +458,18 @@ public final class FloorNegotiator implements OfferFilter {
     }
     List<FloorPoll.Vote> votes = finished.getVotes(index);
     votes.removeIf(vote -> !isCredible(vote, query, position));
-    if (!votes.isEmpty() && !context.tryStoreOperation(() -> applyVotes(position, query, votes))) {
+    if (votes.isEmpty()) {
+      // Peers that announced the position after the poll had begun may know more.
+      query.announcers.removeIf(peer -> finished.hasAnswered(peer) || finished.isAwaited(peer));
+      if (!query.announcers.isEmpty()) {
+        queries.put(position, query);
+      }
+    } else if (!context.tryStoreOperation(() -> applyVotes(position, query, votes))) {
       queries.put(position, query);
+    } else if (query.entry != null) {
+      query.announcers.stream()
+          .filter(peer -> !finished.hasAnswered(peer))
+          .forEach(consultedPeers::remove);
     }
   }
 
@@ -486,8 +491,16 @@ public final class FloorNegotiator implements OfferFilter {
     FeedPosition position = floor.getPosition();
     long feedSinceMillis = getSinceMillis(position);
     provisionalFloors.putEntry(new ProvisionalFloors.Entry(position, feedSinceMillis, soleWitness));
-    log.addFloor(floor, hasRetentionPolicy && gaps.isGap(floor, feedSinceMillis));
+    long feedEnd = channel.getFeedEnd(position.author());
+    boolean isUnreadPruned =
+        feedEnd > 0 || (floor.timestampMillis() >= feedSinceMillis && hasHadMessages());
+    log.addFloor(floor, hasRetentionPolicy && floor.sequence() > feedEnd && isUnreadPruned);
     host.onFloorAdded(position.author());
+  }
+
+  /** Floors that precede a log's first message are the start of its history, and no gaps. */
+  private boolean hasHadMessages() {
+    return log.getMessageCount() > 0 || log.getNewestHeader() != null;
   }
 
   private boolean isCredible(FloorPoll.Vote vote, Query query, FeedPosition position) {

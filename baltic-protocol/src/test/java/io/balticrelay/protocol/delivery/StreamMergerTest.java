@@ -140,9 +140,31 @@ class StreamMergerTest {
     streams.appendEntries(createEntry(CHAT, AUTHOR, 4));
 
     merger = new StreamMerger(streams);
-    delivered.forEach(entry -> merger.replayDelivery(CHAT, entry.offset(), AUTHOR, false));
+    delivered.forEach(
+        entry -> merger.replayDelivery(CHAT, entry.offset(), AUTHOR, false, entry.offset()));
 
     assertThat(mergeAll()).containsExactly(1, 2, isAllDelivered ? 3 : 0, 4);
+  }
+
+  @Test
+  void emitsNoGapForPrunedMessageThatWasDeliveredAfterLaterOne() {
+    MemberId otherAuthor = new MemberId(2);
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 1), createEntry(CHAT, otherAuthor, 1));
+    streams.floorOffsets.put(CHAT, 1L);
+
+    merger.replayDelivery(CHAT, 2, otherAuthor, false, 2);
+    merger.replayDelivery(CHAT, 1, AUTHOR, false, 2);
+
+    assertThat(mergeAll()).isEmpty();
+  }
+
+  @Test
+  void replaysNoFurtherThanRecordedOffset() {
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 1), createEntry(CHAT, AUTHOR, 2));
+
+    merger.replayDelivery(CHAT, 1, AUTHOR, false, 1);
+
+    assertThat(merger.countHeldMessages()).isEmpty();
   }
 
   @Test
@@ -215,7 +237,11 @@ class StreamMergerTest {
           for (StreamEntry entry : delivered.subList(checkpointCount, delivered.size())) {
             assertThat(
                     merger.replayDelivery(
-                        entry.channel(), entry.offset(), entry.author(), entry.isGap()))
+                        entry.channel(),
+                        entry.offset(),
+                        entry.author(),
+                        entry.isGap(),
+                        entry.offset()))
                 .isTrue();
           }
         }

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.replication.Acknowledgement;
 import io.balticrelay.protocol.retention.FloorRequest;
@@ -332,6 +335,79 @@ class FloorNegotiatorTest extends RetentionFleet {
   }
 
   @Test
+  void extendsHistoryFromPeerThatWasNotInFirstPoll() {
+    postMessages(3);
+    skipDays(10);
+    List<FakeDevice> phones = new ArrayList<>();
+    while (phones.size() < 5) {
+      FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+      phone.service.setSince(CHANNEL, getWallTimeMillis());
+      fleet.linkToAll(phone, phones);
+      fleet.linkDevices(phone, author);
+      phones.add(phone);
+    }
+    fleet.advanceTime(5_000);
+    FakeDevice extending = phones.get(4);
+
+    extending.service.setSince(CHANNEL, 0);
+    fleet.advanceTime(5_000);
+
+    assertThat(extending.getLog().getMessageCount()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savesUnsavedPostBelowOwnFloorOnlyIfPeersHaveHadIt(boolean isPrunedByPeers) {
+    setRetention(1, 7);
+    Post post = fleet.createPost(10);
+    author.service.postMessage(CHANNEL, post, failure -> {});
+    Post draft = author.store.getPendingPosts(CHANNEL).get(0);
+    postMessages(3);
+    List<VerifiedRange> backup = author.getLog().getRanges().subList(0, 1);
+    skipDays(8);
+    author.restartWithEmptyDisk();
+    long postId = post.id();
+    if (isPrunedByPeers) {
+      FakeFleet.storeRanges(List.of(author), backup);
+      author.store.addPost(CHANNEL, draft);
+      author.restartProcess();
+      author.service.followChannel(CHANNEL);
+    } else {
+      author.service.followChannel(CHANNEL);
+      fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+      postId = postMessages(1).get(0);
+      author.disconnect();
+      author.postMessage();
+    }
+
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(15_000);
+
+    assertThat(author.getHolders(postId)).hasSize(3);
+    assertThat(laptops.get(1).getLog().getPostIds().contains(postId)).isEqualTo(!isPrunedByPeers);
+  }
+
+  @Test
+  void namesDraftOfRestoredAuthorAsAboveItsPrunedMessages() {
+    setRetention(1, 7);
+    postMessages(3);
+    skipDays(8);
+    author.restartWithEmptyDisk();
+    ChannelId otherChannel = ChannelId.fromName("other");
+    author.service.followChannel(CHANNEL);
+    author.service.followChannel(otherChannel);
+
+    author.postMessage();
+    author.service.postMessage(otherChannel, fleet.createPost(10), failure -> {});
+
+    MessageHeader header = author.store.getPendingPosts(otherChannel).get(0).header();
+    FeedFloor floor = laptops.get(1).getLog().getFloors(author.id).get(0);
+    assertThat(HeaderExtension.getDependencies(header))
+        .singleElement()
+        .matches(dependency -> dependency.sequence() == 1 && !dependency.isBelow(floor));
+  }
+
+  @Test
   void onePeerCannotRaiseOwnFloor() {
     setRetention(1, 7);
     postMessages(3);
@@ -365,7 +441,7 @@ class FloorNegotiatorTest extends RetentionFleet {
   }
 
   @Test
-  void marksFloorAsGapOnlyOnDeviceThatHasMissedItsMessages() {
+  void marksFloorAsGapUnlessItPrecedesFirstMessageOfLog() {
     FakeDevice absent = addLinkedPhone();
     setRetention(1, 7);
     postMessages(1);
@@ -382,7 +458,7 @@ class FloorNegotiatorTest extends RetentionFleet {
 
     assertThat(absent.getLog().gapCount).isEqualTo(2);
     assertThat(newcomer.getLog().getMessageCount()).isEqualTo(3);
-    assertThat(newcomer.getLog().gapCount).isZero();
+    assertThat(newcomer.getLog().gapCount).isEqualTo(1);
   }
 
   @ParameterizedTest
