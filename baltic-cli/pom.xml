@@ -69,15 +69,56 @@
   <build>
     <plugins>
       <plugin>
-        <!-- One unsigned jar: verifying signed jars costs start-up time, and the JVM does not share their classes. -->
+        <!-- Unsigned jars: verifying signed jars costs start-up time, and the JVM does not share their classes. -->
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>
         <executions>
           <execution>
+            <id>testbed</id>
             <goals>
               <goal>shade</goal>
             </goals>
             <configuration>
+              <outputFile>${project.build.directory}/baltic/lib/baltic-testbed.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
+              <artifactSet>
+                <includes>
+                  <include>io.balticrelay:baltic-cli</include>
+                  <include>io.balticrelay:baltic-testbed</include>
+                  <include>org.hdrhistogram:*</include>
+                  <include>org.jsoup:*</include>
+                </includes>
+              </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>io.balticrelay:baltic-cli</artifact>
+                  <includes>
+                    <include>io/balticrelay/cli/testbed/**</include>
+                  </includes>
+                </filter>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/MANIFEST.MF</exclude>
+                    <exclude>META-INF/versions/**</exclude>
+                    <exclude>io/balticrelay/testbed/firewall/Nat*</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+            </configuration>
+          </execution>
+          <execution>
+            <id>product</id>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <artifactSet>
+                <excludes>
+                  <exclude>org.hdrhistogram:*</exclude>
+                  <exclude>org.jsoup:*</exclude>
+                </excludes>
+              </artifactSet>
               <outputFile>${project.build.directory}/baltic/lib/baltic.jar</outputFile>
               <createDependencyReducedPom>false</createDependencyReducedPom>
               <filters>
@@ -95,7 +136,15 @@
                     <exclude>META-INF/native/*.dll</exclude>
                     <exclude>module-info.class</exclude>
                     <exclude>io/balticrelay/cli/packaging/**</exclude>
+                    <exclude>io/balticrelay/cli/testbed/**</exclude>
                   </excludes>
+                </filter>
+                <filter>
+                  <!-- The NAT that the option "firewall" of "node run" simulates. -->
+                  <artifact>io.balticrelay:baltic-testbed</artifact>
+                  <includes>
+                    <include>io/balticrelay/testbed/firewall/Nat*</include>
+                  </includes>
                 </filter>
                 <filter>
                   <!-- Only Ed25519 is used, and each start reads the jar's whole directory. -->
@@ -113,6 +162,7 @@
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                   <mainClass>io.balticrelay.cli.Main</mainClass>
                   <manifestEntries>
+                    <Class-Path>baltic-testbed.jar</Class-Path>
                     <Implementation-Version>${project.version}</Implementation-Version>
                   </manifestEntries>
                 </transformer>
@@ -140,6 +190,21 @@
                 <argument>io/balticrelay</argument>
                 <argument>io/netty</argument>
                 <argument>org/conscrypt</argument>
+              </arguments>
+            </configuration>
+          </execution>
+          <execution>
+            <id>desugar-testbed-lambdas</id>
+            <phase>package</phase>
+            <goals>
+              <goal>java</goal>
+            </goals>
+            <configuration>
+              <mainClass>io.balticrelay.cli.packaging.LambdaDesugarer</mainClass>
+              <classpathScope>compile</classpathScope>
+              <arguments>
+                <argument>${project.build.directory}/baltic/lib/baltic-testbed.jar</argument>
+                <argument>io/balticrelay</argument>
               </arguments>
             </configuration>
           </execution>

@@ -13,13 +13,8 @@ import io.balticrelay.cli.device.PostsCommand;
 import io.balticrelay.cli.device.StatusCommand;
 import io.balticrelay.cli.device.TailCommand;
 import io.balticrelay.cli.http.Version;
-import io.balticrelay.cli.testbed.BenchCommand;
-import io.balticrelay.cli.testbed.DemoCommand;
-import io.balticrelay.cli.testbed.ExperimentCommand;
-import io.balticrelay.cli.testbed.FleetCommand;
-import io.balticrelay.cli.testbed.PlotCommand;
-import io.balticrelay.cli.testbed.SimulateCommand;
-import io.balticrelay.cli.testbed.WorkloadCommand;
+import io.balticrelay.cli.testbed.TestbedCommands;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -55,34 +50,21 @@ final class BalticCommand {
         new ControlCommands.Release(),
         new ControlCommands.ForgetBacklog(),
         new ControlCommands.Dashboard(),
-        new InviteCommand(),
-        new WorkloadCommand(),
-        new PlotCommand(),
-        new SimulateCommand(),
-        new ExperimentCommand(),
-        new FleetCommand(),
-        new DemoCommand(),
-        new BenchCommand());
+        new InviteCommand());
   }
 
   /**
    * Returns a parser for {@code arguments}. It omits the other subcommands, whose models are slow
-   * to build.
+   * to build, and those of the testbed if its jar has been removed.
    */
   static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new BalticCommand());
-    List<Object> subcommands = createSubcommands();
-    List<Object> namedSubcommands =
-        subcommands.stream()
-            .filter(
-                subcommand ->
-                    arguments.length > 0
-                        && subcommand
-                            .getClass()
-                            .getAnnotation(Command.class)
-                            .name()
-                            .equals(arguments[0]))
-            .toList();
+    List<Object> subcommands = new ArrayList<>(createSubcommands());
+    if (selectNamed(subcommands, arguments).isEmpty()
+        && BalticCommand.class.getResource("testbed/TestbedCommands.class") != null) {
+      subcommands.addAll(TestbedCommands.createCommands());
+    }
+    List<Object> namedSubcommands = selectNamed(subcommands, arguments);
     (namedSubcommands.isEmpty() ? subcommands : namedSubcommands)
         .forEach(commandLine::addSubcommand);
     // Set after the subcommands are added, so that they do not inherit it.
@@ -101,6 +83,19 @@ final class BalticCommand {
         .setExecutionExceptionHandler(
             (exception, failedCommand, parseResult) ->
                 ExitCodes.reportFailure(exception, failedCommand.getErr()));
+  }
+
+  private static List<Object> selectNamed(List<Object> subcommands, String[] arguments) {
+    return subcommands.stream()
+        .filter(
+            subcommand ->
+                arguments.length > 0
+                    && subcommand
+                        .getClass()
+                        .getAnnotation(Command.class)
+                        .name()
+                        .equals(arguments[0]))
+        .toList();
   }
 
   static final class VersionProvider implements CommandLine.IVersionProvider {

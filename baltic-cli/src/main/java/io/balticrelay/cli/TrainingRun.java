@@ -20,7 +20,7 @@ public final class TrainingRun {
   /** Only node processes and clients map the archive, and all its pages become resident. */
   private static final Pattern ARCHIVED_CLASS =
       Pattern.compile(
-          "io/balticrelay/(?!cli/testbed/|testbed/(?!firewall/|fleet/child/)).*\\.class");
+          "io/balticrelay/(?!cli/testbed/|testbed/(?!firewall/|nat/|fleet/child/)).*\\.class");
 
   private TrainingRun() {}
 
@@ -30,12 +30,14 @@ public final class TrainingRun {
         .execute(() -> System.exit(ExitCodes.FAILURE));
     BalticCommand.createCommandLine().parseArgs("node", "run", "--data", ".", "--firewall", "cone");
     NodeExercise.runNodes(Path.of(arguments[0]));
-    loadProjectClasses();
+    Path jar = Path.of(System.getProperty("java.class.path"));
+    loadProjectClasses(jar);
+    loadProjectClasses(jar.resolveSibling("baltic-testbed.jar"));
   }
 
   /** Covers the paths that a short run does not take, and the testbed's node processes. */
-  private static void loadProjectClasses() throws IOException, ClassNotFoundException {
-    try (JarFile jar = new JarFile(System.getProperty("java.class.path"))) {
+  private static void loadProjectClasses(Path path) throws IOException, ClassNotFoundException {
+    try (JarFile jar = new JarFile(path.toFile())) {
       for (JarEntry entry : Collections.list(jar.entries())) {
         String name = entry.getName();
         if (ARCHIVED_CLASS.matcher(name).matches()) {

@@ -14,7 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the main job from the release archive, outside the checkout. */
+/** Runs the main job from the release archive, outside the checkout and without the testbed. */
 class MainJobIT {
   @Test
   void killedPhoneCatchesUpWithStableOffsets(@TempDir Path directory) throws Exception {
@@ -69,6 +69,7 @@ class MainJobIT {
             .directory(installDirectory.toFile())
             .start();
     assertThat(tar.waitFor()).isZero();
+    Files.delete(installDirectory.resolve("lib/baltic-testbed.jar"));
     return Files.createSymbolicLink(directory.resolve("baltic"), Path.of("install dir/bin/baltic"));
   }
 }
