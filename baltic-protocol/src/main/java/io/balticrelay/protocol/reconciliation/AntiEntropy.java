@@ -81,7 +81,7 @@ public final class AntiEntropy implements ListingQueue.Host {
     this.context = channel.getContext();
     this.listener = listener;
     this.statements = statements;
-    vector = new VersionVector(channel.getLog());
+    vector = new VersionVector(channel.getLog(), listener::getOfferedHeads);
     listings = new ListingQueue(channel, this);
     sendTimer = context.createAlarm(() -> peers.values().forEach(PeerState::sendSteps));
     statementTimer = context.createAlarm(this::publishStatements);
@@ -123,12 +123,7 @@ public final class AntiEntropy implements ListingQueue.Host {
   public void sendHashes(ChannelPeer peer) {
     // The hashes of a current member are ignored by a returning one, and match those of most
     // others.
-    getState(peer)
-        .heads
-        .reconciler
-        .sendHashes(
-            vector.listExpectedHeads(listener.getOfferedHeads()),
-            channel.isCaughtUp() && peer.getStatus() == null);
+    getState(peer).heads.reconciler.sendHashes(channel.isCaughtUp() && peer.getStatus() == null);
   }
 
   @Override

@@ -10,6 +10,13 @@ import java.util.function.Predicate;
  * Each range is inclusive, and consists of all keys with one prefix.
  */
 public interface ReconciledSet<T> {
+  /**
+   * An item that the set lacks and is about to gain.
+   *
+   * @param hashDelta the change of its range's hash, with the removal of an item that it replaces
+   */
+  record ExpectedItem<T>(T item, long key, long hashDelta) {}
+
   SetSummary summarizeItems(long fromKey, long toKey);
 
   List<T> getItems(long fromKey, long toKey);
@@ -23,6 +30,10 @@ public interface ReconciledSet<T> {
    */
   default long getWeight() {
     return summarizeItems(0, -1).count();
+  }
+
+  default List<ExpectedItem<T>> listExpectedItems() {
+    return List.of();
   }
 
   /** Selects the own items that are not returned to a peer which has listed {@code peerItems}. */

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.reconciliation.ReconciledSet.ExpectedItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * returning device uploads hashes and no outdated items.
  *
  * <p>The opening hashes may include <i>expected</i> items, which a third member has offered. The
- * peer then lists only the parts in which it differs from that member.
+ * peer then lists only the parts in which it differs from that member, and the expected items of
+ * the others are delivered as its own.
  */
 public final class SetReconciler<T> {
   /** Small enough that a receiver can act on the first items of a long list. */
@@ -68,14 +70,6 @@ public final class SetReconciler<T> {
     void onOverflow(String reason);
   }
 
-  /**
-   * An item that the set lacks and is about to gain.
-   *
-   * @param hashDelta the change of the hash of its range, with the removal of an item that it
-   *     replaces
-   */
-  record ExpectedItem<T>(T item, long key, long hashDelta) {}
-
   public SetReconciler(ReconciledSet<T> set, Peer<T> peer, Random random) {
     this.set = set;
     this.peer = peer;
@@ -85,7 +79,7 @@ public final class SetReconciler<T> {
   /** Opens a comparison. Those that are running no longer report their completion. */
   public void startComparison() {
     prepareComparison();
-    sendHashes(List.of(), false);
+    sendHashes(false);
   }
 
   /** Like {@link #startComparison}, but sends nothing before {@link #sendHashes}. */
@@ -110,13 +104,13 @@ public final class SetReconciler<T> {
   /**
    * Sends the opening hashes of the prepared comparison, unless the peer's has replaced it.
    *
-   * @param expectedItems those in parts that match the peer's are delivered as the peer's items
    * @param isCoarse whether to send one hash, which costs a round trip more if the sets differ
    */
-  void sendHashes(List<ExpectedItem<T>> expectedItems, boolean isCoarse) {
+  void sendHashes(boolean isCoarse) {
     if (requested == null || requested.partBitCount >= 0) {
       return;
     }
+    List<ExpectedItem<T>> expectedItems = set.listExpectedItems();
     int itemCount = isCoarse ? 0 : Math.max(countItems(KeyRange.ALL), expectedItems.size());
     SetStep.Range opening = hashParts(KeyRange.ALL, itemCount, OPENING_PART_SIZE);
     requested.partBitCount = opening.getPartBitCount();

@@ -9,14 +9,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A channel's log, as the set of its heads. */
 final class VersionVector implements ReconciledSet<FeedPosition> {
   private static final int POSITION_BYTES = 26;
 
   private final ChannelLog log;
+  private final Supplier<List<FeedPosition>> offeredHeadSupplier;
 
-  VersionVector(ChannelLog log) {
+  VersionVector(ChannelLog log, Supplier<List<FeedPosition>> offeredHeadSupplier) {
+    this.offeredHeadSupplier = offeredHeadSupplier;
     this.log = log;
   }
 
@@ -58,12 +61,13 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
   }
 
   /**
-   * Returns the highest of each author's {@code offeredHeads}, which are adjacent, in place of its
-   * head in the log. It omits forked feeds, which the peer then lists.
+   * Returns the highest of each author's offered heads, which are adjacent, in place of its head in
+   * the log. It omits forked feeds, which the peer then lists.
    */
-  List<SetReconciler.ExpectedItem<FeedPosition>> listExpectedHeads(
-      List<FeedPosition> offeredHeads) {
-    List<SetReconciler.ExpectedItem<FeedPosition>> expected = new ArrayList<>(offeredHeads.size());
+  @Override
+  public List<ExpectedItem<FeedPosition>> listExpectedItems() {
+    List<FeedPosition> offeredHeads = offeredHeadSupplier.get();
+    List<ExpectedItem<FeedPosition>> expected = new ArrayList<>(offeredHeads.size());
     for (int index = 0; index < offeredHeads.size(); ) {
       FeedPosition highest = offeredHeads.get(index);
       MemberId author = highest.author();
@@ -76,8 +80,7 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
           || (stored.size() == 1 && stored.get(0).sequence() < highest.sequence())) {
         long replacedHash = stored.isEmpty() ? 0 : stored.get(0).getFingerprint();
         expected.add(
-            new SetReconciler.ExpectedItem<>(
-                highest, author.value(), highest.getFingerprint() - replacedHash));
+            new ExpectedItem<>(highest, author.value(), highest.getFingerprint() - replacedHash));
       }
     }
     return expected;
