@@ -168,8 +168,7 @@ final class ChannelSession
       tree.onNeighborUp(peer);
       digestExchange.addPeer(peer);
       replication.onPeerAdded(peer);
-      floors.onPeerAdded();
-      catchUp.updateState();
+      floors.onPeerAdded(); catchUp.addPeer(peer);
     }
     return peer;
   }

@@ -146,7 +146,7 @@ public final class AntiEntropy implements ListingQueue.Host {
 
   public void onHeads(ChannelPeer peer, SetStepFrame.Heads frame) {
     getState(peer).heads.onStep(frame.step());
-    listings.onStep(peer);
+    listings.advanceQueue();
   }
 
   public void onStatements(ChannelPeer peer, SetStepFrame.Statements frame) {

@@ -242,6 +242,19 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
             frame.channel(), frame.requestId(), ResponseFrame.Status.RETRY, 0);
   }
 
+  /** Reports a new peer, whose comparison has begun. */
+  public void addPeer(ChannelPeer peer) {
+    updateState();
+    // The other channels open next, and a preview must precede this request on the bulk lane.
+    if (!channel.isCaughtUp()) { context.createAlarm(() -> requestSuccessors(peer)).scheduleWithin(0); }
+  }
+
+  private void requestSuccessors(ChannelPeer peer) {
+    if (peer.isOpen() && channel.isFetchEnabled() && missingFeeds.getMissingCount() == 0 && channel.countPeers(ChannelPeer::isCompared) == 0) {
+      scheduler.requestSuccessors(download, peer);
+    }
+  }
+
   /** Forgets a peer that the channel has closed. */
   public void removePeer(ChannelPeer peer) {
     scheduler.removePeer(peer);

@@ -226,6 +226,22 @@ public final class FetchScheduler {
     return window.getExcessBytes() < 0 && pipeline.hasCapacity();
   }
 
+  /**
+   * Requests messages in a link's first flight, so that the downlink is busy during the comparison.
+   */
+  void requestSuccessors(Download download, ChannelPeer peer) {
+    RequestPipeline pipeline = getPipeline(peer, true);
+    if (Boolean.getBoolean("t.noprefetch") || !hasCapacity(pipeline) || peer.getLink().getNeighbor().isRelayed()) {
+      return;
+    }
+    int requestBytes = pipeline.getRequestBytes();
+    int messageCount = Math.max(1, requestBytes / download.missingFeeds.estimateMessageBytes());
+    List<MissingFeed.Claim> claims = download.missingFeeds.claimSuccessors(peer, messageCount);
+    if (!claims.isEmpty()) {
+      pipeline.sendRequest(new RangeRequest(download, peer, createRequestId(), true, false, requestBytes, claims));
+    }
+  }
+
   /** Returns false if {@code peer} offers nothing that is unclaimed. */
   private boolean sendRequest(Download download, ChannelPeer peer, RequestPipeline pipeline) {
     int requestBytes = pipeline.isBulk ? pipeline.getRequestBytes() : REPAIR_REQUEST_BYTES;

@@ -12,15 +12,18 @@ import org.jspecify.annotations.Nullable;
  * compared with the heads that it has offered, and list only where they differ from it.
  */
 final class ListingQueue {
-  /** With two round trips, the silence after which the next peer is asked. */
-  private static final int TIMEOUT_MARGIN_MILLIS = 100;
+  /** The round trips of the next peer for which it waits. The lister's own link may be slow. */
+  private static final int TIMEOUT_ROUND_TRIP_COUNT = 4;
 
-  private final Channel channel;
+  /** Covers the processing, where round trips are short. */
+private static final int TIMEOUT_MARGIN_MILLIS = 100;
+
+private final Channel channel;
   private final Host host;
   private final Alarm timer;
   private final ArrayDeque<ChannelPeer> waitingPeers = new ArrayDeque<>(0);
   private @Nullable ChannelPeer lister;
-  private long deadlineMillis;
+  private long startMillis;
 
   /** The comparisons of the version vector. */
   interface Host {
@@ -53,25 +56,20 @@ final class ListingQueue {
     advanceQueue();
   }
 
-  /** Reports that a step of {@code peer} has been processed. */
-  void onStep(ChannelPeer peer) {
-    if (peer == lister) {
-      renewDeadline(peer);
-    }
-    advanceQueue();
-  }
-
   /** Starts the comparisons that need not wait any longer. */
   void advanceQueue() {
     while (!waitingPeers.isEmpty()) {
-      if (isListing() && channel.countPeers(peer -> peer.isCompared() && isSeed(peer)) == 0) {
-        timer.scheduleWithin(deadlineMillis - channel.getContext().getTimeMillis());
+      ChannelPeer next = waitingPeers.getFirst();
+      long nowMillis = channel.getContext().getTimeMillis();
+      long deadlineMillis = startMillis + TIMEOUT_MARGIN_MILLIS + (long) TIMEOUT_ROUND_TRIP_COUNT * next.getLink().getNeighbor().getRoundTripMillis();
+      if (!Boolean.getBoolean("t.novector") && nowMillis < deadlineMillis && isListing() && channel.countPeers(peer -> peer.isCompared() && isSeed(peer)) == 0) {
+        timer.scheduleWithin(deadlineMillis - nowMillis);
         return;
       }
-      ChannelPeer next = waitingPeers.removeFirst();
+      waitingPeers.removeFirst();
       if (next.isOpen()) {
         lister = next;
-        renewDeadline(next);
+        startMillis = nowMillis;
         host.sendHashes(next);
       }
     }
@@ -82,14 +80,8 @@ final class ListingQueue {
         && lister.isOpen()
         && !lister.getLink().getNeighbor().isSuspected()
         && (lister.getStatus() == null || isSeed(lister))
-        && channel.getContext().getTimeMillis() < deadlineMillis
+        
         && host.isRequesting(lister);
   }
 
-  private void renewDeadline(ChannelPeer peer) {
-    deadlineMillis =
-        channel.getContext().getTimeMillis()
-            + 2L * peer.getLink().getNeighbor().getRoundTripMillis()
-            + TIMEOUT_MARGIN_MILLIS;
-  }
 }

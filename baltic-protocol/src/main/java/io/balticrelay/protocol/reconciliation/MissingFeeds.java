@@ -149,8 +149,7 @@ final class MissingFeeds {
 
   /** Returns the mean size of an uncompressed message, from the status of the longest log. */
   int estimateMessageBytes() {
-    long messageCount = 1;
-    long payloadBytes = DEFAULT_PAYLOAD_BYTES;
+    long messageCount = 1; long payloadBytes = channel.getMeanPayloadBytes() > 0 ? channel.getMeanPayloadBytes() : DEFAULT_PAYLOAD_BYTES;
     for (ChannelPeer peer : channel.getPeers()) {
       StatusFrame status = peer.getStatus();
       if (status != null && status.messageCount() >= messageCount) {
@@ -359,8 +358,7 @@ final class MissingFeeds {
 
   /** A peer that reconnects does not get a whole new deadline for heads that it alone offered. */
   private void rememberRefusals(MissingFeed feed, ChannelPeer peer) {
-    MissingFeed.Offer offer = feed.offers.get(0);
-    if (feed.offers.size() == 1 && offer.peer == peer && offer.refusedSinceMillis >= 0) {
+    MissingFeed.Offer offer = feed.offers.size() == 1 ? feed.offers.get(0) : null; if (offer != null && offer.peer == peer && offer.refusedSinceMillis >= 0) {
       long elapsedMillis =
           offer.isExpired ? Long.MAX_VALUE : context.getTimeMillis() - offer.refusedSinceMillis;
       earlierRefusalMillis =
@@ -475,6 +473,29 @@ final class MissingFeeds {
     return claims;
   }
 
+  /**
+   * Claims the next {@code messageCount} messages of the longest unclaimed feed from {@code peer},
+   * which has offered nothing yet. The longest feed is the most likely to have grown.
+   */
+  List<MissingFeed.Claim> claimSuccessors(ChannelPeer peer, int messageCount) {
+    FeedPosition longest = null;
+    for (FeedPosition head : channel.getLog().getHeads()) {
+      if ((longest == null || head.sequence() > longest.sequence())
+          && !feeds.containsKey(head.author())
+          && !head.author().equals(context.getSelf())) {
+        longest = head;
+      }
+    }
+    if (longest == null) {
+      return List.of();
+    }
+    MissingFeed feed = createFeed(longest);
+    FeedSpan span = FeedSpan.createSuccessors(longest.author(), feed.storedSequence, messageCount);
+    feed.claims.add(new MissingFeed.Claim(feed.new Offer(peer, getQueue(peer), span.head()), span, null));
+    feeds.put(feed.author, feed);
+    return List.copyOf(feed.claims);
+  }
+
   /** Lets other requests claim the span. Returns false if it was released before. */
   boolean releaseClaim(MissingFeed.Claim claim) {
     boolean isReleased = claim.offer.getFeed().claims.remove(claim);
@@ -523,8 +544,7 @@ final class MissingFeeds {
         offeredSequence == 0
             ? 0
             : Math.min(MAX_MISSING_COUNT, Math.max(1, offeredSequence - feed.storedSequence)));
-    if (feed.offers.isEmpty()) {
-      feeds.remove(feed.author, feed);
+    if (feed.offers.isEmpty() && feed.claims.isEmpty()) { feeds.remove(feed.author, feed);
       waitingFeeds.remove(feed);
       while (!feed.reorderBuffer.isEmpty()) {
         removeFirstBufferedRange(feed);

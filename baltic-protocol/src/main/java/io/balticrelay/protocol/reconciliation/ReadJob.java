@@ -50,7 +50,7 @@ final class ReadJob {
                 ? request.maxBytes()
                 : Math.min(request.maxBytes(), MessageRange.MAX_PAYLOAD_BYTES));
     for (FeedSpan span : request.spans()) {
-      queries.add(new RangeQuery(span.head(), span.firstSequence(), span.lastSequence()));
+      queries.add(span.createQuery(channel.getLog()));
     }
   }
 
