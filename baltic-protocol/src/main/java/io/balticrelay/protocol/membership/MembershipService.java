@@ -218,14 +218,12 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   private void onResumed() {
-    if (state == State.OFFLINE) {
-      return;
-    }
+if (state != State.OFFLINE) {
     self.incrementCounter(MembershipCounter.RESUMPTIONS);
     heartbeats.reconfirmPeers();
     updateState();
     connectivity.onNetworkChanged();
-    requestRepair();
+    requestRepair(); }
     getDataPlane().onResumed();
   }
 

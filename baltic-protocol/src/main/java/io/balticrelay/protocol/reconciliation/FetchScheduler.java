@@ -231,7 +231,7 @@ public final class FetchScheduler {
    */
   void requestSuccessors(Download download, ChannelPeer peer) {
     RequestPipeline pipeline = getPipeline(peer, true);
-    if (Boolean.getBoolean("t.noprefetch") || !hasCapacity(pipeline) || peer.getLink().getNeighbor().isRelayed()) {
+    if ( !hasCapacity(pipeline) || peer.getLink().getNeighbor().isRelayed()) {
       return;
     }
     int requestBytes = pipeline.getRequestBytes();

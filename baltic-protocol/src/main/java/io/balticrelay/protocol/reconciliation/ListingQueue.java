@@ -62,7 +62,7 @@ private final Channel channel;
       ChannelPeer next = waitingPeers.getFirst();
       long nowMillis = channel.getContext().getTimeMillis();
       long deadlineMillis = startMillis + TIMEOUT_MARGIN_MILLIS + (long) TIMEOUT_ROUND_TRIP_COUNT * next.getLink().getNeighbor().getRoundTripMillis();
-      if (!Boolean.getBoolean("t.novector") && nowMillis < deadlineMillis && isListing() && channel.countPeers(peer -> peer.isCompared() && isSeed(peer)) == 0) {
+      if ( nowMillis < deadlineMillis && isListing() && channel.countPeers(peer -> peer.isCompared() && isSeed(peer)) == 0) {
         timer.scheduleWithin(deadlineMillis - nowMillis);
         return;
       }

@@ -98,7 +98,26 @@ class AntiEntropyTest {
   }
 
   @Test
-  void equalPeersAtRestExchangeNothing() {
+  void fetchesFromTheLongestFeedInTheFirstRoundTripAndEachMessageOnce() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    FakeDevice phone = addOutdatedPhone(laptops, 10);
+    List<VerifiedRange> feed = fleet.createFeed(500, 1_000);
+    FakeFleet.storeRanges(laptops, feed);
+    FakeFleet.storeRanges(List.of(phone), feed.subList(0, 10));
+    long storedCount = phone.getLog().getMessageCount();
+    laptops.forEach(laptop -> fleet.linkDevices(phone, laptop));
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 100_000);
+
+    fleet.advanceTime(FakeLink.ROUND_TRIP_MILLIS * 3 / 2);
+    assertThat(phone.getLog().contains(feed.get(10).getEnd())).isTrue();
+    fleet.advanceTime(2_000);
+
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(700);
+    assertThat(phone.getCounter("fetched_messages")).isBetween(700 - storedCount, 710 - storedCount);
+  }
+
+  @Test void equalPeersAtRestExchangeNothing() {
     List<FakeDevice> laptops = fleet.addMesh(4);
     laptops.forEach(FakeDevice::postMessage);
     fleet.advanceTime(20_000);

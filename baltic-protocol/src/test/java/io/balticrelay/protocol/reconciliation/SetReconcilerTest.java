@@ -27,7 +27,9 @@ class SetReconcilerTest {
     final ArrayDeque<byte[]> sentSteps = new ArrayDeque<>();
     final Set<Long> missingItems = new HashSet<>();
     final List<String> overflows = new ArrayList<>();
-    int sentBytes;
+    final List<ExpectedItem<Long>> expectedItems = new ArrayList<>();
+final Set<Long> receivedItems = new HashSet<>();
+int sentBytes;
     int turnCount;
     boolean isCompared;
 
@@ -57,8 +59,11 @@ class SetReconcilerTest {
 
     @Override
     public void onItems(List<Long> items) {
-      items.forEach(missingItems::remove);
-    }
+      items.forEach(missingItems::remove); receivedItems.addAll(items); }
+
+@Override public List<ExpectedItem<Long>> listExpectedItems() { return expectedItems; }
+
+void expectItem(long item) { expectedItems.add(new ExpectedItem<>(item, item, Identifiers.mixBits(item))); }
 
     @Override
     public void onCompared() {
@@ -130,7 +135,28 @@ class SetReconcilerTest {
   }
 
   @Test
-  void bytesFollowTheDifferenceAndNotTheSize() {
+  void deliversOnlyThePeersItemsWhateverIsExpectedOrDeferred() {
+    for (int run = 0; run < 500; run++) {
+      createSets(drawSize(), drawSize(), drawSize());
+      for (Endpoint endpoint : List.of(left, right)) {
+        int omittedPercent = random.nextInt(3) * random.nextInt(10);
+        endpoint.missingItems.stream().filter(item -> random.nextInt(100) >= omittedPercent).forEach(endpoint::expectItem);
+        random.longs(random.nextInt(3)).forEach(endpoint::expectItem);
+        endpoint.reconciler.prepareComparison();
+        endpoint.reconciler.sendWeight();
+      }
+      for (Endpoint endpoint : List.of(left, right)) {
+        deliverSteps(random.nextInt(5));
+        endpoint.reconciler.sendHashes(random.nextBoolean());
+      }
+
+      assertComparisonEnds();
+      assertThat(new HashSet<>(right.getItems(0, -1)).containsAll(left.receivedItems)).isTrue();
+      assertThat(new HashSet<>(left.getItems(0, -1)).containsAll(right.receivedItems)).isTrue();
+    }
+  }
+
+  @Test void bytesFollowTheDifferenceAndNotTheSize() {
     createSets(200_000, 10, 0);
 
     right.reconciler.startComparison();

@@ -44,6 +44,21 @@ class MessagingFieldFailureTest {
     assertThat(getLiveMillis(withFrozenNeighbor, 100)).isLessThan(1500);
   }
 
+  @Test
+  void phoneThatDisconnectsAsItResumesBecomesCurrentLater() {
+    Scenario scenario = new Scenario("disconnect-on-resume", 1, 80);
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    int phone = scenario.addPhone(NatType.CONE, CREW);
+    scenario.addPause(1, 30, phone);
+    scenario.addOffline(29, phone, Event.OfflineMode.GRACEFUL);
+    scenario.addOnline(40, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 50);
+
+      assertThat(getCrewStatus(simulation, phone).isCaughtUp()).isTrue();
+    }
+  }
+
   /** Messages wait in the log, and not in any connection's queue. */
   @Test
   void longOutageLeavesNoGrowingQueueAndLosesNothing() {
