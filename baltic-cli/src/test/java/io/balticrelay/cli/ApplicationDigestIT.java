@@ -67,8 +67,10 @@ class ApplicationDigestIT {
         () -> {
           List<Status> statuses = members.stream().map(Member::getStatus).toList();
           return statuses.stream().allMatch(Status::isCaughtUp)
-              && statuses.stream().mapToLong(status -> countIds(ids, status.eagerPeers())).sum() == 6
-              && statuses.stream().mapToLong(status -> countIds(ids, status.lazyPeers())).sum() == 6;
+              && statuses.stream().mapToLong(status -> countIds(ids, status.eagerPeers())).sum()
+                  == 6
+              && statuses.stream().mapToLong(status -> countIds(ids, status.lazyPeers())).sum()
+                  == 6;
         });
   }
 
@@ -100,7 +102,8 @@ class ApplicationDigestIT {
         });
 
     String expectedContent = writer.getStatus().content();
-    waitUntil("the reader has the state", () -> reader.getStatus().content().equals(expectedContent));
+    waitUntil(
+        "the reader has the state", () -> reader.getStatus().content().equals(expectedContent));
     assertThat(reader.getStatus().graftCount()).isGreaterThan(before.graftCount());
   }
 
@@ -137,6 +140,8 @@ class ApplicationDigestIT {
         fleet.startProcess(
             new ProcessBuilder(command).redirectError(directory.resolve(name + ".log").toFile()));
     return new Member(
-        process, new PrintStream(process.getOutputStream(), true, UTF_8), process.inputReader(UTF_8));
+        process,
+        new PrintStream(process.getOutputStream(), true, UTF_8),
+        process.inputReader(UTF_8));
   }
 }

@@ -218,12 +218,13 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   private void onResumed() {
-if (state != State.OFFLINE) {
-    self.incrementCounter(MembershipCounter.RESUMPTIONS);
-    heartbeats.reconfirmPeers();
-    updateState();
-    connectivity.onNetworkChanged();
-    requestRepair(); }
+    if (state != State.OFFLINE) {
+      self.incrementCounter(MembershipCounter.RESUMPTIONS);
+      heartbeats.reconfirmPeers();
+      updateState();
+      connectivity.onNetworkChanged();
+      requestRepair();
+    }
     getDataPlane().onResumed();
   }
 

@@ -168,7 +168,8 @@ final class ChannelSession
       tree.onNeighborUp(peer);
       digestExchange.addPeer(peer);
       replication.onPeerAdded(peer);
-      floors.onPeerAdded(); catchUp.addPeer(peer);
+      floors.onPeerAdded();
+      catchUp.addPeer(peer);
     }
     return peer;
   }

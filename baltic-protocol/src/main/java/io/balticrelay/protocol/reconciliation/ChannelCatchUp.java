@@ -246,11 +246,16 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
   public void addPeer(ChannelPeer peer) {
     updateState();
     // The other channels open next, and a preview must precede this request on the bulk lane.
-    if (!channel.isCaughtUp()) { context.createAlarm(() -> requestSuccessors(peer)).scheduleWithin(0); }
+    if (!channel.isCaughtUp()) {
+      context.createAlarm(() -> requestSuccessors(peer)).scheduleWithin(0);
+    }
   }
 
   private void requestSuccessors(ChannelPeer peer) {
-    if (peer.isOpen() && channel.isFetchEnabled() && missingFeeds.getMissingCount() == 0 && channel.countPeers(ChannelPeer::isCompared) == 0) {
+    if (peer.isOpen()
+        && channel.isFetchEnabled()
+        && missingFeeds.getMissingCount() == 0
+        && channel.countPeers(ChannelPeer::isCompared) == 0) {
       scheduler.requestSuccessors(download, peer);
     }
   }

@@ -1,10 +1,10 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.port.RangeQuery;
-import io.balticrelay.protocol.port.ChannelLog;
-import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.RangeQuery;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 
@@ -27,10 +27,13 @@ public record FeedSpan(FeedPosition head, long firstSequence, long lastSequence)
   /** Returns a span after {@code sequence}, on any branch that the receiver has. */
   static FeedSpan createSuccessors(MemberId author, long sequence, int messageCount) {
     long lastSequence = sequence + messageCount;
-    return new FeedSpan(new FeedPosition(author, lastSequence, Hash.ZERO), sequence + 1, lastSequence);
+    return new FeedSpan(
+        new FeedPosition(author, lastSequence, Hash.ZERO), sequence + 1, lastSequence);
   }
 
-  /** Returns the query for {@code log}, with its own head in a span of {@link #createSuccessors}. */
+  /**
+   * Returns the query for {@code log}, with its own head in a span of {@link #createSuccessors}.
+   */
   RangeQuery createQuery(ChannelLog log) {
     if (head.hashHigh() == 0 && head.hashLow() == 0) {
       for (FeedPosition own : log.getHeads(head.author())) {

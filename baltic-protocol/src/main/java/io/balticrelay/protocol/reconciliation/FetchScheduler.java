@@ -231,14 +231,15 @@ public final class FetchScheduler {
    */
   void requestSuccessors(Download download, ChannelPeer peer) {
     RequestPipeline pipeline = getPipeline(peer, true);
-    if ( !hasCapacity(pipeline) || peer.getLink().getNeighbor().isRelayed()) {
+    if (!hasCapacity(pipeline) || peer.getLink().getNeighbor().isRelayed()) {
       return;
     }
     int requestBytes = pipeline.getRequestBytes();
     int messageCount = Math.max(1, requestBytes / download.missingFeeds.estimateMessageBytes());
     List<MissingFeed.Claim> claims = download.missingFeeds.claimSuccessors(peer, messageCount);
     if (!claims.isEmpty()) {
-      pipeline.sendRequest(new RangeRequest(download, peer, createRequestId(), true, false, requestBytes, claims));
+      pipeline.sendRequest(
+          new RangeRequest(download, peer, createRequestId(), true, false, requestBytes, claims));
     }
   }
 

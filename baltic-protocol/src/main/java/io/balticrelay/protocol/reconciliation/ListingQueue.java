@@ -16,9 +16,9 @@ final class ListingQueue {
   private static final int TIMEOUT_ROUND_TRIP_COUNT = 4;
 
   /** Covers the processing, where round trips are short. */
-private static final int TIMEOUT_MARGIN_MILLIS = 100;
+  private static final int TIMEOUT_MARGIN_MILLIS = 100;
 
-private final Channel channel;
+  private final Channel channel;
   private final Host host;
   private final Alarm timer;
   private final ArrayDeque<ChannelPeer> waitingPeers = new ArrayDeque<>(0);
@@ -61,8 +61,13 @@ private final Channel channel;
     while (!waitingPeers.isEmpty()) {
       ChannelPeer next = waitingPeers.getFirst();
       long nowMillis = channel.getContext().getTimeMillis();
-      long deadlineMillis = startMillis + TIMEOUT_MARGIN_MILLIS + (long) TIMEOUT_ROUND_TRIP_COUNT * next.getLink().getNeighbor().getRoundTripMillis();
-      if ( nowMillis < deadlineMillis && isListing() && channel.countPeers(peer -> peer.isCompared() && isSeed(peer)) == 0) {
+      long deadlineMillis =
+          startMillis
+              + TIMEOUT_MARGIN_MILLIS
+              + (long) TIMEOUT_ROUND_TRIP_COUNT * next.getLink().getNeighbor().getRoundTripMillis();
+      if (nowMillis < deadlineMillis
+          && isListing()
+          && channel.countPeers(peer -> peer.isCompared() && isSeed(peer)) == 0) {
         timer.scheduleWithin(deadlineMillis - nowMillis);
         return;
       }
@@ -80,8 +85,6 @@ private final Channel channel;
         && lister.isOpen()
         && !lister.getLink().getNeighbor().isSuspected()
         && (lister.getStatus() == null || isSeed(lister))
-        
         && host.isRequesting(lister);
   }
-
 }

@@ -149,7 +149,9 @@ final class MissingFeeds {
 
   /** Returns the mean size of an uncompressed message, from the status of the longest log. */
   int estimateMessageBytes() {
-    long messageCount = 1; long payloadBytes = channel.getMeanPayloadBytes() > 0 ? channel.getMeanPayloadBytes() : DEFAULT_PAYLOAD_BYTES;
+    long messageCount = 1;
+    long payloadBytes =
+        channel.getMeanPayloadBytes() > 0 ? channel.getMeanPayloadBytes() : DEFAULT_PAYLOAD_BYTES;
     for (ChannelPeer peer : channel.getPeers()) {
       StatusFrame status = peer.getStatus();
       if (status != null && status.messageCount() >= messageCount) {
@@ -358,7 +360,8 @@ final class MissingFeeds {
 
   /** A peer that reconnects does not get a whole new deadline for heads that it alone offered. */
   private void rememberRefusals(MissingFeed feed, ChannelPeer peer) {
-    MissingFeed.Offer offer = feed.offers.size() == 1 ? feed.offers.get(0) : null; if (offer != null && offer.peer == peer && offer.refusedSinceMillis >= 0) {
+    MissingFeed.Offer offer = feed.offers.size() == 1 ? feed.offers.get(0) : null;
+    if (offer != null && offer.peer == peer && offer.refusedSinceMillis >= 0) {
       long elapsedMillis =
           offer.isExpired ? Long.MAX_VALUE : context.getTimeMillis() - offer.refusedSinceMillis;
       earlierRefusalMillis =
@@ -491,7 +494,8 @@ final class MissingFeeds {
     }
     MissingFeed feed = createFeed(longest);
     FeedSpan span = FeedSpan.createSuccessors(longest.author(), feed.storedSequence, messageCount);
-    feed.claims.add(new MissingFeed.Claim(feed.new Offer(peer, getQueue(peer), span.head()), span, null));
+    feed.claims.add(
+        new MissingFeed.Claim(feed.new Offer(peer, getQueue(peer), span.head()), span, null));
     feeds.put(feed.author, feed);
     return List.copyOf(feed.claims);
   }
@@ -544,7 +548,8 @@ final class MissingFeeds {
         offeredSequence == 0
             ? 0
             : Math.min(MAX_MISSING_COUNT, Math.max(1, offeredSequence - feed.storedSequence)));
-    if (feed.offers.isEmpty() && feed.claims.isEmpty()) { feeds.remove(feed.author, feed);
+    if (feed.offers.isEmpty() && feed.claims.isEmpty()) {
+      feeds.remove(feed.author, feed);
       waitingFeeds.remove(feed);
       while (!feed.reorderBuffer.isEmpty()) {
         removeFirstBufferedRange(feed);

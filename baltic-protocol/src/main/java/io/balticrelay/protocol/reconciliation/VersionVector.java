@@ -66,7 +66,7 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
    */
   @Override
   public List<ExpectedItem<FeedPosition>> listExpectedItems() {
-    List<FeedPosition> offeredHeads =  offeredHeadSupplier.get();
+    List<FeedPosition> offeredHeads = offeredHeadSupplier.get();
     List<ExpectedItem<FeedPosition>> expected = new ArrayList<>(offeredHeads.size());
     for (int index = 0; index < offeredHeads.size(); ) {
       FeedPosition highest = offeredHeads.get(index);

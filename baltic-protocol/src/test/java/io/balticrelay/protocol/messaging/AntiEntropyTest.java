@@ -114,10 +114,12 @@ class AntiEntropyTest {
 
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
     assertThat(phone.getLog().getMessageCount()).isEqualTo(700);
-    assertThat(phone.getCounter("fetched_messages")).isBetween(700 - storedCount, 710 - storedCount);
+    assertThat(phone.getCounter("fetched_messages"))
+        .isBetween(700 - storedCount, 710 - storedCount);
   }
 
-  @Test void equalPeersAtRestExchangeNothing() {
+  @Test
+  void equalPeersAtRestExchangeNothing() {
     List<FakeDevice> laptops = fleet.addMesh(4);
     laptops.forEach(FakeDevice::postMessage);
     fleet.advanceTime(20_000);

@@ -28,8 +28,8 @@ class SetReconcilerTest {
     final Set<Long> missingItems = new HashSet<>();
     final List<String> overflows = new ArrayList<>();
     final List<ExpectedItem<Long>> expectedItems = new ArrayList<>();
-final Set<Long> receivedItems = new HashSet<>();
-int sentBytes;
+    final Set<Long> receivedItems = new HashSet<>();
+    int sentBytes;
     int turnCount;
     boolean isCompared;
 
@@ -59,11 +59,18 @@ int sentBytes;
 
     @Override
     public void onItems(List<Long> items) {
-      items.forEach(missingItems::remove); receivedItems.addAll(items); }
+      items.forEach(missingItems::remove);
+      receivedItems.addAll(items);
+    }
 
-@Override public List<ExpectedItem<Long>> listExpectedItems() { return expectedItems; }
+    @Override
+    public List<ExpectedItem<Long>> listExpectedItems() {
+      return expectedItems;
+    }
 
-void expectItem(long item) { expectedItems.add(new ExpectedItem<>(item, item, Identifiers.mixBits(item))); }
+    void expectItem(long item) {
+      expectedItems.add(new ExpectedItem<>(item, item, Identifiers.mixBits(item)));
+    }
 
     @Override
     public void onCompared() {
@@ -140,7 +147,9 @@ void expectItem(long item) { expectedItems.add(new ExpectedItem<>(item, item, Id
       createSets(drawSize(), drawSize(), drawSize());
       for (Endpoint endpoint : List.of(left, right)) {
         int omittedPercent = random.nextInt(3) * random.nextInt(10);
-        endpoint.missingItems.stream().filter(item -> random.nextInt(100) >= omittedPercent).forEach(endpoint::expectItem);
+        endpoint.missingItems.stream()
+            .filter(item -> random.nextInt(100) >= omittedPercent)
+            .forEach(endpoint::expectItem);
         random.longs(random.nextInt(3)).forEach(endpoint::expectItem);
         endpoint.reconciler.prepareComparison();
         endpoint.reconciler.sendWeight();
@@ -156,7 +165,8 @@ void expectItem(long item) { expectedItems.add(new ExpectedItem<>(item, item, Id
     }
   }
 
-  @Test void bytesFollowTheDifferenceAndNotTheSize() {
+  @Test
+  void bytesFollowTheDifferenceAndNotTheSize() {
     createSets(200_000, 10, 0);
 
     right.reconciler.startComparison();
