@@ -93,7 +93,8 @@ final class UplinkEstimator {
   /** Ends the current sample if it is due. */
   void updateEstimate(long nowMicros, UplinkScheduler scheduler) {
     long elapsedMicros = nowMicros - sampleStartMicros;
-    if (elapsedMicros < SAMPLE_MICROS) {
+    // An overload commits bytes until it is detected, so samples are shorter without a limit.
+    if (elapsedMicros < (rateLimit == 0 ? SAMPLE_MICROS / 2 : SAMPLE_MICROS)) {
       return;
     }
     Sample sample = collectSample(nowMicros);

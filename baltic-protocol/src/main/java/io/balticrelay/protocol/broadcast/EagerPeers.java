@@ -5,8 +5,14 @@ import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.uplink.SendScheduler;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,20 +21,39 @@ import org.jspecify.annotations.Nullable;
  * it. Only the end that has grafted prunes; the other end refuses, and the first then prunes. So
  * both ends agree after any interleaving, and all state ends with the link.
  */
-final class EagerPeers {
+final class EagerPeers implements SendScheduler.Tree {
   private static final Backoff REFUSAL_BACKOFF = new Backoff(1_000, 1_000);
 
+  /** A child that can forward supplies those that are shed. */
+  private static final Comparator<ChannelPeer> CHILD_ORDER =
+      Comparator.comparing((ChannelPeer child) -> child.getLink().isScarce())
+          .thenComparing(child -> !child.getLink().isLaptop());
+
   private final Channel channel;
+  private final SendScheduler scheduler;
+  private final RateMeter messageRate = new RateMeter();
+  private final Map<ChannelPeer, RateMeter> supplyRates = new HashMap<>();
+  private final RateMeter ownRate = new RateMeter();
   private final Supplier<@Nullable ByteString> applicationSummary;
 
   /** The peers that this member has grafted onto. */
   private final List<ChannelPeer> parents = new ArrayList<>();
 
+  /** In the order in which they are served, and the reverse of that in which they are shed. */
   private final List<ChannelPeer> children = new ArrayList<>();
 
-  EagerPeers(Channel channel, Supplier<@Nullable ByteString> applicationSummary) {
+  EagerPeers(
+      Channel channel, SendScheduler scheduler, Supplier<@Nullable ByteString> applicationSummary) {
     this.channel = channel;
+    this.scheduler = scheduler;
     this.applicationSummary = applicationSummary;
+  }
+
+  /** Returns a copy of the eager peers in the order in which they are served: parents first. */
+  Set<ChannelPeer> listPeers() {
+    Set<ChannelPeer> peers = new LinkedHashSet<>(parents);
+    peers.addAll(children);
+    return peers;
   }
 
   List<ChannelPeer> getChildren() {
@@ -63,6 +88,7 @@ final class EagerPeers {
   void addChild(ChannelPeer peer) {
     if (!children.contains(peer)) {
       children.add(peer);
+      children.sort(CHILD_ORDER);
       peer.setEager(true);
     }
   }
@@ -81,7 +107,76 @@ final class EagerPeers {
   }
 
   void removePeer(ChannelPeer peer) {
+    supplyRates.remove(peer);
     parents.remove(peer);
     removeChild(peer);
+  }
+
+  void recordMessage(int wireBytes, boolean isOwn) {
+    messageRate.addBytes(wireBytes, channel.getContext().getTimeMillis());
+    if (isOwn) {
+      ownRate.addBytes(wireBytes, channel.getContext().getTimeMillis());
+    }
+  }
+
+  /** Returns the bytes a second that one eager link carries. */
+  double getMessageRate() {
+    return messageRate.getBytesPerSecond(channel.getContext().getTimeMillis());
+  }
+
+  private double getOwnRate() {
+    return ownRate.getBytesPerSecond(channel.getContext().getTimeMillis());
+  }
+
+  /** A message leaves on every eager link but the one that brought it, so the first is free. */
+  @Override
+  public double getLoad() {
+    return getMessageRate() * Math.max(0, getLinkCount() - 1) + getOwnRate();
+  }
+
+  boolean hasCapacityForChild() {
+    return getLinkCount() == 0 || scheduler.getSpareRate() >= getMessageRate();
+  }
+
+  boolean hasCapacityForOwnCopies(int copyCount) {
+    return scheduler.getSpareRate() >= copyCount * getOwnRate();
+  }
+
+  /**
+   * The child that supplies the least has the fewest authors behind it, and costs the most. One
+   * that supplies most messages stays while the uplink can carry one copy of them.
+   */
+  @Override
+  public @Nullable ChannelPeer shedChild() {
+    if (children.isEmpty() || getLinkCount() == 1) {
+      return null;
+    }
+    ChannelPeer shed = children.get(0);
+    for (ChannelPeer child : children) {
+      shed = getSupplyRate(child) <= getSupplyRate(shed) ? child : shed;
+    }
+    long capacity = channel.getContext().getOverlay().getUplinkStatus().capacityBytesPerSecond();
+    if (2 * getSupplyRate(shed) > getMessageRate() && getMessageRate() < capacity) {
+      return null;
+    }
+    channel.getContext().incrementCounter(Counter.CHILDREN_SHED);
+    refuseChild(shed);
+    return shed;
+  }
+
+  void recordSupply(ChannelPeer peer, int wireBytes) {
+    supplyRates
+        .computeIfAbsent(peer, unused -> new RateMeter())
+        .addBytes(wireBytes, channel.getContext().getTimeMillis());
+  }
+
+  /** Returns the bytes a second that this member and its children send towards the root. */
+  double getUpstreamRate() {
+    return getOwnRate() + children.stream().mapToDouble(this::getSupplyRate).sum();
+  }
+
+  private double getSupplyRate(ChannelPeer peer) {
+    RateMeter meter = supplyRates.get(peer);
+    return meter == null ? 0 : meter.getBytesPerSecond(channel.getContext().getTimeMillis());
   }
 }

@@ -14,15 +14,23 @@ import java.util.List;
  * A version vector delta: all current heads of each author whose feed has advanced.
  *
  * @param hopCount the one that a push of the single announced message would have; 0 in a batch
+ * @param isBacklog whether catch-up has advanced the feeds, so that receivers push none of it
  */
-public record IHaveFrame(ChannelId channel, List<FeedPosition> heads, int hopCount)
+public record IHaveFrame(
+    ChannelId channel, List<FeedPosition> heads, int hopCount, boolean isBacklog)
     implements ChannelFrame {
+  /** Announces live messages. */
+  public IHaveFrame(ChannelId channel, List<FeedPosition> heads, int hopCount) {
+    this(channel, heads, hopCount, false);
+  }
+
   public static IHaveFrame readFrom(ChannelId channel, WireReader reader) {
     BroadcastSchema.IHave fields = reader.readProto(BroadcastSchema.IHave.parser());
     return new IHaveFrame(
         channel,
         FeedPosition.decodeList(fields.getHeads(), Positions.MAX_COUNT),
-        WireReader.requireCount("hop_count", fields.getHopCount(), GossipFrame.MAX_HOP_COUNT));
+        WireReader.requireCount("hop_count", fields.getHopCount(), GossipFrame.MAX_HOP_COUNT),
+        fields.getIsBacklog());
   }
 
   @Override
@@ -36,6 +44,7 @@ public record IHaveFrame(ChannelId channel, List<FeedPosition> heads, int hopCou
         BroadcastSchema.IHave.newBuilder()
             .setHeads(FeedPosition.encodeList(heads))
             .setHopCount(hopCount)
+            .setIsBacklog(isBacklog)
             .build());
   }
 }

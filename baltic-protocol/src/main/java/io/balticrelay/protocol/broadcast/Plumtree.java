@@ -6,15 +6,11 @@ import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.channel.Positions;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import io.balticrelay.protocol.uplink.SendScheduler;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,31 +35,31 @@ public final class Plumtree {
   /** How long the announcements of messages that no push will bring are batched. */
   private static final int ANNOUNCEMENT_DELAY_MILLIS = 100;
 
-  private static final int DEFERRAL_MILLIS = 5_000;
+  /** Announcements that wait for spare capacity are sent with every nth heartbeat regardless. */
+  private static final int FORCED_DISPATCH_HEARTBEAT_COUNT = 3;
 
   private final Channel channel;
   private final NodeContext context;
+  private final SendScheduler scheduler;
   private final Receiver receiver;
   private final EagerPeers eagerPeers;
-  private final ChildBudget.Account budget;
   private final EagerPeerPolicy policy;
+  private final LazyQueue lazyQueue;
+  private final FreshRanges freshRanges = new FreshRanges();
   private final Alarm dispatchTimer;
-
-  /** For each peer, the authors whose feeds have advanced without its knowledge. */
-  private final Map<ChannelPeer, Set<MemberId>> lazyQueue = new HashMap<>();
-
-  /** When the announcements that are deferred for lack of uplink capacity are due. */
-  private final Map<ChannelPeer, Long> deferralEnds = new HashMap<>();
-
   private int undispatchedCount;
+  private long heartbeatCount;
 
   /** The owner of the log's digest, and of an application's. */
   public interface Receiver {
-    /** Verifies and appends a new range, and then calls {@link #broadcastRange}. */
+    /** Verifies and appends a new range, and then calls {@link #forwardRange}. */
     void receiveRange(ChannelPeer sender, GossipFrame gossip);
 
     /** Starts the timers of those of {@code heads} that the log lacks. */
     void addMissing(ChannelPeer announcer, List<FeedPosition> heads);
+
+    /** Returns the highest missing sequence number of {@code author} that is offered, or 0. */
+    long getOfferedSequence(MemberId author);
 
     @Nullable ByteString summarizeApplicationState();
 
@@ -71,14 +67,50 @@ public final class Plumtree {
     void compareApplicationState(ChannelPeer peer, ByteString summary);
   }
 
-  public Plumtree(Channel channel, ChildBudget childBudget, TreeMode treeMode, Receiver receiver) {
+  /** One range for any number of peers. */
+  private final class GossipPush implements SendScheduler.Push {
+    private final GossipFrame gossip;
+    private final int byteCount;
+
+    GossipPush(GossipFrame gossip) {
+      this.gossip = gossip;
+      byteCount = gossip.getPayloadBytes() + PUSH_OVERHEAD_BYTES;
+    }
+
+    @Override
+    public int getByteCount() {
+      return byteCount;
+    }
+
+    @Override
+    public void sendTo(ChannelPeer peer) {
+      // Only an announcement tells the peer whether the gap before this range is backlog.
+      if (lazyQueue.containsFeed(peer, gossip.end().author())) {
+        lazyQueue.sendAnnouncements(peer, 0);
+      }
+      peer.sendFrame(gossip);
+    }
+
+    @Override
+    public void discardFor(ChannelPeer peer) {
+      context.incrementCounter(Counter.PUSH_OVERFLOWS);
+      if (peer.isOpen()) {
+        lazyQueue.addFeed(peer, gossip.end().author(), false);
+        dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
+      }
+    }
+  }
+
+  public Plumtree(Channel channel, SendScheduler scheduler, TreeMode treeMode, Receiver receiver) {
     this.channel = channel;
     this.context = channel.getContext();
+    this.scheduler = scheduler;
     this.receiver = receiver;
-    eagerPeers = new EagerPeers(channel, receiver::summarizeApplicationState);
-    budget = childBudget.openAccount(eagerPeers);
-    policy = treeMode.createPolicy(channel, eagerPeers, budget);
+    eagerPeers = new EagerPeers(channel, scheduler, receiver::summarizeApplicationState);
+    policy = treeMode.createPolicy(channel, eagerPeers);
+    lazyQueue = new LazyQueue(channel);
     dispatchTimer = context.createAlarm(this::dispatchAnnouncements);
+    scheduler.addTree(eagerPeers);
   }
 
   /**
@@ -88,125 +120,125 @@ public final class Plumtree {
    * @return false if the uplink has no capacity for copies to them
    */
   public boolean broadcastOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
-    boolean hasCapacity = budget.hasCapacityForOwnCopies(holders.size());
-    List<ChannelPeer> extraTargets = hasCapacity ? holders : List.of();
-    pushRange(
-        range,
-        0,
-        peer -> false,
-        peer -> peer.isEager() || (extraTargets.contains(peer) && !policy.isNearby(peer)));
+    boolean hasCapacity = eagerPeers.hasCapacityForOwnCopies(holders.size());
+    Set<ChannelPeer> targets = eagerPeers.listPeers();
+    for (ChannelPeer holder : holders) {
+      if (hasCapacity && !policy.isNearby(holder)) {
+        targets.add(holder);
+      }
+    }
+    pushRange(range, 0, peer -> false, targets);
     return hasCapacity;
   }
 
   /**
-   * Forwards a live range that has just been appended.
+   * Spreads a peer's range that has just been appended. It is pushed if it is fresh, however it has
+   * arrived, and otherwise only announced.
    *
    * @param hopCount the links that the range has crossed so far
    * @param hasRange selects the peers that are known to have it
    */
-  public void broadcastRange(VerifiedRange range, int hopCount, Predicate<ChannelPeer> hasRange) {
-    // A leaf has a second eager link only for a repair, and need not pass that on.
-    boolean isForwarding = !eagerPeers.getChildren().isEmpty() || budget.hasCapacityForChild();
-    pushRange(range, hopCount, hasRange, peer -> isForwarding && peer.isEager());
-  }
-
-  /** Announces a range that catch-up has appended. Catch-up is never pushed. */
-  public void announceRange(VerifiedRange range, Predicate<ChannelPeer> hasRange) {
-    // Children that lack the range will request it, which loads the uplink as a push would.
-    if (eagerPeers.getChildren().stream().anyMatch(child -> !hasRange.test(child))) {
-      budget.recordMessage(range.range().getPayloadBytes(), false);
+  public void forwardRange(
+      VerifiedRange range, boolean isPushed, int hopCount, Predicate<ChannelPeer> hasRange) {
+    MemberId author = range.range().author();
+    if (isPushed
+        || freshRanges.isFresh(author, range.range().firstSequence(), context.getTimeMillis())) {
+      // A leaf has a second eager link only for a repair, and need not pass that on.
+      boolean isForwarding =
+          !eagerPeers.getChildren().isEmpty() || eagerPeers.hasCapacityForChild();
+      pushRange(range, hopCount, hasRange, isForwarding ? eagerPeers.listPeers() : Set.of());
+      return;
     }
+    boolean isForked = isForked(author);
     for (ChannelPeer peer : channel.getPeers()) {
-      if (queueAnnouncement(peer, range.range().author(), hasRange.test(peer))) {
+      if (isForked || !hasRange.test(peer)) {
+        lazyQueue.addFeed(peer, author, true);
         dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
+      } else {
+        lazyQueue.removeFeed(peer, author);
       }
     }
   }
 
-  /** The paper's EagerPush and LazyPush. */
+  /** The paper's EagerPush, to {@code targets} in their order, and LazyPush. */
   private void pushRange(
       VerifiedRange range,
       int hopCount,
       Predicate<ChannelPeer> hasRange,
-      Predicate<ChannelPeer> isTarget) {
+      Set<ChannelPeer> targets) {
     MemberId author = range.range().author();
-    GossipFrame gossip =
-        new GossipFrame(
-            channel.getId(),
-            range.range(),
-            range.getEnd(),
-            Math.min(hopCount + 1, GossipFrame.MAX_HOP_COUNT));
-    budget.recordMessage(
-        gossip.getPayloadBytes() + PUSH_OVERHEAD_BYTES, author.equals(context.getSelf()));
+    int nextHopCount = Math.min(hopCount + 1, GossipFrame.MAX_HOP_COUNT);
+    GossipPush push =
+        new GossipPush(
+            new GossipFrame(channel.getId(), range.range(), range.getEnd(), nextHopCount));
+    eagerPeers.recordMessage(push.getByteCount(), author.equals(context.getSelf()));
+    int rank = 0;
+    for (ChannelPeer peer : targets) {
+      if (!hasRange.test(peer)) {
+        scheduler.addPush(peer, peer.isEager() ? rank++ : Integer.MAX_VALUE, push);
+      }
+    }
+    boolean isForked = isForked(author);
     for (ChannelPeer peer : channel.getPeers()) {
-      boolean isInformed = hasRange.test(peer) || (isTarget.test(peer) && sendGossip(peer, gossip));
-      if (queueAnnouncement(peer, author, isInformed)) {
+      if (!isForked && hasRange.test(peer)) {
+        lazyQueue.removeFeed(peer, author);
+      } else if (isForked || !targets.contains(peer)) {
+        lazyQueue.addFeed(peer, author, false);
         if (!policy.isBatchingAnnouncements()) {
-          sendAnnouncements(peer, gossip.hopCount());
-        } else if (isTarget.test(peer) || eagerPeers.getLinkCount() == 0) {
-          dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
+          sendAnnouncements(peer, nextHopCount);
         }
       }
     }
-    undispatchedCount += gossip.getPayloadCount();
-    if (undispatchedCount >= ANNOUNCEMENT_BATCH_COUNT) {
+    undispatchedCount += range.hashes().size();
+    if (undispatchedCount >= ANNOUNCEMENT_BATCH_COUNT
+        || isForked
+        || eagerPeers.getLinkCount() == 0) {
       dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
     }
   }
 
-  private boolean sendGossip(ChannelPeer peer, GossipFrame gossip) {
-    if (!peer.getLink()
-        .tryReservePush(gossip.getPayloadBytes() + PUSH_OVERHEAD_BYTES, context.getTimeMillis())) {
-      context.incrementCounter(Counter.PUSH_OVERFLOWS);
-      return false;
-    }
-    peer.sendFrame(gossip);
-    return true;
+  /** Sequence numbers do not tell which branches of a forked feed a peer has. */
+  private boolean isForked(MemberId author) {
+    return channel.getLog().getHeads(author).size() > 1;
   }
 
-  /** Returns whether {@code peer} now awaits an announcement of the feed of {@code author}. */
-  private boolean queueAnnouncement(ChannelPeer peer, MemberId author, boolean isInformed) {
-    // Sequence numbers do not tell which branches of a forked feed a peer has.
-    if (!isInformed || channel.getLog().getHeads(author).size() > 1) {
-      lazyQueue.computeIfAbsent(peer, unused -> new LinkedHashSet<>()).add(author);
-      return true;
+  /**
+   * Records that {@code peer} has the live message {@code head}. What was offered before, and what
+   * is offered while a link opens, is not fresh by this.
+   */
+  public void recordLiveHead(ChannelPeer peer, FeedPosition head) {
+    if (peer.isCompared()) {
+      long knownSequence =
+          Math.max(
+              channel.getFeedLength(head.author()), receiver.getOfferedSequence(head.author()));
+      freshRanges.addSpan(head, knownSequence, context.getTimeMillis());
     }
-    Set<MemberId> authors = lazyQueue.get(peer);
-    if (authors != null) {
-      authors.remove(author);
-    }
-    return false;
   }
 
-  /** The paper's dispatch. Called with each heartbeat. */
-  public void dispatchAnnouncements() {
+  /** The paper's dispatch. */
+  private void dispatchAnnouncements() {
     undispatchedCount = 0;
     if (!lazyQueue.isEmpty()) {
       channel.getPeers().forEach(this::flushAnnouncements);
     }
   }
 
-  /** Sends the announcements that {@code peer} awaits, or returns false if they must wait. */
-  public boolean flushAnnouncements(ChannelPeer peer) {
-    if (lazyQueue.containsKey(peer)
-        && !peer.isEager()
-        && (!budget.hasCapacityForChild() || peer.getLink().getNeighbor().isCongested())) {
-      // A request costs the uplink as much as a child, so other members should announce first.
-      // A congested peer would request what is still queued for it.
-      long nowMillis = context.getTimeMillis();
-      if (nowMillis
-          < deferralEnds.computeIfAbsent(
-              peer, unused -> nowMillis + context.addJitter(DEFERRAL_MILLIS))) {
-        return false;
-      }
+  public void onHeartbeat() {
+    dispatchAnnouncements();
+    if (++heartbeatCount % FORCED_DISPATCH_HEARTBEAT_COUNT == 0 && !lazyQueue.isEmpty()) {
+      channel.getPeers().forEach(peer -> sendAnnouncements(peer, 0));
     }
-    deferralEnds.remove(peer);
-    return sendAnnouncements(peer, 0);
   }
 
-  /** Returns whether {@code peer} is lazy, and supplying it would delay the eager peers. */
-  public boolean isUplinkReserved(ChannelPeer peer) {
-    return !peer.isEager() && budget.isRecovering();
+  /** Sends the announcements that {@code peer} awaits, or returns false if they must wait. */
+  public boolean flushAnnouncements(ChannelPeer peer) {
+    // A request costs the uplink as much as a child, so members with capacity announce first. A
+    // congested peer would request what is still queued for it.
+    boolean isDue =
+        !lazyQueue.containsPeer(peer)
+            || peer.isEager()
+            || (eagerPeers.hasCapacityForChild() && !peer.getLink().getNeighbor().isCongested());
+    return isDue && sendAnnouncements(peer, 0);
   }
 
   private boolean sendAnnouncements(ChannelPeer peer, int hopCount) {
@@ -214,14 +246,7 @@ public final class Plumtree {
       dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
       return false;
     }
-    Set<MemberId> authors = lazyQueue.remove(peer);
-    if (authors != null) {
-      List<FeedPosition> heads = new ArrayList<>(authors.size());
-      authors.forEach(author -> heads.addAll(channel.getLog().getHeads(author)));
-      for (List<FeedPosition> chunk : Positions.splitList(heads)) {
-        peer.sendFrame(new IHaveFrame(channel.getId(), chunk, hopCount));
-      }
-    }
+    lazyQueue.sendAnnouncements(peer, hopCount);
     return true;
   }
 
@@ -234,23 +259,28 @@ public final class Plumtree {
       context.incrementCounter(Counter.GOSSIP_DUPLICATES);
       cancelAnnouncement(sender, gossip.end());
     } else {
+      eagerPeers.recordSupply(sender, gossip.getPayloadBytes() + PUSH_OVERHEAD_BYTES);
+      recordLiveHead(sender, gossip.end());
       receiver.receiveRange(sender, gossip);
     }
   }
 
   /** Handles IHAVE. */
   public void onIHave(ChannelPeer sender, IHaveFrame announcement) {
-    announcement.heads().forEach(head -> cancelAnnouncement(sender, head));
+    for (FeedPosition head : announcement.heads()) {
+      cancelAnnouncement(sender, head);
+      if (!announcement.isBacklog()) {
+        recordLiveHead(sender, head);
+      }
+    }
     policy.onIHave(sender, announcement);
     receiver.addMissing(sender, announcement.heads());
   }
 
   private void cancelAnnouncement(ChannelPeer peer, FeedPosition head) {
-    Set<MemberId> authors = lazyQueue.get(peer);
-    if (authors != null
-        && authors.contains(head.author())
+    if (lazyQueue.containsFeed(peer, head.author())
         && channel.getLog().getHeads(head.author()).equals(List.of(head))) {
-      authors.remove(head.author());
+      lazyQueue.removeFeed(peer, head.author());
     }
   }
 
@@ -266,7 +296,7 @@ public final class Plumtree {
 
   /** Handles GRAFT. The pending announcements are the difference from the sender's vector. */
   public void onGraft(ChannelPeer sender, GraftFrame graft) {
-    if (sender.isEager() || budget.hasCapacityForChild()) {
+    if (sender.isEager() || eagerPeers.hasCapacityForChild()) {
       eagerPeers.addChild(sender);
       context.raiseCounter(Counter.MAX_EAGER_CHILDREN, eagerPeers.getChildren().size());
     } else {
@@ -274,7 +304,7 @@ public final class Plumtree {
       eagerPeers.refuseChild(sender);
     }
     if (graft.vectorHash() == channel.getLog().getVectorHash()) {
-      lazyQueue.remove(sender);
+      lazyQueue.removePeer(sender);
     } else {
       flushAnnouncements(sender);
     }
@@ -302,20 +332,18 @@ public final class Plumtree {
   }
 
   public void onNeighborDown(ChannelPeer peer) {
-    lazyQueue.remove(peer);
-    deferralEnds.remove(peer);
+    lazyQueue.removePeer(peer);
     eagerPeers.removePeer(peer);
     policy.onNeighborDown(peer);
   }
 
   /** Reconsiders the eager links. Called once a second, and when the root or the state changes. */
   public void updateTree() {
-    budget.enforceLimit();
     policy.updateLinks();
   }
 
-  /** Releases the channel's share of the budget, after its last peer is down. */
+  /** Releases the channel's share of the uplink, after its last peer is down. */
   public void close() {
-    budget.close();
+    scheduler.removeTree(eagerPeers);
   }
 }

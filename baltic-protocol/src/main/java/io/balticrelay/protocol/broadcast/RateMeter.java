@@ -1,25 +1,41 @@
 package io.balticrelay.protocol.broadcast;
 
+import java.util.ArrayDeque;
+
 /**
- * The byte rate of the latest messages. Its window is a number of messages and not a time, so it
- * follows a burst within a fraction of a second, and one large message in a quiet channel is no
- * burst.
+ * The byte rate of the latest messages. Its window spans both a number of messages and a time, so
+ * it follows a burst within that time, and one large message in a quiet channel is no burst.
  */
 final class RateMeter {
-  private static final double DECAY_FACTOR = 1 - 1.0 / 16;
+  private static final int WINDOW_SAMPLE_COUNT = 10;
+  private static final int WINDOW_MILLIS = 250;
 
-  private double decayedBytes;
-  private double decayedMillis = 1_000;
-  private long updateMillis = -1;
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>(0);
+  private long windowBytes;
+
+  /** The time of the last sample before the window, so that a stall and its backlog cancel out. */
+  private long startMillis = -1;
+
+  private record Sample(long timeMillis, int byteCount) {}
 
   void addBytes(int byteCount, long nowMillis) {
-    decayedBytes = decayedBytes * DECAY_FACTOR + byteCount;
-    decayedMillis =
-        decayedMillis * DECAY_FACTOR + (updateMillis < 0 ? 0 : (double) (nowMillis - updateMillis));
-    updateMillis = nowMillis;
+    if (startMillis < 0) {
+      startMillis = nowMillis;
+      return;
+    }
+    samples.add(new Sample(nowMillis, byteCount));
+    windowBytes += byteCount;
+    while (samples.size() > WINDOW_SAMPLE_COUNT
+        && nowMillis - samples.getFirst().timeMillis() > WINDOW_MILLIS) {
+      Sample oldest = samples.removeFirst();
+      windowBytes -= oldest.byteCount();
+      startMillis = oldest.timeMillis();
+    }
   }
 
   double getBytesPerSecond(long nowMillis) {
-    return 1_000 * decayedBytes / Math.max(1, decayedMillis + (double) (nowMillis - updateMillis));
+    return 1_000.0
+        * (double) windowBytes
+        / (double) Math.max(WINDOW_MILLIS, nowMillis - startMillis);
   }
 }

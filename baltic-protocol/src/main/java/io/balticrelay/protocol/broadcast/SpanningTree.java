@@ -34,6 +34,9 @@ final class SpanningTree implements EagerPeerPolicy {
   /** The cost of a congested or suspected forwarder, and of a relay. */
   private static final int LAST_RESORT_COST = 1_000;
 
+  /** A shorter wait for the parent's uplink is not worth the hop that would avoid it. */
+  private static final int TOLERATED_QUEUE_MILLIS = 50;
+
   private static final int SWITCH_MARGIN = 8;
   private static final int USUAL_BYTES_PER_SECOND = 4_000;
   private static final int ADVERTISEMENT_INTERVAL_MILLIS = 100;
@@ -41,6 +44,7 @@ final class SpanningTree implements EagerPeerPolicy {
   /** While routes converge, the old parent still carries messages. */
   private static final int GRAFT_DELAY_MILLIS = 300;
 
+  private static final int HANDOVER_MILLIS = 300;
   private static final int NEARBY_HOP_COUNT = 3;
   private static final int REPAIR_LEASE_MILLIS = 10_000;
 
@@ -54,7 +58,6 @@ final class SpanningTree implements EagerPeerPolicy {
   private final Channel channel;
   private final NodeContext context;
   private final EagerPeers eagerPeers;
-  private final ChildBudget.Account budget;
   private final Map<ChannelPeer, Edge> edges = new LinkedHashMap<>();
   private final Alarm updateTimer;
   private final Alarm graftTimer;
@@ -87,11 +90,10 @@ final class SpanningTree implements EagerPeerPolicy {
     }
   }
 
-  SpanningTree(Channel channel, EagerPeers eagerPeers, ChildBudget.Account budget) {
+  SpanningTree(Channel channel, EagerPeers eagerPeers) {
     this.channel = channel;
     this.context = channel.getContext();
     this.eagerPeers = eagerPeers;
-    this.budget = budget;
     updateTimer = context.createAlarm(this::updateLinks);
     graftTimer = context.createAlarm(() -> setParent(nextHop));
     pathId = context.getSelf().hashCode();
@@ -246,12 +248,15 @@ final class SpanningTree implements EagerPeerPolicy {
     return best;
   }
 
-  /** A switch loses the messages in flight, so a busy channel keeps any parent that works. */
+  /**
+   * A switch loses the messages in flight, so a busy channel keeps any parent that works. The
+   * parent of a busy author works although it is silent.
+   */
   private int getSwitchMargin(Edge edge) {
+    boolean isSuspected = context.getTimeMillis() < edge.suspectedUntilMillis;
     double loadFactor =
-        context.getTimeMillis() < edge.suspectedUntilMillis
-            ? 0
-            : budget.getRate() / USUAL_BYTES_PER_SECOND;
+        (isSuspected ? eagerPeers.getUpstreamRate() : eagerPeers.getMessageRate())
+            / USUAL_BYTES_PER_SECOND;
     return SWITCH_MARGIN + (int) Math.min(RouteFrame.MAX_COST, loadFactor * loadFactor);
   }
 
@@ -271,7 +276,9 @@ final class SpanningTree implements EagerPeerPolicy {
       return;
     }
     if (parent != null) {
-      eagerPeers.prunePeer(parent.peer);
+      // The old parent supplies the messages in flight, until the first duplicate.
+      parent.leaseEndMillis = context.getTimeMillis() + HANDOVER_MILLIS;
+      updateTimer.scheduleWithin(HANDOVER_MILLIS);
     }
     parent = newParent;
     resetSuspicion();
@@ -295,7 +302,7 @@ final class SpanningTree implements EagerPeerPolicy {
     }
     boolean isPathChanged = advertisedRoute == null || !advertisedRoute.path().equals(path);
     advertisedRoute =
-        new RouteFrame(channel.getId(), root, cost, path, !budget.hasCapacityForChild());
+        new RouteFrame(channel.getId(), root, cost, path, !eagerPeers.hasCapacityForChild());
     edges.values().forEach(this::sendRoute);
     return isPathChanged;
   }
@@ -308,8 +315,12 @@ final class SpanningTree implements EagerPeerPolicy {
     RouteFrame route = Objects.requireNonNull(advertisedRoute);
     int childIndex = eagerPeers.getChildren().indexOf(edge.peer);
     int earlierCount = childIndex < 0 ? eagerPeers.getChildren().size() : childIndex;
-    int transmissionMillis = budget.getTransmissionMillis(channel.getMeanPayloadBytes());
-    int queueCost = transmissionMillis + Math.max(CHILD_COST, transmissionMillis) * earlierCount;
+    long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
+    int transmissionMillis =
+        capacity == 0 ? 0 : (int) (1_000 * channel.getMeanPayloadBytes() / capacity);
+    int queueCost =
+        CHILD_COST * earlierCount
+            + Math.max(0, transmissionMillis * (earlierCount + 1) - TOLERATED_QUEUE_MILLIS);
     int cost = Math.min(RouteFrame.MAX_COST, route.cost() + queueCost);
     RouteFrame sent = edge.sentRoute;
     if (sent == null

@@ -16,9 +16,9 @@ public enum TreeMode {
   /** Also swaps an eager link for a lazy one that has announced a message from fewer hops. */
   PAPER_WITH_HOP_OPTIMIZATION;
 
-  EagerPeerPolicy createPolicy(Channel channel, EagerPeers eagerPeers, ChildBudget.Account budget) {
+  EagerPeerPolicy createPolicy(Channel channel, EagerPeers eagerPeers) {
     return this == ROOTED
-        ? new SpanningTree(channel, eagerPeers, budget)
+        ? new SpanningTree(channel, eagerPeers)
         : new PaperPolicy(channel, eagerPeers, this == PAPER_WITH_HOP_OPTIMIZATION);
   }
 }

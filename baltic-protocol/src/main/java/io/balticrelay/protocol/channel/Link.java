@@ -8,19 +8,22 @@ import io.balticrelay.protocol.wire.Lane;
 
 /** A neighbor, with the measurements that all channels on its link share. */
 public final class Link {
-  /** Above this many queued live bytes, messages are announced instead of pushed. */
+  /** Above this many queued live bytes, the peer is not reading, and optional frames wait. */
   private static final int MAX_LIVE_QUEUE_BYTES = 256 * 1024;
 
-  private static final int MAX_PUSH_DELAY_MILLIS = 500;
+  // The transport cannot take a frame back, so it gets only enough to keep the path busy.
+  private static final int MIN_WRITABLE_BYTES = 16 * 1024;
+  private static final int WRITABLE_MILLIS = 20;
 
   private final Neighbor neighbor;
   private final Overlay overlay;
   private final MemberId id;
 
-  /** When a push was queued that has not yet left, and the bytes pushed after it. */
-  private long markMillis;
+  private long scheduledBytes;
 
-  private long bytesAfterMark;
+  // The live bytes that were queued at a time, followed by the pushes since then.
+  private long markMillis = -1;
+  private long pushedBytesAfterMark;
 
   Link(Neighbor neighbor, Overlay overlay) {
     this.overlay = overlay;
@@ -48,21 +51,37 @@ public final class Link {
     return neighbor.getDescriptor().isPublic() && !overlay.getDescriptor().isSymmetric();
   }
 
-  /**
-   * Returns whether {@code byteCount} more bytes would leave soon, and counts them if so. A
-   * receiver that cannot keep up gets announcements instead, and requests at its own pace.
-   */
-  public boolean tryReservePush(int byteCount, long nowMillis) {
-    if (neighbor.getQueuedBytes(Lane.LIVE) <= bytesAfterMark) {
-      markMillis = nowMillis;
-      bytesAfterMark = -byteCount;
+  /** Returns whether a payload that is queued now on the live lane would leave soon. */
+  public boolean isLiveLaneWritable() {
+    long queuedBytes = neighbor.getQueuedBytes(Lane.LIVE);
+    if (queuedBytes < MIN_WRITABLE_BYTES) {
+      return true;
     }
-    boolean hasCapacity =
-        nowMillis - markMillis <= MAX_PUSH_DELAY_MILLIS
-            && !isLiveLaneFull()
-            && !neighbor.isSuspected();
-    bytesAfterMark = Math.max(0, bytesAfterMark + (hasCapacity ? byteCount : 0));
-    return hasCapacity;
+    long bandwidth = neighbor.getPathStatistics().bandwidthBytesPerSecond();
+    return queuedBytes < Math.min(MAX_LIVE_QUEUE_BYTES / 2, bandwidth * WRITABLE_MILLIS / 1_000);
+  }
+
+  /** Returns a lower bound of the time for which the oldest live byte has been in the transport. */
+  public long measureLiveQueueMillis(long nowMillis) {
+    if (markMillis < 0 || neighbor.getQueuedBytes(Lane.LIVE) <= pushedBytesAfterMark) {
+      markMillis = nowMillis;
+      pushedBytesAfterMark = 0;
+    }
+    return nowMillis - markMillis;
+  }
+
+  public void recordPush(int byteCount) {
+    pushedBytesAfterMark += byteCount;
+  }
+
+  /** Counts live bytes that start or, if negative, stop waiting outside the transport. */
+  public void addScheduledBytes(int byteCount) {
+    scheduledBytes += byteCount;
+  }
+
+  /** Returns the live bytes that wait for this link, in the transport or before it. */
+  public long getUnsentLiveBytes() {
+    return scheduledBytes + neighbor.getQueuedBytes(Lane.LIVE);
   }
 
   public void sendFrame(Frame frame) {

@@ -65,7 +65,7 @@ final class ChannelSession
     this.channel = channel;
     this.context = channel.getContext();
     this.shared = shared;
-    tree = new Plumtree(channel, shared.childBudget(), shared.treeMode(), this);
+    tree = new Plumtree(channel, shared.sendScheduler(), shared.treeMode(), this);
     statements = new StatementSet(channel.getId(), context);
     floors =
         new FloorNegotiator(
@@ -219,9 +219,7 @@ final class ChannelSession
       case FrameTypes.HEADS -> antiEntropy.onHeads(peer, (SetStepFrame.Heads) frame);
       case FrameTypes.STATEMENTS -> antiEntropy.onStatements(peer, (SetStepFrame.Statements) frame);
       case FrameTypes.REQUEST ->
-          shared
-              .rangeServer()
-              .onRequest(channel, peer, (RequestFrame) frame, tree.isUplinkReserved(peer));
+          shared.rangeServer().onRequest(channel, peer, (RequestFrame) frame);
       case FrameTypes.PREVIEW_REQUEST ->
           shared.rangeServer().onPreviewRequest(channel, peer, (PreviewRequestFrame) frame);
       case FrameTypes.RESPONSE -> catchUp.onResponse(peer, (ResponseFrame) frame);
@@ -251,6 +249,11 @@ final class ChannelSession
   @Override
   public void addMissing(ChannelPeer announcer, List<FeedPosition> heads) {
     catchUp.addOffers(announcer, heads, false);
+  }
+
+  @Override
+  public long getOfferedSequence(MemberId author) {
+    return catchUp.getOfferedSequence(author);
   }
 
   @Override
@@ -321,6 +324,7 @@ final class ChannelSession
   @Override
   public void fetchPosition(ChannelPeer peer, FeedPosition position) {
     if (!catchUp.isVerifyingPushes()) {
+      tree.recordLiveHead(peer, position);
       catchUp.addUrgentOffer(peer, position);
     }
   }
@@ -341,11 +345,8 @@ final class ChannelSession
     FeedPosition end = range.getEnd();
     ChannelPeer sender = incoming.sender();
     Predicate<ChannelPeer> hasRange = peer -> peer == sender || catchUp.isOfferedBy(peer, end);
-    if (incoming.isLive()) {
-      tree.broadcastRange(range, incoming.hopCount(), hasRange);
-    } else {
-      tree.announceRange(range, hasRange);
-    }
+    tree.forwardRange(
+        range, incoming.origin() == IncomingRange.Origin.PUSH, incoming.hopCount(), hasRange);
     antiEntropy.onAppended();
     replication.onAppended(range);
     if (incoming.origin() == IncomingRange.Origin.REPAIR) {
@@ -432,7 +433,7 @@ final class ChannelSession
   }
 
   void onHeartbeat() {
-    tree.dispatchAnnouncements();
+    tree.onHeartbeat();
     antiEntropy.onHeartbeat();
     digestExchange.onHeartbeat();
   }

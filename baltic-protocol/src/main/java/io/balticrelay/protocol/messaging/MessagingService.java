@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.messaging;
 
-import io.balticrelay.protocol.broadcast.ChildBudget;
 import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelFrame;
@@ -36,6 +35,7 @@ import io.balticrelay.protocol.retention.HoldingTimes;
 import io.balticrelay.protocol.retention.LogPruner;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import io.balticrelay.protocol.sync.Digest;
+import io.balticrelay.protocol.uplink.SendScheduler;
 import io.balticrelay.protocol.wire.Frame;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,12 +67,13 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
       Ports ports, Overlay overlay, Messaging.Listener listener, TreeMode treeMode) {
     context = new NodeContext(ports, overlay);
 
+    SendScheduler sendScheduler = new SendScheduler(context);
     shared =
         new SharedServices(
             treeMode,
             new FetchScheduler(context),
-            new RangeServer(context),
-            new ChildBudget(context),
+            new RangeServer(context, sendScheduler),
+            sendScheduler,
             new Publisher(context),
             this::getHoldingTimes,
             listener);

@@ -1,12 +1,12 @@
 package io.balticrelay.protocol.messaging;
 
-import io.balticrelay.protocol.broadcast.ChildBudget;
 import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.reconciliation.FetchScheduler;
 import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.replication.Publisher;
 import io.balticrelay.protocol.retention.HoldingTimes;
+import io.balticrelay.protocol.uplink.SendScheduler;
 import java.util.function.Function;
 
 /** The parts of the data plane that span a device's channels. */
@@ -14,7 +14,7 @@ record SharedServices(
     TreeMode treeMode,
     FetchScheduler fetchScheduler,
     RangeServer rangeServer,
-    ChildBudget childBudget,
+    SendScheduler sendScheduler,
     Publisher publisher,
     Function<ChannelId, HoldingTimes> holdingTimes,
     Messaging.Listener listener) {}

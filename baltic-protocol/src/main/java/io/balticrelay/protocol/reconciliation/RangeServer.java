@@ -7,8 +7,8 @@ import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.message.MessageRange;
-import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.port.RangeCompressor;
+import io.balticrelay.protocol.uplink.SendScheduler;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -18,75 +18,48 @@ import java.util.Map;
 
 /**
  * Answers requests from the logs. Each client's requests of one lane are served in order, and read
- * only as fast as the link drains, so the log is the only buffer.
+ * only as fast as the link drains, so the log is the only buffer. The transport shares the uplink
+ * equally among the clients of the bulk lane, and the {@link SendScheduler} admits repairs.
  */
 public final class RangeServer {
-  private static final int MAX_QUEUED_BYTES = 512 * 1024;
-  private static final int READ_BYTES = 256 * 1024;
+  private static final int MIN_READ_BYTES = 16 * 1024;
+  private static final int MAX_READ_BYTES = 256 * 1024;
 
-  private static final int MIN_CLIENT_COUNT = 3;
-
-  /** The limit on clients while the uplink's capacity is unknown. */
-  private static final int DEFAULT_CLIENT_COUNT = 32;
-
-  /** With a smaller share of the uplink, one frame would take seconds. */
-  private static final int MIN_CLIENT_BYTES_PER_SECOND = 100_000;
+  /** A client of a saturated uplink gets a frame this often, and so does not time out. */
+  private static final int FRAME_INTERVAL_MILLIS = 1_000;
 
   private static final int RETRY_MILLIS = 400;
-
-  /** After this many consecutive refusals one request is served, so that no neighbor starves. */
-  private static final int MAX_REFUSAL_COUNT = 3;
-
-  /** The same where the tree supplies the client. It stays within the client's progress timeout. */
-  private static final int MAX_RESERVED_REFUSAL_COUNT = 10;
-
-  private static final int MAX_POLL_MILLIS = 20;
+  private static final int POLL_MILLIS = 20;
 
   private final NodeContext context;
+  private final SendScheduler scheduler;
   private final Map<Link, Client> bulkClients = new LinkedHashMap<>();
   private final Map<Link, Client> liveClients = new LinkedHashMap<>();
-  private final Alarm alarm;
+
+  private final Alarm pollTimer;
 
   /** One lane of one link. */
   private static final class Client {
-    final Link link;
-    final Lane lane;
     final ArrayDeque<ReadJob> jobs = new ArrayDeque<>();
-    int refusalCount;
     boolean isReading;
-    boolean hasSlot;
-
-    Client(Link link, Lane lane) {
-      this.link = link;
-      this.lane = lane;
-    }
-
-    long getQueuedBytes() {
-      return link.getNeighbor().getQueuedBytes(lane);
-    }
   }
 
-  public RangeServer(NodeContext context) {
+  public RangeServer(NodeContext context, SendScheduler scheduler) {
     this.context = context;
-    this.alarm = context.createAlarm(this::serveClients);
+    this.scheduler = scheduler;
+    pollTimer = context.createAlarm(() -> liveClients.values().forEach(this::serveClient));
   }
 
   public void setMetered(boolean isMetered) {
     context.setMetered(isMetered);
   }
 
-  /**
-   * Serves or refuses {@code request}.
-   *
-   * @param isUplinkReserved whether the channel's eager peers need the uplink, and this is not one
-   */
-  public void onRequest(
-      Channel channel, ChannelPeer peer, RequestFrame request, boolean isUplinkReserved) {
-    addJob(new ReadJob(channel, peer, request), request.isLastResort(), isUplinkReserved);
+  public void onRequest(Channel channel, ChannelPeer peer, RequestFrame request) {
+    addJob(new ReadJob(channel, peer, request), request.isLastResort());
   }
 
   public void onPreviewRequest(Channel channel, ChannelPeer peer, PreviewRequestFrame request) {
-    addJob(new ReadJob(channel, peer, request), false, false);
+    addJob(new ReadJob(channel, peer, request), false);
   }
 
   public void onWritable(Link link) {
@@ -101,94 +74,63 @@ public final class RangeServer {
     liveClients.remove(link);
   }
 
-  private void addJob(ReadJob job, boolean isLastResort, boolean isUplinkReserved) {
+  private void addJob(ReadJob job, boolean isLastResort) {
     Link link = job.peer.getLink();
     if (context.isMetered() && job.isBulk && !isLastResort && !link.getNeighbor().isOnLan()) {
-      link.sendFrame(
-          ResponseFrame.createRefusal(
-              job.channel.getId(), job.requestId, ResponseFrame.Status.METERED, RETRY_MILLIS));
+      sendRefusal(job, ResponseFrame.Status.METERED, RETRY_MILLIS);
       return;
     }
     Client client =
-        (job.isBulk ? bulkClients : liveClients)
-            .computeIfAbsent(link, unused -> new Client(link, job.isBulk ? Lane.BULK : Lane.LIVE));
-    if (client.jobs.size() <= RequestFrame.MAX_OPEN_COUNT
-        && (job.isBulk || !link.isLiveLaneFull())
-        && ((job.isPreview() && !isUplinkReserved) || admitClient(client, isUplinkReserved))) {
-      if (job.isBulk) {
-        context.getOverlay().retainLink(link.getNeighbor());
-      }
-      client.jobs.add(job);
-      serveClient(client);
-    } else if (link.getNeighbor().getQueuedBytes(Lane.LIVE) < 2 * MAX_QUEUED_BYTES) {
-      context.incrementCounter(Counter.REQUESTS_REFUSED);
-      link.sendFrame(
+        (job.isBulk ? bulkClients : liveClients).computeIfAbsent(link, unused -> new Client());
+    if (client.jobs.size() > RequestFrame.MAX_OPEN_COUNT) {
+      refuseJob(job, RETRY_MILLIS);
+      return;
+    }
+    if (job.isBulk) {
+      context.getOverlay().retainLink(link.getNeighbor());
+    }
+    client.jobs.add(job);
+    serveClient(client);
+  }
+
+  private void refuseJob(ReadJob job, int retryMillis) {
+    context.incrementCounter(Counter.REQUESTS_REFUSED);
+    sendRefusal(job, ResponseFrame.Status.RETRY, retryMillis);
+  }
+
+  /** A peer that has stopped reading gets no refusals, so that its queue stays bounded. */
+  private void sendRefusal(ReadJob job, ResponseFrame.Status status, int retryMillis) {
+    if (!job.peer.getLink().isLiveLaneFull()) {
+      job.peer.sendFrame(
           ResponseFrame.createRefusal(
-              job.channel.getId(),
-              job.requestId,
-              ResponseFrame.Status.RETRY,
-              context.addJitter(RETRY_MILLIS)));
+              job.channel.getId(), job.requestId, status, context.addJitter(retryMillis)));
     }
-  }
-
-  private boolean admitClient(Client client, boolean isUplinkReserved) {
-    boolean isAdmitted =
-        (!isUplinkReserved && (client.lane == Lane.LIVE || acquireSlot(client)))
-            || (client.refusalCount
-                    >= (isUplinkReserved ? MAX_RESERVED_REFUSAL_COUNT : MAX_REFUSAL_COUNT)
-                && client.jobs.isEmpty()
-                && client.getQueuedBytes() == 0);
-    client.refusalCount = isAdmitted ? 0 : client.refusalCount + 1;
-    return isAdmitted;
-  }
-
-  private boolean acquireSlot(Client client) {
-    // A client that the uplink keeps up with has no queue, and so uses no slot.
-    int usedSlotCount = 0;
-    for (Client other : bulkClients.values()) {
-      other.hasSlot = other.hasSlot && (!other.jobs.isEmpty() || other.getQueuedBytes() > 0);
-      if (other.hasSlot) {
-        usedSlotCount++;
-      }
-    }
-    client.hasSlot = client.hasSlot || usedSlotCount < getSlotCount();
-    return client.hasSlot;
-  }
-
-  private long getSlotCount() {
-    long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
-    if (context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL
-        && !context.getOverlay().getDescriptor().isPublic()) {
-      return MIN_CLIENT_COUNT;
-    }
-    return capacity == 0
-        ? DEFAULT_CLIENT_COUNT
-        : Math.max(
-            MIN_CLIENT_COUNT,
-            Math.min(2 * DEFAULT_CLIENT_COUNT, capacity / MIN_CLIENT_BYTES_PER_SECOND));
-  }
-
-  private void serveClients() {
-    liveClients.values().forEach(this::serveClient);
-    bulkClients.values().forEach(this::serveClient);
   }
 
   private void serveClient(Client client) {
-    if (client.isReading) {
-      return;
+    while (!client.isReading && !client.jobs.isEmpty()) {
+      ReadJob job = client.jobs.element();
+      Link link = job.peer.getLink();
+      int delayMillis = job.isBulk ? 0 : scheduler.getRepairDelayMillis(job.peer);
+      if (!job.peer.isOpen()) {
+        client.jobs.remove();
+      } else if (job.isBulk && !link.getNeighbor().isWritable()) {
+        return;
+      } else if (!job.isBulk && link.isLiveLaneFull()) {
+        pollTimer.scheduleWithin(POLL_MILLIS);
+        return;
+      } else if (delayMillis > 0) {
+        refuseJob(client.jobs.remove(), delayMillis);
+      } else {
+        readRanges(client, job);
+      }
     }
-    client.jobs.removeIf(job -> !job.peer.isOpen());
-    ReadJob job = client.jobs.peek();
-    if (job == null) {
-      return;
-    }
-    if (client.getQueuedBytes() >= MAX_QUEUED_BYTES) {
-      alarm.scheduleWithin(Math.min(1 + client.link.getBaseRoundTripMillis() / 4, MAX_POLL_MILLIS));
-      return;
-    }
+  }
+
+  private void readRanges(Client client, ReadJob job) {
     client.isReading = true;
     job.readRanges(
-        READ_BYTES,
+        job.isBulk ? getBulkReadBytes() : MAX_READ_BYTES,
         ranges -> {
           client.isReading = false;
           sendRanges(job, ranges);
@@ -197,6 +139,19 @@ public final class RangeServer {
           }
           serveClient(client);
         });
+  }
+
+  private int getBulkReadBytes() {
+    long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
+    if (capacity == 0) {
+      return MAX_READ_BYTES;
+    }
+    int clientCount = 1;
+    for (Link link : bulkClients.keySet()) {
+      clientCount += link.getNeighbor().getQueuedBytes(Lane.BULK) > 0 ? 1 : 0;
+    }
+    long shareBytes = capacity * FRAME_INTERVAL_MILLIS / 1_000 / clientCount;
+    return (int) Math.max(MIN_READ_BYTES, Math.min(MAX_READ_BYTES, shareBytes));
   }
 
   private void sendRanges(ReadJob job, List<MessageRange> ranges) {
@@ -223,6 +178,9 @@ public final class RangeServer {
         job.acceptsCompression && !ranges.isEmpty()
             ? context.getCompressor().compressRanges(ranges)
             : null;
+    if (!job.isBulk) {
+      scheduler.recordRepair(job.peer, byteCount);
+    }
     context.addToCounter(Counter.SERVED_BYTES, byteCount);
     context.addToCounter(
         Counter.COMPRESSION_SAVED_BYTES,

@@ -12,7 +12,6 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
-import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +38,9 @@ final class FeedWriter {
    * forwards any of it, so a batch must stay small.
    */
   private static final int COALESCING_MILLIS = 25;
+
+  /** Below this size the signature and the acknowledgements of a batch cost too much. */
+  private static final int MIN_BATCH_BYTES = 8 * 1024;
 
   /** The longest wait for a tree link's queue, after which that peer fetches what it lacks. */
   private static final int MAX_PACING_MILLIS = 250;
@@ -201,12 +203,19 @@ final class FeedWriter {
     }
   }
 
+  /** A batch takes one coalescing interval on an uplink whose capacity is known. */
+  private long getBatchBytes() {
+    long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
+    return capacity == 0
+        ? Post.MAX_PAYLOAD_BYTES
+        : Math.min(
+            Post.MAX_PAYLOAD_BYTES,
+            Math.max(MIN_BATCH_BYTES, capacity * COALESCING_MILLIS / 1_000));
+  }
+
   private boolean hasQueuedBatch() {
     return channel.countPeers(
-            peer ->
-                peer.isEager()
-                    && peer.getLink().getNeighbor().getQueuedBytes(Lane.LIVE)
-                        > Post.MAX_PAYLOAD_BYTES)
+            peer -> peer.isEager() && peer.getLink().getUnsentLiveBytes() > getBatchBytes())
         > 0;
   }
 
@@ -239,7 +248,7 @@ final class FeedWriter {
         }
       } else if (!isKnown
           && knownPosts.isEmpty()
-          && (payloadBytes <= Post.MAX_PAYLOAD_BYTES || newPosts.isEmpty())
+          && (payloadBytes <= getBatchBytes() || newPosts.isEmpty())
           && (headerBytes <= MAX_BATCH_HEADER_BYTES || newPosts.isEmpty())) {
         newPosts.add(draft);
       } else {

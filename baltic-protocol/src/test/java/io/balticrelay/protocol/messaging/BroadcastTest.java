@@ -191,7 +191,7 @@ class BroadcastTest {
         Collections.max(laptops, Comparator.comparing(d -> d.getStatus().eagerPeers().size()));
     laptops.remove(root);
 
-    root.uplinkStatus = new UplinkStatus(400_000, 0, 0);
+    root.uplinkStatus = new UplinkStatus(100_000, 0, 0);
     List<Long> postIds = postSteadily(laptops.get(0), 5);
     assertThat(root.getStatus().eagerPeers()).hasSize(7);
     root.uplinkStatus = new UplinkStatus(8_000, 0, 0);

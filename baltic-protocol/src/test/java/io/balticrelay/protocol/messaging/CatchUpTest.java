@@ -271,7 +271,7 @@ class CatchUpTest {
   }
 
   @Test
-  void refusesRequestsAboveCapacityAndStarvesNobody() {
+  void servesACrowdOfClientsAndStarvesNobody() {
     storeHistory(10, 100, 1024);
     List<FakeDevice> crowd = new ArrayList<>();
     while (crowd.size() < 40) {
@@ -280,7 +280,7 @@ class CatchUpTest {
     }
     fleet.advanceTime(6_000);
 
-    assertThat(laptops.get(0).getCounter("requests_refused")).isPositive();
+    assertThat(laptops.get(0).getCounter("requests_refused")).isZero();
     crowd.forEach(device -> assertCaughtUp(device, laptops.get(0)));
   }
 

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 /** One direction of a link with a fixed delay and rate. Frames pass through their wire format. */
 final class FakeLink implements Neighbor {
   private static final int DELAY_MILLIS = 10;
+  private static final int WRITABLE_MILLIS = 50;
   static final int ROUND_TRIP_MILLIS = 2 * DELAY_MILLIS;
 
   final FakeDevice target;
@@ -34,6 +35,7 @@ final class FakeLink implements Neighbor {
 
   private final Scheduler scheduler;
   private long bulkIdleMillis;
+  private boolean isWriterBlocked;
 
   FakeLink(FakeDevice target, Scheduler scheduler) {
     this.target = target;
@@ -79,6 +81,21 @@ final class FakeLink implements Neighbor {
     return lane == Lane.BULK
         ? Math.max(0, bulkIdleMillis - scheduler.getTimeMillis()) * bulkBytesPerMilli
         : queuedLiveBytes;
+  }
+
+  @Override
+  public boolean isWritable() {
+    long excessMillis = bulkIdleMillis - scheduler.getTimeMillis() - WRITABLE_MILLIS;
+    if (excessMillis > 0 && !isWriterBlocked) {
+      isWriterBlocked = true;
+      scheduler.schedule(
+          excessMillis,
+          () -> {
+            isWriterBlocked = false;
+            reverse.target.service.onWritable(this);
+          });
+    }
+    return excessMillis <= 0;
   }
 
   @Override

@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.reconciliation.FeedSpan;
+import io.balticrelay.protocol.reconciliation.RequestFrame;
+import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -37,5 +43,35 @@ class ServingTest {
 
     assertThat(fastClient.getLog().getMessageCount()).isEqualTo(20_000);
     assertThat(source.getCounter("requests_refused")).isZero();
+  }
+
+  @Test
+  void fullRequestQueueRefusesWithARetryDelayAndServesTheRestInOrder() {
+    FakeDevice source = addSource(1);
+    FakeDevice client = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(client, source);
+    fleet.advanceTime(2_000);
+    FakeLink link = source.findLink(client);
+    link.sentFrames.clear();
+    link.stallBulkLane(1_000);
+    FeedSpan span = new FeedSpan(source.getLog().getHeads().get(0), 1, 10);
+
+    for (long requestId = 1_000; requestId < 1_100; requestId++) {
+      link.reverse.sendFrame(
+          new RequestFrame(
+              FakeFleet.CHANNEL, requestId, true, false, false, 10_000, List.of(span)));
+    }
+    fleet.advanceTime(3_000);
+
+    Map<Boolean, List<ResponseFrame>> responses =
+        link.getSentFrames(ResponseFrame.class).stream()
+            .collect(Collectors.partitioningBy(response -> response.ranges().isEmpty()));
+    assertThat(responses.get(false))
+        .extracting(ResponseFrame::requestId)
+        .hasSizeBetween(32, 33)
+        .isSorted();
+    assertThat(responses.get(true))
+        .hasSize(100 - responses.get(false).size())
+        .allMatch(refusal -> refusal.isLast() && refusal.retryMillis() > 0);
   }
 }
