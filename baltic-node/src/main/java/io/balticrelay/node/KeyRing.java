@@ -156,6 +156,17 @@ final class KeyRing {
     return roster;
   }
 
+  /** Returns what must survive the loss of the store: the roster, public keys and epochs. */
+  List<Statement> getDurableStatements() {
+    List<Statement> statements = new ArrayList<>(roster.getStatements());
+    for (KeyEpoch epoch : epochs.values()) {
+      if (roster.isListed(epoch.creator()) || epoch.creator().equals(self)) {
+        statements.add(epoch.statement());
+      }
+    }
+    return statements;
+  }
+
   List<KeyEpoch> getHeads() {
     return heads;
   }

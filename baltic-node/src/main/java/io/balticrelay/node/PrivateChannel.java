@@ -180,13 +180,13 @@ final class PrivateChannel {
       return;
     }
     if (!hasLoadedRosterFile) {
-      // A lost or restored store must not make this device forget a removal or a public key.
+      // A lost or restored store must not make this device forget a removal or a key.
       rosterFiles.getStatements(name).forEach(statements::addStatement);
       hasLoadedRosterFile = true;
     }
     publisher.publishPublicKey();
     refreshKeyRing();
-    if (rosterFiles.setStatements(name, keyRing.getRoster().getStatements())) {
+    if (rosterFiles.setStatements(name, keyRing.getDurableStatements())) {
       engine.runtime.getDiskExecutor().execute(this::writeRosterFile);
     }
     vault.storeKeys();
@@ -343,6 +343,9 @@ final class PrivateChannel {
         epochIds.add(current.id());
       }
       List<Statement> keyStatements = keyRing.findKeyStatements(epochIds);
+      if (!keyStatements.stream().allMatch(this::survivesStoreLoss)) {
+        return null;
+      }
       Set<MemberId> signers = new HashSet<>(List.of(self));
       keyStatements.forEach(statement -> signers.add(statement.getSignerId()));
       requiredStatements =
@@ -353,6 +356,13 @@ final class PrivateChannel {
               .collect(Collectors.toList());
     }
     return requiredStatements;
+  }
+
+  /** Only its statement lets this device derive and grant an own key again. */
+  private boolean survivesStoreLoss(Statement statement) {
+    return !statement.kind().equals(KeyEpoch.KIND)
+        || !self.equals(statement.getSignerId())
+        || rosterFiles.isDurable(name, statement);
   }
 
   /** Returns the digest to attach in place of {@code digest}. */

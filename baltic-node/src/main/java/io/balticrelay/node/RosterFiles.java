@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The directory {@code identity/private-channels}: the name, the roster and the members' public
- * keys of each private channel that the device has followed. It holds no secret key. Thread-safe;
- * only the constructor, {@link #writeFile} and {@link #close} block.
+ * The directory {@code identity/private-channels}: the name, the roster, the members' public keys
+ * and the epochs of each private channel that the device has followed. It holds no secret key.
+ * Thread-safe; only the constructor, {@link #writeFile} and {@link #close} block.
  */
 final class RosterFiles implements AutoCloseable {
   private final Path directory;
@@ -63,6 +63,10 @@ final class RosterFiles implements AutoCloseable {
   boolean setStatements(String name, List<Statement> statements) {
     latestStatements.put(name, statements);
     return !statements.equals(durableStatements.get(name));
+  }
+
+  boolean isDurable(String name, Statement statement) {
+    return durableStatements.getOrDefault(name, List.of()).contains(statement);
   }
 
   /** Makes the name and the latest statements durable, unless they are. */

@@ -159,14 +159,29 @@ final class KeyDistributionTest {
     NodeEngine restored = startEngine("author");
 
     Post post = encryptPost(restored);
-    List<Long> required =
-        awaitResult(
-            restored.calls.supplyResult(
-                () -> restored.privateChannels.getChannel(channel).findRequiredStatements()));
+    List<Long> required = awaitRequiredStatements(restored);
     copyStatements(
         restored, reader, statement -> required.contains(statement.computeFingerprint()));
 
     assertThat(isReadable(reader, restored, post)).isTrue();
+  }
+
+  @Test
+  void authorGrantsAKeyAgainWhoseStatementsWereLostWithItsStore() throws IOException {
+    NodeEngine reader = startMember("reader");
+    encryptPost(creator);
+    setMember(new MemberId(1), true);
+    setMember(new MemberId(1), false);
+    Post post = encryptPost(creator);
+    awaitRequiredStatements(creator);
+    creator.stopNode(false);
+    new TestDeployment(directory).deleteStore("creator");
+
+    creator = startEngine("creator");
+    awaitRequiredStatements(creator);
+    copyStatements(creator, reader, statement -> true);
+
+    assertThat(isReadable(reader, creator, post)).isTrue();
   }
 
   @Test
@@ -348,6 +363,12 @@ final class KeyDistributionTest {
     Post post = new Post(1, new MessageHeader(1, 1, List.of()), ByteBuffer.allocate(1));
     return awaitResult(
         author.calls.supplyResult(() -> target.encryptDraft(target.sealDraft(post))));
+  }
+
+  private List<Long> awaitRequiredStatements(NodeEngine author) {
+    PrivateChannel target = getChannel(author);
+    waitUntil(() -> awaitResult(author.calls.supplyResult(target::findRequiredStatements)) != null);
+    return awaitResult(author.calls.supplyResult(target::findRequiredStatements));
   }
 
   private boolean isReadable(NodeEngine reader, NodeEngine author, Post post) {

@@ -36,7 +36,8 @@ public interface PrivacyPolicy {
 
   /**
    * Returns the fingerprints of the statements without which members could not read the unsaved
-   * posts, or null if these are not yet signed. A holder must have them before it acknowledges.
+   * posts, or null until these are signed and durable. A holder must have them before it
+   * acknowledges.
    */
   default @Nullable List<Long> findRequiredStatements(ChannelId channel, StatementSet statements) {
     return List.of();

@@ -1,27 +1,39 @@
 package io.balticrelay.protocol.replication;
 
+import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Gives the drafts of a private channel their key, once the device has learned of the removals that
  * its peers know. The ciphertext replaces the draft in the outbox, and is durable before it is
- * sequenced, so a post that may have left the device is never encrypted again.
+ * sequenced, so a post that may have left the device is never encrypted again. A new key reaches
+ * the peers before its first ciphertext, because readers wait at a message whose key is missing.
  */
 final class DraftEncryptor {
   /** The longest wait for a peer that does not finish its comparison. */
   private static final int COMPARISON_TIMEOUT_MILLIS = 30_000;
 
+  /**
+   * The longest wait for peers to report a new key. Other signers can keep their sets different.
+   */
+  private static final int KEY_TIMEOUT_MILLIS = 5_000;
+
+  private static final int KEY_POLL_MILLIS = 10;
+
   private final Channel channel;
   private final NodeContext context;
   private final StatementSet statements;
   private final ForkGuard guard;
+  private final Alarm retryAlarm;
 
   /** Whether the statements have been compared since the channel last had no peer. */
   private boolean isCompared;
@@ -30,7 +42,14 @@ final class DraftEncryptor {
   private long resumeCount;
   private boolean isSyncing;
 
-  DraftEncryptor(Channel channel, StatementSet statements, ForkGuard guard) {
+  /** The required statements for which {@link #checkKeySpread} has last succeeded. */
+  private List<Long> spreadStatements = List.of();
+
+  private long keyDeadlineMillis = -1;
+
+  /** Takes the {@code retryAlarm} that tries to sequence the drafts again. */
+  DraftEncryptor(Channel channel, StatementSet statements, ForkGuard guard, Alarm retryAlarm) {
+    this.retryAlarm = retryAlarm;
     this.channel = channel;
     this.context = channel.getContext();
     this.statements = statements;
@@ -41,12 +60,8 @@ final class DraftEncryptor {
     return context.getPrivacyPolicy().needsKey(channel.getId(), draft);
   }
 
-  /**
-   * Encrypts at most the first {@code maxCount} of {@code drafts}, unless they must still wait.
-   *
-   * @param onDurable runs when they have been replaced in {@code drafts}
-   */
-  void encryptDrafts(Deque<Post> drafts, int maxCount, Runnable onDurable) {
+  /** Encrypts at most the first {@code maxCount} of {@code drafts}, unless they must still wait. */
+  void encryptDrafts(Deque<Post> drafts, int maxCount) {
     if (isSyncing || !checkComparison()) {
       return;
     }
@@ -77,7 +92,7 @@ final class DraftEncryptor {
               isSyncing = false;
               if (failure == null) {
                 replaceDrafts(drafts, encryptedPosts);
-                onDurable.run();
+                retryAlarm.scheduleWithin(0);
               }
             });
   }
@@ -90,6 +105,38 @@ final class DraftEncryptor {
       reversedPrefix.addFirst(replacement == null ? draft : replacement);
     }
     reversedPrefix.forEach(drafts::addFirst);
+  }
+
+  /** Returns whether the peers have had the time to receive the keys of the encrypted drafts. */
+  boolean checkKeySpread() {
+    List<Long> required =
+        context.getPrivacyPolicy().findRequiredStatements(channel.getId(), statements);
+    if (spreadStatements.equals(required)) {
+      return true;
+    }
+    long nowMillis = context.getTimeMillis();
+    keyDeadlineMillis = keyDeadlineMillis < 0 ? nowMillis + KEY_TIMEOUT_MILLIS : keyDeadlineMillis;
+    boolean isLate = nowMillis >= keyDeadlineMillis;
+    if (required != null
+        && (isLate || channel.getPeers().isEmpty() || hasPeerWithSameStatements())) {
+      spreadStatements = required;
+      keyDeadlineMillis = -1;
+      return true;
+    }
+    if (!isLate) {
+      retryAlarm.scheduleWithin(KEY_POLL_MILLIS);
+    }
+    return false;
+  }
+
+  private boolean hasPeerWithSameStatements() {
+    long hash = statements.summarizeItems(0, -1).hash();
+    return channel.countPeers(
+            peer -> {
+              StatusFrame status = peer.getStatus();
+              return status != null && status.statementHash() == hash;
+            })
+        > 0;
   }
 
   /** Returns whether every carrier in reach has had the opportunity to report a removal. */
@@ -118,5 +165,6 @@ final class DraftEncryptor {
     resumeCount = context.getOverlay().getResumeCount();
     isCompared = false;
     waitStartMillis = -1;
+    keyDeadlineMillis = -1;
   }
 }

@@ -76,10 +76,10 @@ final class FeedWriter {
     this.ownFeed = new OwnFeed(channel);
     this.watermark = new Watermark(channel);
     this.guard = new ForkGuard(channel, ownFeed, watermark, archives);
-    this.encryptor = new DraftEncryptor(channel, host.getStatements(), guard);
+    this.sequenceAlarm = context.createAlarm(this::sequencePosts);
+    this.encryptor = new DraftEncryptor(channel, host.getStatements(), guard, sequenceAlarm);
     this.saves = new SaveTracker(channel, host.getStatements(), watermark, this::onSaved);
     this.releases = new Releases(channel, host.getStatements(), host::onReleased);
-    this.sequenceAlarm = context.createAlarm(this::sequencePosts);
     drafts.addAll(context.getStore().getOutbox().getPendingPosts(channel.getId()));
     for (Post post : drafts) {
       recoveredCount += channel.getLog().findOwnPost(post.id()) != null ? 1 : 0;
@@ -167,8 +167,9 @@ final class FeedWriter {
       return;
     }
     if (encryptor.needsKey(drafts.getFirst())) {
-      int maxCount = Math.min(MAX_BATCH_COUNT, drafts.size() - unsyncedCount);
-      encryptor.encryptDrafts(drafts, maxCount, () -> sequenceAlarm.scheduleWithin(0));
+      encryptor.encryptDrafts(drafts, Math.min(MAX_BATCH_COUNT, drafts.size() - unsyncedCount));
+      return;
+    } else if (!encryptor.checkKeySpread()) {
       return;
     }
     long waitedMillis = context.getTimeMillis() - lastSequencedMillis;

@@ -164,7 +164,8 @@ class AntiEntropyTest {
                 .mapToObj(
                     key ->
                         statements.addStatement(
-                            signStatement(laptops.get(1), key, 1, Statement.MAX_BODY_BYTES))))
+                            signStatement(
+                                laptops.get(1), key, 10 - key, Statement.MAX_BODY_BYTES))))
         .startsWith(StatementSet.AddResult.ADDED)
         .endsWith(StatementSet.AddResult.OVER_QUOTA);
     assertThat(statements.addStatement(signStatement(laptops.get(0), 0, 1, 10)))

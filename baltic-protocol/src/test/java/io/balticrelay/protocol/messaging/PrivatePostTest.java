@@ -99,7 +99,7 @@ class PrivatePostTest {
   }
 
   @Test
-  void holderAcknowledgesOnlyOnceItHasTheRequiredStatements() {
+  void keyGoesFirstAndHoldersAcknowledgeOnlyOnceTheyHaveIt() {
     List<FakeDevice> laptops = fleet.addMesh(3);
     fleet.linkToAll(author, laptops);
     author.postMessage();
@@ -111,7 +111,10 @@ class PrivatePostTest {
     requiredStatements.add(grant.computeFingerprint());
 
     long postId = author.postMessage();
-    fleet.advanceTime(5_010);
+    fleet.advanceTime(4_000);
+    assertThat(author.getLog().getMessageCount()).as("messages ahead of their key").isEqualTo(1);
+    fleet.advanceTime(3_010);
+    assertThat(author.getLog().getMessageCount()).isEqualTo(2);
     assertThat(author.getHolders(postId)).isEmpty();
     laptops.forEach(laptop -> laptop.service.getStatements(CHANNEL).addStatement(grant));
     fleet.advanceTime(200);
