@@ -197,3 +197,17 @@ certificate's provider, the bind and the protocol's classes. Four cores, 15 alte
 The profile had promised 40 ms for the reordering. I guess that the threads wait for the class loader's locks and for the one
 compiler thread, but did not check. It was taken out. Only the young generation matters: two collections of about 15 ms each fall
 into the start.
+
+### Are the rewriter and the second parser worth keeping?
+
+Each may stay if it is worth 3% of the headline, which is about 40 ms. The same setup, 15 alternating runs:
+
+| Variant | First packet, ms | CPU, ms |
+| --- | --- | --- |
+| As shipped | 266 (237-296) | 449 |
+| Without the rewriting of lambdas and records | 309 (256-348) | 552 |
+| With picocli for `node run` | 385 (309-436) | 654 |
+
+Both stay. The rewriter only just passes on wall time, but its 100 ms of CPU count several times on a shared core. The fleet's
+child processes use no parser, so the second parser shows in no fleet figure, only for users of `node run`. Moving the testbed into
+its own jar changed nothing: 238 against 239 ms.
