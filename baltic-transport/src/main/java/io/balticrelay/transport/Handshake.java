@@ -1,15 +1,20 @@
 package io.balticrelay.transport;
 
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.PunchPacket;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the three flights of a key exchange over unreliable paths. Only the dialer repeats a
  * flight by itself. The acceptor answers each padded HELLO once, which bounds amplification.
+ *
+ * <p>If a ticket has carried the first two flights, FINISH has no token. It is then accepted only
+ * from a host that the ticket names.
  */
 final class Handshake {
   private static final long MIN_ROUND_TRIP_MICROS = 1000;
@@ -23,6 +28,9 @@ final class Handshake {
   private Security.@Nullable KeyExchange exchange;
   private HandshakePacket.@Nullable Step sentStep;
   private byte[] sentFlight = new byte[0];
+
+  /** Null unless the ticket has carried this end's first flight. */
+  private @Nullable TicketFlight early;
 
   /** The acceptor's token, which the dialer returns. */
   private long token;
@@ -50,6 +58,26 @@ final class Handshake {
     }
   }
 
+  /** Continues the exchange that has produced {@code flight}. */
+  void adoptFlight(TicketFlight flight) {
+    early = flight;
+    exchange = flight.exchange;
+    sentFlight = flight.getFlight();
+    sentStep = isDialer ? HandshakePacket.Step.HELLO : HandshakePacket.Step.REPLY;
+  }
+
+  /** Returns the path on which the dialer is to finish without a packet from the peer, or null. */
+  @Nullable Candidate getAssumedPath() {
+    return early == null ? null : early.assumedPath;
+  }
+
+  /** Returns the answer's flight. Its round trip through the broker bounds that of the path. */
+  HandshakePacket getEarlyReply() {
+    TicketFlight flight = Objects.requireNonNull(early);
+    return new HandshakePacket(
+        localId, HandshakePacket.Step.REPLY, 0, 0, (int) flight.startMicros, 0, 1, 0, flight.reply);
+  }
+
   /** Creates the dialer's first flight, once. */
   void prepareHello() throws GeneralSecurityException {
     if (isDialer && sentStep == null) {
@@ -61,7 +89,7 @@ final class Handshake {
   void probePath(Path path, long nowMicros) {
     if (isDialer) {
       sendFlight(path, nowMicros);
-    } else if (sentStep == null || path.candidate.isTcp()) {
+    } else if (sentStep == null || early != null || path.candidate.isTcp()) {
       paths.sendPacket(new PunchPacket(ConnectionIds.toPeerId(localId)), path);
     }
   }
@@ -87,7 +115,10 @@ final class Handshake {
     HandshakePacket.Step step = packet.step();
     peerClockOffsetMicros = packet.timeMicros() - (int) arrivalMicros;
     int elapsedMicros = (int) arrivalMicros - packet.echoMicros();
-    roundTripMicros = elapsedMicros;
+    roundTripMicros =
+        isEarlyFinish(packet)
+            ? arrivalMicros - Objects.requireNonNull(early).startMicros
+            : elapsedMicros;
     if (isDialer && step == HandshakePacket.Step.RETRY && paths.admitPrompt()) {
       token = packet.token();
       sendFlight(source, arrivalMicros);
@@ -114,7 +145,13 @@ final class Handshake {
         && (isDialer
             ? packet.step() == HandshakePacket.Step.REPLY
             : packet.step() == HandshakePacket.Step.FINISH
-                && paths.isProvenBy(source, packet.token()));
+                && (isEarlyFinish(packet)
+                    ? paths.hasCandidateHost(source)
+                    : paths.isProvenBy(source, packet.token())));
+  }
+
+  private boolean isEarlyFinish(HandshakePacket packet) {
+    return early != null && packet.step() == HandshakePacket.Step.FINISH && packet.token() == 0;
   }
 
   private Security.KeyExchange advanceExchange(byte[] flight, HandshakePacket.Step nextStep)

@@ -73,6 +73,10 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   private boolean isKnownToListener;
   private boolean isWriterBlocked;
   private boolean isOnLink;
+
+  /** Whether the connection is established on a path that has not yet delivered any data. */
+  private boolean isPathAssumed;
+
   private Scheduler.@Nullable Timer timer;
   private long timerMicros = NEVER;
 
@@ -90,6 +94,10 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     handshake = new Handshake(paths, transport.security, localId);
     receiver = new ReliableReceiver(transport.downlink, transport.frameDecoder, this::deliverFrame);
     isKnownToListener = !isInboundSignaling();
+  }
+
+  void adoptFlight(TicketFlight flight) {
+    Objects.requireNonNull(handshake).adoptFlight(flight);
   }
 
   boolean isInboundSignaling() {
@@ -282,7 +290,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       return;
     }
     Path path = paths.findOrLearnPath(socket, source);
-    if (isEstablished()) {
+    if (isEstablished() && !(isPathAssumed && handshake != null)) {
       if (path.rank < paths.getCurrent().rank) {
         paths.validatePath(path, getTimeMicros());
       }
@@ -367,6 +375,12 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     Path path = paths.findOrLearnPath(socket, source);
     if (packet.challenge != 0 || packet.response != 0) {
       onPathProbe(packet, path, nowMicros);
+    } else if (isPathAssumed) {
+      isPathAssumed = false;
+      if (!path.equals(paths.getCurrent())) {
+        selectPath(path, sender.getRoundTrip().getMinMicros(), nowMicros);
+        transport.getListener().onPathChanged(this);
+      }
     } else if (isNewest) {
       paths.onPeerData(path, nowMicros);
     }
@@ -446,7 +460,20 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   }
 
   private void probePaths() {
-    if (isEstablished()) {
+    Candidate assumedPath =
+        state == State.CONNECTING ? Objects.requireNonNull(handshake).getAssumedPath() : null;
+    if (assumedPath != null) {
+      isPathAssumed = true;
+      onHandshakePacket(
+          Objects.requireNonNull(handshake).getEarlyReply(),
+          transport.network.getMainSocket(),
+          assumedPath.address());
+      if (!isEstablished()) {
+        return;
+      }
+      paths.probeAlternatives(getTimeMicros());
+    }
+    if (isEstablished() && !(isPathAssumed && handshake != null)) {
       paths.probePaths(
           getTimeMicros(), path -> output.sendPathProbe(path, path.challenge, 0, false));
       return;

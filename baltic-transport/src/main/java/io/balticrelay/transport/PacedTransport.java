@@ -3,6 +3,7 @@ package io.balticrelay.transport;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.EarlyHandshake;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.port.UplinkStatus;
@@ -163,6 +164,9 @@ public abstract class PacedTransport implements Transport {
     long localId = ticket.isDialer() ? dialerId : ConnectionIds.toPeerId(dialerId);
     PacedConnection connection =
         openConnection(localId, network.getMainSocket(), ticket.candidates(), ticket.peer());
+    if (ticket.earlyHandshake() instanceof TicketFlight flight) {
+      connection.adoptFlight(flight);
+    }
     Route early = earlySources.remove(localId);
     if (early != null) {
       connection.paths.startProbing(
@@ -170,6 +174,11 @@ public abstract class PacedTransport implements Transport {
           network.getTimeMicros());
     }
     return connection;
+  }
+
+  @Override
+  public final @Nullable EarlyHandshake startHandshake(long nonce, byte[] peerFlight) {
+    return TicketFlight.startExchange(security, nonce, peerFlight, network.getTimeMicros());
   }
 
   private PacedConnection openConnection(

@@ -2,6 +2,7 @@ package io.balticrelay.transport;
 
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.transport.packet.Packet;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +150,13 @@ final class PathSet {
         || (source.candidate.isRelayed()
             && paths.stream()
                 .anyMatch(path -> path.candidate.isRelayed() && path.challenge == token));
+  }
+
+  /** Tells whether {@code source} is a candidate, or another port of one. */
+  boolean hasCandidateHost(Path source) {
+    InetAddress host = source.candidate.address().getAddress();
+    return paths.stream()
+        .anyMatch(path -> !path.isLearned && host.equals(path.candidate.address().getAddress()));
   }
 
   /** Returns false once unauthenticated packets have prompted too many answers. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.EarlyHandshake;
+import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
@@ -12,6 +14,7 @@ import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +25,7 @@ class HandshakeTest {
   private final VirtualClock clock = new VirtualClock(1);
   private final VirtualHost dialer = new VirtualHost(clock);
   private final VirtualHost acceptor = new VirtualHost(clock);
+  private byte[] offerFlight;
 
   private Connection openLink(VirtualHost host, VirtualHost peer, boolean isDialer) {
     return host.openLink(NONCE, peer, isDialer, Candidate.createDirect(peer.address));
@@ -52,6 +56,110 @@ class HandshakeTest {
     clock.runFor(2000);
 
     assertThat(acceptor.connected).hasSize(1);
+  }
+
+  /** Passes the first two flights as a ticket would, and returns the dialer's connection. */
+  private Connection openEarlyLink(
+      Candidate assumedPath, List<Candidate> acceptorCandidates, UnaryOperator<byte[]> broker) {
+    EarlyHandshake offer = dialer.transport.startHandshake(NONCE, new byte[0]);
+    offerFlight = offer.getFlight();
+    clock.runFor(15);
+    EarlyHandshake answer = acceptor.transport.startHandshake(NONCE, offer.getFlight());
+    acceptor.transport.openLink(new Ticket(NONCE, dialer.id, acceptorCandidates, false, answer));
+    clock.runFor(15);
+    offer.acceptReply(broker.apply(answer.getFlight().clone()), assumedPath);
+    List<Candidate> candidates = List.of(assumedPath, Candidate.createDirect(acceptor.address));
+    Connection connection =
+        dialer.transport.openLink(new Ticket(NONCE, acceptor.id, candidates, true, offer));
+    connection.sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1));
+    return connection;
+  }
+
+  private Connection openEarlyLink(VirtualHost assumedPeer) {
+    return openEarlyLink(
+        Candidate.createDirect(assumedPeer.address),
+        List.of(Candidate.createDirect(dialer.address)),
+        flight -> flight);
+  }
+
+  @Test
+  void deliversFirstFrameWithFirstPacketsIfTicketCarriedTwoFlights() {
+    openEarlyLink(acceptor);
+
+    assertThat(clock.runUntil(() -> !acceptor.frames.isEmpty(), 1000)).isEqualTo(10);
+    assertThat(acceptor.connected.get(0).getPeer()).isEqualTo(dialer.id);
+  }
+
+  @Test
+  void leavesAssumedPathThatDoesNotWorkWithinOneRoundTrip() {
+    Connection connection = openEarlyLink(new VirtualHost(clock));
+
+    assertThat(clock.runUntil(() -> !acceptor.frames.isEmpty(), 1000)).isLessThan(35);
+    assertThat(connection.getRemoteAddress()).isEqualTo(acceptor.address);
+  }
+
+  @Test
+  void repeatsLostFinishOfEarlyHandshake() {
+    int[] lostCount = {0};
+    dialer.isDropped =
+        (packet, recipient) -> isStep(packet, HandshakePacket.Step.FINISH) && lostCount[0]++ < 4;
+
+    openEarlyLink(acceptor);
+    clock.runFor(2000);
+
+    assertThat(acceptor.frames).hasSize(1);
+  }
+
+  @Test
+  void ignoresFinishWithoutTokenFromHostThatTicketDoesNotName() {
+    openEarlyLink(Candidate.createDirect(acceptor.address), List.of(), flight -> flight);
+    clock.runFor(2000);
+
+    assertThat(acceptor.connected).isEmpty();
+  }
+
+  @Test
+  void failsLinkWhoseFlightTheBrokerHasChanged() {
+    Connection connection =
+        openEarlyLink(
+            Candidate.createDirect(acceptor.address),
+            List.of(Candidate.createDirect(dialer.address)),
+            flight -> {
+              flight[flight.length - 1] ^= 1;
+              return flight;
+            });
+    clock.runFor(1000);
+
+    assertThat(dialer.closed).containsExactly(connection);
+    assertThat(dialer.connected).isEmpty();
+    assertThat(acceptor.connected).isEmpty();
+    assertThat(acceptor.transport.startHandshake(NONCE + 1, new byte[] {1, 2, 3})).isNull();
+  }
+
+  @Test
+  void ignoresReplayOfEarlyLinkEvenByProcessThatAnswersTheSameOffer() {
+    List<byte[]> packets = new ArrayList<>();
+    dialer.isDropped = (packet, recipient) -> !packets.add(VirtualHost.encodePacket(packet));
+
+    openEarlyLink(acceptor);
+    clock.runFor(100);
+    VirtualHost restarted = new VirtualHost(clock);
+    restarted.transport.openLink(
+        new Ticket(
+            NONCE,
+            dialer.id,
+            List.of(Candidate.createDirect(dialer.address)),
+            false,
+            restarted.transport.startHandshake(NONCE, offerFlight)));
+
+    for (byte[] packet : List.copyOf(packets)) {
+      acceptor.receiveBytes(packet, dialer.address);
+      restarted.receiveBytes(packet, dialer.address);
+    }
+    clock.runFor(100);
+
+    assertThat(acceptor.frames).hasSize(1);
+    assertThat(restarted.connected).isEmpty();
   }
 
   @Test

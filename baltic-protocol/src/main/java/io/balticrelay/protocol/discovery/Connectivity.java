@@ -41,7 +41,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
   /** The membership's part. */
   public interface Listener extends TicketExchange.Listener, RouteDialer.Brokers {
     /** Takes the members that {@code contact} can broker. It is itself a candidate too. */
-    void onCandidates(Session contact, List<PeerDescriptor> candidates);
+    void onJoinReply(Session contact, JoinReply reply);
 
     /** Reports, at a contact, that the peer of {@code joiner} has been admitted. */
     void onJoinAccepted(Session joiner);
@@ -95,7 +95,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     invites = new Invites(self, sessions, tickets, paths, isBlocked);
     client =
         new ContactClient(self, sessions, dispatcher, directory, exchange, paths, dialer, listener);
-    service = new ContactService(self, sessions, dispatcher, exchange, listener);
+    service = new ContactService(self, sessions, dispatcher, exchange, tickets, listener);
     dispatcher.setConnectionHandler(this);
   }
 
@@ -139,9 +139,12 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     return prober.isPublic() ? NatType.PUBLIC : nat.getNatType();
   }
 
-  /** Returns whether offers should wait: behind a symmetric NAT they would lack a relay. */
-  public boolean isNatTypePending() {
-    return nat.isAwaitingSecondObserver() && client.hasDials();
+  /**
+   * Returns whether offers should wait: behind a symmetric NAT they would lack a relay, and a
+   * contact may be about to name the same targets.
+   */
+  public boolean isAwaitingContacts() {
+    return (nat.isAwaitingSecondObserver() && client.hasDials()) || dialer.isAwaitingTargets();
   }
 
   private void publishNatType() {

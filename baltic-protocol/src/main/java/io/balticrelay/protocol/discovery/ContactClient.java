@@ -430,11 +430,28 @@ public final class ContactClient implements SessionTable.Listener {
       connection.close();
     } else {
       recentlyDialedPeers.add(peer, FailureDetector.MIN_INTERVAL_MILLIS);
-      sessions
-          .openSession(connection, Session.Role.SIGNALING, true)
-          .sendFrame(new Join(dial.purpose(), refusalCount));
+      sendJoin(sessions.openSession(connection, Session.Role.SIGNALING, true), dial);
     }
     return true;
+  }
+
+  /** The contacts of one round share the links that a member without any needs. */
+  private void sendJoin(Session session, Dial dial) {
+    List<Offer> offers = List.of();
+    int linksPerChannel = 0;
+    if (dial.purpose() == Join.Purpose.ENTER
+        && !dial.contact().isOnLan
+        && refusalCount == 0
+        && !hasLink()) {
+      int contactCount = Math.max(1, countTimelyDials(contact -> !contact.isOnLan));
+      linksPerChannel =
+          Math.min(Join.MAX_OFFER_COUNT, (RACE_COUNT + contactCount - 1) / contactCount);
+      int channelCount = self.getDescriptor().channels().size();
+      offers =
+          dialer.createJoinOffers(
+              session, Math.min(Join.MAX_OFFER_COUNT, linksPerChannel * channelCount));
+    }
+    session.sendFrame(new Join(dial.purpose(), refusalCount, offers, linksPerChannel));
   }
 
   /**
@@ -527,7 +544,7 @@ public final class ContactClient implements SessionTable.Listener {
     replyMillis = dial.contact().isOnLan ? replyMillis : nowMillis;
     refusalCount = isOverloaded ? Math.min(Offer.MAX_REFUSAL_COUNT, refusalCount + 1) : 0;
     if (!isRefused) {
-      onJoinAccepted(session, dial.purpose(), reply.candidates());
+      onJoinAccepted(session, dial.purpose(), reply);
       return;
     }
     if (dial.purpose() == Join.Purpose.STANDBY) {
@@ -538,8 +555,7 @@ public final class ContactClient implements SessionTable.Listener {
     }
   }
 
-  private void onJoinAccepted(
-      Session session, Join.Purpose purpose, List<PeerDescriptor> candidates) {
+  private void onJoinAccepted(Session session, Join.Purpose purpose, JoinReply reply) {
     PeerDescriptor contact = session.requireDescriptor();
     sessions.keepOpen(session);
     if (purpose == Join.Purpose.STANDBY && standby == null) {
@@ -561,7 +577,7 @@ public final class ContactClient implements SessionTable.Listener {
       Offer.Purpose priority = hasLink() ? Offer.Purpose.LOW_PRIORITY : Offer.Purpose.HIGH_PRIORITY;
       dialer.startLink(new Route(contact, List.of()), priority, new RouteDialer.Callback() {});
     }
-    listener.onCandidates(session, candidates);
+    listener.onJoinReply(session, reply);
   }
 
   boolean hasLink() {

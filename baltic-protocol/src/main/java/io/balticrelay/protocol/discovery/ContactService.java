@@ -5,10 +5,12 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.link.PeerRanking;
 import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.signaling.TicketExchange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,7 +19,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** What a contact does for others: it admits joins and proposes members that it can broker. */
 final class ContactService implements SessionTable.Listener {
@@ -40,6 +44,7 @@ final class ContactService implements SessionTable.Listener {
   private final LocalMember self;
   private final SessionTable sessions;
   private final ContactExchange exchange;
+  private final TicketExchange tickets;
   private final Connectivity.Listener listener;
   private final RateLimiter joinLimiter = new RateLimiter(JOINS_PER_SECOND, 2 * JOINS_PER_SECOND);
   private final Set<Session> admittedSessions = new HashSet<>();
@@ -51,10 +56,12 @@ final class ContactService implements SessionTable.Listener {
       SessionTable sessions,
       FrameDispatcher dispatcher,
       ContactExchange exchange,
+      TicketExchange tickets,
       Connectivity.Listener listener) {
     this.self = self;
     this.sessions = sessions;
     this.exchange = exchange;
+    this.tickets = tickets;
     this.listener = listener;
     sessions.addListener(this);
     dispatcher.registerHandler(Join.class, this::onJoin);
@@ -91,7 +98,12 @@ final class ContactService implements SessionTable.Listener {
         standbySessions.add(session);
         session.keepOpenUntil(self.getTimeMillis() + 3L * ContactClient.STANDBY_MILLIS);
       }
-      session.sendFrame(new JoinReply(0, selectCandidates(session.requireDescriptor())));
+      List<PeerDescriptor> candidates = selectCandidates(session.requireDescriptor());
+      List<PeerDescriptor> targets = selectTargets(session.requireDescriptor(), join, candidates);
+      session.sendFrame(new JoinReply(0, candidates, targets));
+      for (int index = 0; index < targets.size(); index++) {
+        tickets.forwardOffer(session, join.offers().get(index).withTarget(targets.get(index).id()));
+      }
       listener.onJoinAccepted(session);
     }
   }
@@ -112,7 +124,7 @@ final class ContactService implements SessionTable.Listener {
   private void refuseJoin(Session session, int retryAfterMillis) {
     self.incrementCounter(MembershipCounter.JOINS_REFUSED);
     exchange.onContactQuery(session, new ContactQuery(List.of(), ContactExchange.BATCH_SIZE));
-    session.sendFrame(new JoinReply(retryAfterMillis, List.of()));
+    session.sendFrame(new JoinReply(retryAfterMillis, List.of(), List.of()));
     sessions.closeSession(session);
   }
 
@@ -155,6 +167,32 @@ final class ContactService implements SessionTable.Listener {
       }
     }
     return new ArrayList<>(selected.values());
+  }
+
+  /** Covers the joiner's channels greedily, with the candidates that it would itself prefer. */
+  private List<PeerDescriptor> selectTargets(
+      PeerDescriptor joiner, Join join, List<PeerDescriptor> candidates) {
+    List<PeerDescriptor> eligible = new ArrayList<>(candidates);
+    eligible.removeIf(
+        member ->
+            PeerRanking.rankPeer(joiner, member) != PeerRanking.LAPTOP
+                || Objects.requireNonNull(sessions.findByPeer(member.id())).isPeerCongested());
+    List<ChannelId> uncovered = new ArrayList<>();
+    Collections.nCopies(join.linksPerChannel(), joiner.channels()).forEach(uncovered::addAll);
+    ToLongFunction<PeerDescriptor> countCovered =
+        member -> uncovered.stream().filter(member::carriesChannel).count();
+    List<PeerDescriptor> targets = new ArrayList<>();
+    while (targets.size() < join.offers().size()) {
+      eligible.removeIf(member -> countCovered.applyAsLong(member) == 0);
+      if (eligible.isEmpty()) {
+        break;
+      }
+      PeerDescriptor best = Collections.max(eligible, Comparator.comparingLong(countCovered));
+      eligible.remove(best);
+      best.channels().forEach(uncovered::remove);
+      targets.add(best);
+    }
+    return targets;
   }
 
   private static int getCandidateCost(Session session) {

@@ -6,14 +6,20 @@ import io.balticrelay.protocol.signaling.ProtoFields;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.DiscoverySchema;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * HyParView's JOIN, sent to a contact over a signaling connection.
  *
  * @param refusalCount how many refusals the sender has had since its last accepted join
+ * @param offers the contact selects their targets, which saves the sender a round trip
+ * @param linksPerChannel how many of those targets should carry each of the sender's channels
  */
-public record Join(Purpose purpose, int refusalCount) implements ControlFrame {
+public record Join(Purpose purpose, int refusalCount, List<Offer> offers, int linksPerChannel)
+    implements ControlFrame {
   static final int TYPE = 19;
+  static final int MAX_OFFER_COUNT = 3;
 
   /** Why a member connects to a contact. */
   public enum Purpose {
@@ -27,9 +33,14 @@ public record Join(Purpose purpose, int refusalCount) implements ControlFrame {
 
   static Join readFrom(WireReader reader) {
     DiscoverySchema.Join proto = reader.readProto(DiscoverySchema.Join.parser());
+    WireReader.requireCount("the number of offers", proto.getOffersCount(), MAX_OFFER_COUNT);
+    List<Offer> offers = new ArrayList<>();
+    proto.getOffersList().forEach(offer -> offers.add(Offer.fromProto(offer)));
     return new Join(
         ProtoFields.decodeEnum(Purpose.values(), proto.getPurposeValue()),
-        WireReader.requireCount("refusal_count", proto.getRefusalCount(), Offer.MAX_REFUSAL_COUNT));
+        WireReader.requireCount("refusal_count", proto.getRefusalCount(), Offer.MAX_REFUSAL_COUNT),
+        offers,
+        WireReader.requireCount("links_per_channel", proto.getLinksPerChannel(), MAX_OFFER_COUNT));
   }
 
   @Override
@@ -39,10 +50,12 @@ public record Join(Purpose purpose, int refusalCount) implements ControlFrame {
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeProto(
+    DiscoverySchema.Join.Builder builder =
         DiscoverySchema.Join.newBuilder()
             .setPurposeValue(ProtoFields.encodeEnum(purpose))
             .setRefusalCount(refusalCount)
-            .build());
+            .setLinksPerChannel(linksPerChannel);
+    offers.forEach(offer -> builder.addOffers(offer.toProto()));
+    writer.writeProto(builder.build());
   }
 }

@@ -14,8 +14,10 @@ import java.util.List;
  *
  * @param retryAfterMillis positive if the join is refused
  * @param candidates members that the contact can broker
+ * @param targets the members that get the first offers of the join, in their order
  */
-public record JoinReply(int retryAfterMillis, List<PeerDescriptor> candidates)
+public record JoinReply(
+    int retryAfterMillis, List<PeerDescriptor> candidates, List<PeerDescriptor> targets)
     implements ControlFrame {
   static final int TYPE = 20;
   static final int MAX_CANDIDATE_COUNT = 256;
@@ -25,7 +27,8 @@ public record JoinReply(int retryAfterMillis, List<PeerDescriptor> candidates)
     return new JoinReply(
         WireReader.requireCount(
             "retry_after_millis", proto.getRetryAfterMillis(), Refusal.MAX_RETRY_MILLIS),
-        ProtoFields.decodeDescriptors(proto.getCandidatesList(), MAX_CANDIDATE_COUNT));
+        ProtoFields.decodeDescriptors(proto.getCandidatesList(), MAX_CANDIDATE_COUNT),
+        ProtoFields.decodeDescriptors(proto.getTargetsList(), Join.MAX_OFFER_COUNT));
   }
 
   @Override
@@ -38,6 +41,7 @@ public record JoinReply(int retryAfterMillis, List<PeerDescriptor> candidates)
     DiscoverySchema.JoinReply.Builder builder =
         DiscoverySchema.JoinReply.newBuilder().setRetryAfterMillis(retryAfterMillis);
     candidates.forEach(candidate -> builder.addCandidates(candidate.toProto()));
+    targets.forEach(target -> builder.addTargets(target.toProto()));
     writer.writeProto(builder.build());
   }
 }

@@ -23,8 +23,11 @@ final class ActiveView {
   private static final int CAPACITY_PER_CHANNEL = 5;
   private static final int MAX_CAPACITY = 512;
 
-  /** A resting neighbor hears of new phones only from a view with fewer laptops. */
+  /** A low-power neighbor hears of new phones only from a view with fewer laptops. */
   private static final int SUFFICIENT_LAPTOP_COUNT = 8;
+
+  /** A congested member with this many links takes no optional one. */
+  private static final int CONGESTED_CAPACITY = 24;
 
   private final LocalMember self;
   private final Map<MemberId, ActiveLink> links = new LinkedHashMap<>();
@@ -87,6 +90,15 @@ final class ActiveView {
   /** Returns a negative number above the capacity. */
   int countFreeSlots() {
     return getCapacity() - links.size();
+  }
+
+  boolean hasFreeSlot(int reservedSlotCount) {
+    return countFreeSlots() > reservedSlotCount
+        && (!self.getCongestion().isCongested() || links.size() < CONGESTED_CAPACITY);
+  }
+
+  boolean exceedsCongestedCapacity() {
+    return self.getCongestion().isCongested() && links.size() > CONGESTED_CAPACITY;
   }
 
   /** Adds {@code link}, and sends the view to its peer. */

@@ -20,26 +20,28 @@ import java.util.function.Predicate;
  * interval, and the shorter one applies:
  *
  * <pre>
- * shortest   between laptops; a link in use or suspected; a next hop towards a root; every link of an alert member
- * monitored  a resting phone's links to the fewest laptops that cover its scopes
+ * shortest   between laptops; a link in use or suspected; a next hop towards a root; every link in fast mode
+ * monitored  a low-power phone's links to the fewest laptops that cover its scopes
  * longest    every other link
  * </pre>
  *
- * So each member watches one link in every scope. When that one fails the member becomes
- * <i>alert</i>, which probes all the others at once.
+ * So each member watches one link in every scope. When that one fails the member enters <i>fast
+ * mode</i>, which probes all the others at once.
  */
 final class HeartbeatExchange {
   private static final int SHORTEST_MILLIS = FailureDetector.MIN_INTERVAL_MILLIS;
   private static final int MONITORED_MILLIS = 6000;
   private static final int LONGEST_MILLIS = FailureDetector.MAX_INTERVAL_MILLIS;
 
-  /** How long a link stays in use after a frame of the data plane, and a member stays alert. */
+  /**
+   * How long a link stays in use after a frame of the data plane, and a member stays in fast mode.
+   */
   private static final int ACTIVE_TICK_COUNT = 8;
 
   /**
    * Above this rate heartbeats are a small share of the traffic, and a dead link delays messages.
    */
-  private static final double ALERT_PAYLOADS_PER_SECOND = 0.5;
+  private static final double FAST_MODE_PAYLOADS_PER_SECOND = 0.5;
 
   /** Batches the extra heartbeats that spread a change. */
   private static final int TRIGGER_DELAY_MILLIS = 50;
@@ -49,11 +51,11 @@ final class HeartbeatExchange {
   private final ActiveView activeView;
   private final RootElection election;
   private final Predicate<ChannelId> isDiscoveryComplete;
-  private final RateLimiter payloadLimiter = new RateLimiter(ALERT_PAYLOADS_PER_SECOND, 4);
+  private final RateLimiter payloadLimiter = new RateLimiter(FAST_MODE_PAYLOADS_PER_SECOND, 4);
   private final Set<ChannelId> changedScopes = new HashSet<>();
   private Set<ActiveLink> monitoredLinks = Set.of();
   private int monitoredIntervalMillis = SHORTEST_MILLIS;
-  private int alertTickCount;
+  private int fastModeTickCount;
   private long tickCount;
 
   HeartbeatExchange(
@@ -74,18 +76,18 @@ final class HeartbeatExchange {
     return monitoredIntervalMillis;
   }
 
-  boolean isResting() {
+  boolean isLowPower() {
     return monitoredIntervalMillis > SHORTEST_MILLIS;
   }
 
   void recordPayload() {
     if (!payloadLimiter.tryAcquire(self.getTimeMillis(), true)) {
-      becomeAlert();
+      startFastMode();
     }
   }
 
-  void becomeAlert() {
-    alertTickCount = ACTIVE_TICK_COUNT;
+  void startFastMode() {
+    fastModeTickCount = ACTIVE_TICK_COUNT;
   }
 
   /** Suspects every peer until it answers a probe, because this process has not run for a while. */
@@ -128,21 +130,21 @@ final class HeartbeatExchange {
   }
 
   private void selectMonitoredLinks() {
-    alertTickCount = Math.max(0, alertTickCount - 1);
+    fastModeTickCount = Math.max(0, fastModeTickCount - 1);
     if (monitoredLinks.stream().anyMatch(link -> link.isSuspected() || link.session.isClosed())
         || activeView.getLinks().stream().noneMatch(link -> !link.isSuspected() && !isIdle(link))) {
-      becomeAlert();
+      startFastMode();
     }
     // A neighbor that asks for the shortest interval may depend on this member's counters.
-    boolean isResting =
+    boolean isLowPower =
         !self.getDescriptor().isLaptop()
-            && alertTickCount == 0
+            && fastModeTickCount == 0
             && activeView.getLinks().stream()
                 .noneMatch(link -> link.peerRequestMillis == SHORTEST_MILLIS);
-    monitoredIntervalMillis = isResting ? MONITORED_MILLIS : SHORTEST_MILLIS;
+    monitoredIntervalMillis = isLowPower ? MONITORED_MILLIS : SHORTEST_MILLIS;
     Map<ChannelId, ActiveLink> nextHops = election.getNextHops();
     monitoredLinks = new HashSet<>();
-    if (isResting) {
+    if (isLowPower) {
       List<ActiveLink> laptops =
           activeView.selectLinks(link -> link.getDescriptor().isLaptop() && !link.isCongested());
       laptops.sort(Comparator.comparingInt(link -> -link.peerRoots.size()));
@@ -157,7 +159,7 @@ final class HeartbeatExchange {
 
   private int computeRequestMillis(ActiveLink link) {
     boolean isPeerLaptop = link.getDescriptor().isLaptop();
-    if (alertTickCount > 0
+    if (fastModeTickCount > 0
         || link.isSuspected()
         || (isPeerLaptop && self.getDescriptor().isLaptop())
         || link.idleTickCount < ACTIVE_TICK_COUNT

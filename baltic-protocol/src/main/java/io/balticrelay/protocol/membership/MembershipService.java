@@ -1,14 +1,12 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.discovery.Connectivity;
+import io.balticrelay.protocol.discovery.JoinReply;
 import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
-import io.balticrelay.protocol.link.ExpiringSet;
-import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.link.FrameDispatcher;
-import io.balticrelay.protocol.link.Hello;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.ProcessClock;
@@ -19,7 +17,6 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
-import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RevocationStore;
 import io.balticrelay.protocol.port.Scheduler;
@@ -27,7 +24,7 @@ import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.signaling.LinkPriority;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.Refusal;
-import io.balticrelay.protocol.signaling.TicketExchange;
+import io.balticrelay.protocol.signaling.RouteDialer;
 import io.balticrelay.protocol.wire.Frame;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -48,8 +45,6 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipService implements Membership, Overlay {
   private static final int RETAIN_MILLIS = 10_000;
 
-  private static final int MAX_REJECTED_COUNT = 1024;
-
   /** A contact proposes a member to several joiners at once. */
   private static final int JOINER_SLOT_COUNT = 5;
 
@@ -64,14 +59,14 @@ public final class MembershipService implements Membership, Overlay {
   private final Connectivity connectivity;
   private final ActiveView activeView;
   private final PassiveView passiveView;
+  private final DegreeController degrees;
   private final HyParView hyParView;
   private final RootElection election;
   private final PartitionRepair partitionRepair;
   private final HeartbeatExchange heartbeats;
-  private final RevocationSet revocations;
-  private final RevocationExchange revocationExchange;
+  private final AccessControl access;
   private final DuplicateIdentityDetector duplicateDetector;
-  private final ExpiringSet<MemberId> rejectedMembers;
+  private final LinkLifecycle links;
   private Neighbor.@Nullable Listener dataPlane;
   private Scheduler.@Nullable Timer repairTimer;
   private boolean isRepairImminent;
@@ -88,10 +83,7 @@ public final class MembershipService implements Membership, Overlay {
     self = new LocalMember(ports, config.deviceClass());
     sessions = new SessionTable(self);
     dispatcher = new FrameDispatcher(self, sessions);
-    rejectedMembers = new ExpiringSet<>(scheduler, MAX_REJECTED_COUNT);
-    revocations = new RevocationSet(ports, revocationStore);
-    revocationExchange =
-        new RevocationExchange(self, sessions, revocations, new RevocationEvents());
+    access = new AccessControl(self, sessions, new RevocationSet(ports, revocationStore), listener);
     duplicateDetector = new DuplicateIdentityDetector(self, listener);
     activeView = new ActiveView(self);
     passiveView = new PassiveView(self, sessions);
@@ -103,9 +95,10 @@ public final class MembershipService implements Membership, Overlay {
             Connectivity.Reachability.valueOf(config.reachability().name()),
             config.contacts(),
             new ConnectivityEvents());
-    hyParView =
-        new HyParView(
-            self, sessions, activeView, passiveView, connectivity.getDialer(), this::requestRepair);
+    RouteDialer dialer = connectivity.getDialer();
+    degrees =
+        new DegreeController(self, sessions, activeView, passiveView, dialer, this::requestRepair);
+    hyParView = new HyParView(self, sessions, activeView, passiveView, dialer, degrees);
     election = new RootElection(self, activeView, this::isRevoked, this::onRootChanged);
     partitionRepair =
         new PartitionRepair(
@@ -113,6 +106,8 @@ public final class MembershipService implements Membership, Overlay {
     heartbeats =
         new HeartbeatExchange(
             self, sessions, activeView, election, partitionRepair::isDiscoveryComplete);
+    links =
+        new LinkLifecycle(self, activeView, heartbeats, access, dialer, listener, new LinkEvents());
     publishDescriptor(connectivity.getNatType(), List.of());
   }
 
@@ -120,13 +115,11 @@ public final class MembershipService implements Membership, Overlay {
   public void start(Neighbor.Listener receiver) {
     dataPlane = receiver;
     sessions.addListener(new SessionEvents());
-    dispatcher.setConnectionObserver(this::notifyIfRevoked);
-    dispatcher.setDataHandler(revocationExchange::onDataFrame);
+    sessions.addListener(links);
+    access.start(dispatcher, links);
     dispatcher.registerHandler(Heartbeat.class, this::onHeartbeat);
     dispatcher.registerHandler(RootList.class, partitionRepair::onRootList);
-    dispatcher.registerHandler(
-        RevocationNotice.class,
-        (session, notice) -> onRevocations(session, List.of(notice.revocation())));
+
     dispatcher.registerHandler(
         DuplicateIdentityNotice.class, (session, notice) -> duplicateDetector.onNotice(session));
     registerLinkHandler(ViewUpdate.class, hyParView::onViewUpdate);
@@ -134,7 +127,7 @@ public final class MembershipService implements Membership, Overlay {
     registerLinkHandler(Walk.class, hyParView::onWalk);
     registerLinkHandler(Search.class, partitionRepair::onSearch);
     registerLinkHandler(SearchReply.class, partitionRepair::onSearchReply);
-    registerLinkHandler(RevocationStep.class, revocationExchange::onStep);
+
     self.getPorts().transport().setListener(dispatcher);
   }
 
@@ -185,12 +178,9 @@ public final class MembershipService implements Membership, Overlay {
       finishHeartbeatRound();
     }
     connectivity.onTick();
-    revocationExchange.onTick();
-    if (!revocations.saveRevocations()) {
-      self.incrementCounter(MembershipCounter.REVOCATION_WRITE_FAILURES);
-    }
+    access.onTick();
     partitionRepair.onTick();
-    hyParView.onTick(heartbeats.isResting());
+    hyParView.onTick(heartbeats.isLowPower());
     repairOverlay();
     getDataPlane().onTick();
     if (isRound) {
@@ -255,7 +245,7 @@ public final class MembershipService implements Membership, Overlay {
       return;
     }
     connectivity.advancePunches();
-    boolean needsFollowUp = connectivity.isNatTypePending() || hyParView.repairActiveView();
+    boolean needsFollowUp = connectivity.isAwaitingContacts() || degrees.repairActiveView();
     needsFollowUp |= partitionRepair.sendSearches();
     if (needsFollowUp && repairTimer == null) {
       scheduleRepair(FOLLOW_UP_MILLIS);
@@ -284,7 +274,7 @@ public final class MembershipService implements Membership, Overlay {
   private void onHeartbeat(Session session, Heartbeat heartbeat) {
     duplicateDetector.recordActivity(session);
     if (!heartbeats.onHeartbeat(session, heartbeat)) {
-      rejectSession(session, "a root's beacon is forged");
+      access.rejectSession(session, "a root's beacon is forged");
       return;
     }
     ActiveLink link = activeView.findLink(session);
@@ -328,7 +318,7 @@ public final class MembershipService implements Membership, Overlay {
             getDescriptor().deviceClass(),
             natType,
             channels,
-            revocations.getSummary()));
+            access.getRevocationSummary()));
   }
 
   @Override
@@ -348,12 +338,7 @@ public final class MembershipService implements Membership, Overlay {
     publishDescriptor(previous.natType(), sorted);
     election.onChannelsChanged();
     partitionRepair.onChannelsChanged();
-    for (ActiveLink link : activeView.getLinks()) {
-      LinkStatus status = getStatus(link);
-      if (!status.channels().equals(getVisibleChannels(previous, link))) {
-        listener.onLinkUp(status);
-      }
-    }
+    links.onChannelsChanged(previous);
     requestRepair();
   }
 
@@ -400,17 +385,17 @@ public final class MembershipService implements Membership, Overlay {
 
   @Override
   public void requestLink(ChannelId channel) {
-    hyParView.requestLink(channel);
+    degrees.requestLink(channel);
   }
 
   @Override
   public void requestNonCarrier(ChannelId channel) {
-    hyParView.requestNonCarrier(channel);
+    degrees.requestNonCarrier(channel);
   }
 
   @Override
   public void requestSources(ChannelId channel, int linkCount) {
-    hyParView.requestSources(channel, linkCount);
+    degrees.requestSources(channel, linkCount);
   }
 
   @Override
@@ -427,62 +412,17 @@ public final class MembershipService implements Membership, Overlay {
 
   @Override
   public void rejectPeer(Neighbor neighbor, String reason) {
-    scheduler.schedule(0, () -> rejectSession(((ActiveLink) neighbor).session, reason));
-  }
-
-  private void rejectSession(Session session, String reason) {
-    self.incrementCounter(MembershipCounter.PEERS_REJECTED);
-    rejectedMembers.add(session.getPeer(), TicketExchange.REJECTION_MILLIS);
-    listener.onPeerRejected(session.getPeer(), reason);
-    sessions.closeSession(session);
+    scheduler.schedule(0, () -> access.rejectSession(((ActiveLink) neighbor).session, reason));
   }
 
   @Override
   public boolean isRevoked(MemberId member) {
-    return revocations.findRevocation(member) != null;
+    return access.isRevoked(member);
   }
 
   @Override
   public void applyRevocation(Revocation revocation) {
-    onMembersRevoked(revocations.addRevocations(List.of(revocation)));
-  }
-
-  private void onRevocations(Session sender, List<Revocation> received) {
-    List<MemberId> members;
-    try {
-      members = revocations.addRevocations(received);
-    } catch (IllegalArgumentException e) {
-      rejectSession(sender, String.valueOf(e.getMessage()));
-      return;
-    }
-    onMembersRevoked(members);
-  }
-
-  private void onMembersRevoked(List<MemberId> members) {
-    if (members.isEmpty()) {
-      return;
-    }
-    for (Session session : new ArrayList<>(sessions.getAll())) {
-      if (isRevoked(session.getPeer())) {
-        notifyIfRevoked(session.getConnection());
-        sessions.closeSession(session);
-      }
-    }
-    publishDescriptor(getNatType(), getDescriptor().channels());
-    for (MemberId member : members) {
-      listener.onMemberRevoked(member);
-    }
-    revocationExchange.onSetChanged();
-  }
-
-  /** Sends a revoked peer the proof of its revocation, before its connection is closed. */
-  private void notifyIfRevoked(Connection connection) {
-    Revocation revocation = revocations.findRevocation(connection.getPeer());
-    if (revocation != null) {
-      connection.sendFrame(
-          new Hello(getDescriptor().withChannels(List.of()), self.getIncarnation()));
-      connection.sendFrame(new RevocationNotice(revocation));
-    }
+    access.applyRevocation(revocation);
   }
 
   @Override
@@ -527,23 +467,8 @@ public final class MembershipService implements Membership, Overlay {
   @Override
   public List<LinkStatus> getLinks() {
     List<LinkStatus> statuses = new ArrayList<>();
-    activeView.getLinks().forEach(link -> statuses.add(getStatus(link)));
+    activeView.getLinks().forEach(link -> statuses.add(links.getStatus(link)));
     return statuses;
-  }
-
-  private static List<ChannelId> getVisibleChannels(PeerDescriptor own, ActiveLink link) {
-    List<ChannelId> channels = Scopes.getSharedChannels(own, link.getDescriptor());
-    channels.removeIf(ChannelId::isDerivedScope);
-    return channels;
-  }
-
-  private LinkStatus getStatus(ActiveLink link) {
-    return new LinkStatus(
-        link.getPeer(),
-        link.brokerName,
-        link.isRelayed(),
-        getVisibleChannels(getDescriptor(), link),
-        link.getRoundTripMillis());
   }
 
   @Override
@@ -588,7 +513,7 @@ public final class MembershipService implements Membership, Overlay {
   private final class ConnectivityEvents implements Connectivity.Listener {
     @Override
     public boolean isBlocked(MemberId member) {
-      return isRevoked(member) || rejectedMembers.contains(member);
+      return access.isBlocked(member);
     }
 
     @Override
@@ -598,7 +523,7 @@ public final class MembershipService implements Membership, Overlay {
 
     @Override
     public LinkPriority getLinkPriority(PeerDescriptor peer) {
-      return hyParView.getLinkPriority(peer);
+      return degrees.getLinkPriority(peer);
     }
 
     @Override
@@ -607,13 +532,13 @@ public final class MembershipService implements Membership, Overlay {
     }
 
     @Override
-    public void onCandidates(Session contact, List<PeerDescriptor> proposals) {
-      hyParView.onJoinReply(contact, proposals);
+    public void onJoinReply(Session contact, JoinReply reply) {
+      hyParView.onJoinReply(contact, reply);
     }
 
     @Override
     public boolean hasCapacityForJoiners() {
-      return hyParView.hasFreeSlot(JOINER_SLOT_COUNT);
+      return activeView.hasFreeSlot(JOINER_SLOT_COUNT);
     }
 
     @Override
@@ -629,13 +554,7 @@ public final class MembershipService implements Membership, Overlay {
 
     @Override
     public void onLinkOpened(Session session, Offer.Purpose purpose, String brokerName) {
-      ActiveLink link = new ActiveLink(session, brokerName, self.getTimeMillis());
-      activeView.addLink(link);
-      updateState();
-      heartbeats.sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED);
-      listener.onLinkUp(getStatus(link));
-      revocationExchange.compareLink(link);
-      hyParView.onLinkOpened(link, purpose);
+      hyParView.onLinkOpened(links.openLink(session, brokerName), purpose);
       requestRepair();
     }
   }
@@ -644,83 +563,29 @@ public final class MembershipService implements Membership, Overlay {
     @Override
     public void onDescriptorReceived(Session session, @Nullable PeerDescriptor previous) {
       duplicateDetector.recordActivity(session);
-      ActiveLink link = activeView.findLink(session);
-      if (link == null) {
-        return;
-      }
-      PeerDescriptor peer = link.getDescriptor();
-      if (previous != null
-          && (previous.natType() != peer.natType()
-              || !previous.channels().equals(peer.channels()))) {
-        link.peerRoots.keySet().removeIf(scope -> !link.isInScope(scope));
-        activeView.recordChange(link);
-        heartbeats.sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED);
-        listener.onLinkUp(getStatus(link));
-        if (link.isAnnounced) {
-          getDataPlane().onNeighborChanged(link);
-        }
-        requestRepair();
-      }
-      revocationExchange.compareLink(link);
-    }
-
-    @Override
-    public void onWritable(Session session) {
-      revocationExchange.onWritable(session);
-      ActiveLink link = activeView.findLink(session);
-      if (link != null && link.isAnnounced) {
-        getDataPlane().onWritable(link);
-      }
     }
 
     @Override
     public void onSessionClosed(Session session) {
       passiveView.removeSession(session);
-      ActiveLink link = activeView.findLink(session);
-      if (link == null) {
-        return;
-      }
-      activeView.removeLink(link);
-      revocationExchange.removeLink(link);
-      listener.onLinkDown(link.getPeer());
-      updateState();
-      if (!session.getFailureDetector().isUnconfirmed()) {
-        // Other neighbors may list a dead peer until their next heartbeat.
-        connectivity
-            .getDialer()
-            .avoidMember(
-                link.getPeer(), FailureDetector.MIN_INTERVAL_MILLIS + ProcessClock.TICK_MILLIS);
-      }
-      if (link.isAnnounced) {
-        getDataPlane().onNeighborDown(link);
-      }
-      requestRepair();
     }
   }
 
-  private final class RevocationEvents implements RevocationExchange.Listener {
+  private final class LinkEvents implements LinkLifecycle.Listener {
     @Override
-    public void onLinkReady(ActiveLink link) {
-      getDataPlane().onNeighborUp(link);
+    public Neighbor.Listener getDataPlane() {
+      return MembershipService.this.getDataPlane();
+    }
+
+    @Override
+    public void onViewChanged() {
+      updateState();
+      requestRepair();
+    }
+
+    @Override
+    public void onLinkAnnounced(ActiveLink link) {
       adoptDiscovery(link);
-    }
-
-    @Override
-    public void onDataFrame(ActiveLink link, Frame frame) {
-      if (frame.getPayloadCount() > 0 && !getDescriptor().isLaptop()) {
-        heartbeats.recordPayload();
-      }
-      getDataPlane().onFrame(link, frame);
-    }
-
-    @Override
-    public void onRevocations(Session sender, List<Revocation> received) {
-      MembershipService.this.onRevocations(sender, received);
-    }
-
-    @Override
-    public void onViolation(Session sender, String reason) {
-      rejectSession(sender, reason);
     }
   }
 }

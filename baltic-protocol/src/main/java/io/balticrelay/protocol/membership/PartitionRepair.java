@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>The membership.</b> Its roots and some of their neighbors probe contacts, and every
  *       member that has dialed a contact compares roots with it. Different roots lead to a link.
  *   <li><b>A channel.</b> Each component is registered at both {@link ChannelDirectory directories}
- *       by its root and by a deputy, which link to the other components and once to each archive.
- *       No contact is involved, and no single member is necessary.
+ *       by its root and by a backup root, which link to the other components and once to each
+ *       archive. No contact is involved, and no single member is necessary.
  * </ul>
  *
  * <p>A channel's <i>discovery is complete</i> once both directories know nobody else who can be
@@ -51,7 +51,7 @@ final class PartitionRepair {
   /** Two members whose roots are both this old and differ are in different components. */
   private static final int COMPARABLE_ROOT_MILLIS = 2500;
 
-  private static final int DEPUTY_DELAY_MILLIS = 8000;
+  private static final int BACKUP_DELAY_MILLIS = 8000;
 
   /**
    * A faulty root or directory may delay discovery, but a complete member must say so within 30 s.
@@ -230,7 +230,7 @@ final class PartitionRepair {
       contacts.probeContacts(1);
     } else if (self.getTimeMillis() >= nextBackupProbeMillis
         && Scopes.DIRECTORIES.stream().anyMatch(this::isBackupProber)) {
-      nextBackupProbeMillis = self.getTimeMillis() + DEPUTY_DELAY_MILLIS;
+      nextBackupProbeMillis = self.getTimeMillis() + BACKUP_DELAY_MILLIS;
       contacts.probeContacts(BACKUP_PROBE_COUNT);
     }
     // After a partition, a contact in the channel is nearer than a walk through a directory.
@@ -245,7 +245,7 @@ final class PartitionRepair {
 
   /**
    * A root may be faulty, or cut off from the contacts by a partial partition. Of its neighbors
-   * that have no link to a public member, its deputy therefore probes too, and all do if the root
+   * that have no link to a public member, its backup therefore probes too, and all do if the root
    * has none either.
    */
   private boolean isBackupProber(ChannelId scope) {
@@ -254,7 +254,7 @@ final class PartitionRepair {
         && election.isStable(scope, COMPARABLE_ROOT_MILLIS)
         && activeView.getLinks().stream()
             .noneMatch(link -> !link.isSuspected() && link.getDescriptor().isPublic())
-        && (isDeputy(scope)
+        && (isBackupRoot(scope)
             || passiveView.getNeighborView(root.session).stream()
                 .noneMatch(PeerDescriptor::isPublic));
   }
@@ -336,7 +336,7 @@ final class PartitionRepair {
             completeDiscovery(channel);
           }
           if (hasLink
-              ? isStableRoot(channel) || isDeputy(channel)
+              ? isStableRoot(channel) || isBackupRoot(channel)
               : !expectedChannels.contains(channel)) {
             representedChannels.add(channel);
           } else if (hasLink && !election.isRoot(channel)) {
@@ -355,9 +355,9 @@ final class PartitionRepair {
    * Returns whether this member is the first of the root's neighbors in {@code channel}: laptops
    * first, then by id.
    */
-  private boolean isDeputy(ChannelId channel) {
+  private boolean isBackupRoot(ChannelId channel) {
     ActiveLink root = activeView.findLink(election.getRoot(channel));
-    if (root == null || !election.isStable(channel, DEPUTY_DELAY_MILLIS)) {
+    if (root == null || !election.isStable(channel, BACKUP_DELAY_MILLIS)) {
       return false;
     }
     PeerDescriptor own = self.getDescriptor();

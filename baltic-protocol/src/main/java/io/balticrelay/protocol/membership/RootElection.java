@@ -34,7 +34,7 @@ final class RootElection {
   private static final int TIMEOUT_MARGIN_MILLIS = 4000;
 
   /**
-   * The same once neighbors have given the root up. Counters reach members at different times, and
+   * The same once neighbors have expired the root. Counters reach members at different times, and
    * each member that expired the root alone would take itself for a component.
    */
   private static final int CONFIRMED_MARGIN_MILLIS = 500;
@@ -227,7 +227,7 @@ final class RootElection {
           || certificate.isFromSameProcess(current.certificate())
           || !isAcceptable
           || !isOverdue(election, CONFIRMED_MARGIN_MILLIS)
-          || !haveNeighborsGivenUp(election.scope)) {
+          || !haveNeighborsExpiredRoot(election.scope)) {
         return true;
       }
       expireRoot(election, current);
@@ -251,7 +251,7 @@ final class RootElection {
   }
 
   /** Two neighbors must agree, unless there is only one, so that a faulty one deposes no root. */
-  private boolean haveNeighborsGivenUp(ChannelId scope) {
+  private boolean haveNeighborsExpiredRoot(ChannelId scope) {
     List<ActiveLink> links =
         activeView.selectLinks(link -> link.peerRoots.containsKey(scope) && !link.isSuspected());
     return links.stream().filter(link -> !hasSameRoot(scope, link)).count()

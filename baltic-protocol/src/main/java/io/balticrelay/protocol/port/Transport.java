@@ -56,6 +56,16 @@ public interface Transport {
   Connection openLink(Ticket ticket);
 
   /**
+   * Starts the key exchange of the ticket {@code nonce}, and sends nothing.
+   *
+   * @param peerFlight the offerer's flight at the answerer, and empty at the offerer
+   * @return null if {@code peerFlight} is invalid; the link then runs its whole handshake itself
+   */
+  default @Nullable EarlyHandshake startHandshake(long nonce, byte[] peerFlight) {
+    return null;
+  }
+
+  /**
    * Forwards packets between the two ends of the ticket with {@code nonce}, within the transport's
    * byte budget, until they fall silent. Each end may use any address of this device, over UDP or
    * TCP.

@@ -1,5 +1,8 @@
 package io.balticrelay.protocol.signaling;
 
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.port.EarlyHandshake;
+import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -13,23 +16,36 @@ import org.jspecify.annotations.Nullable;
  * @param localAddresses the addresses of its interfaces
  * @param relay the relay that this end has allocated, or null
  * @param reusesConnection whether the existing connection between the two ends becomes the link
+ * @param flight this end's flight of an {@link EarlyHandshake}, or empty
  */
 public record Endpoint(
     List<InetSocketAddress> mappedAddresses,
     List<InetSocketAddress> localAddresses,
     @Nullable Relay relay,
-    boolean reusesConnection) {
+    boolean reusesConnection,
+    ByteString flight) {
   static final int MAX_ADDRESS_COUNT = 16;
+  private static final int MAX_FLIGHT_BYTES = 3000;
 
   /** One for each address family, and the broker's observation. */
   private static final int MAX_MAPPED_COUNT = 3;
 
+  public Endpoint(
+      List<InetSocketAddress> mappedAddresses,
+      List<InetSocketAddress> localAddresses,
+      @Nullable Relay relay,
+      boolean reusesConnection) {
+    this(mappedAddresses, localAddresses, relay, reusesConnection, ByteString.EMPTY);
+  }
+
   static Endpoint fromProto(SignalingSchema.Endpoint proto) {
+    WireReader.requireCount("the size of flight", proto.getFlight().size(), MAX_FLIGHT_BYTES);
     return new Endpoint(
         ProtoFields.decodeAddresses(proto.getMappedAddresses(), MAX_MAPPED_COUNT),
         ProtoFields.decodeAddresses(proto.getLocalAddresses(), MAX_ADDRESS_COUNT),
         proto.hasRelay() ? Relay.fromProto(proto.getRelay()) : null,
-        proto.getReusesConnection());
+        proto.getReusesConnection(),
+        proto.getFlight());
   }
 
   SignalingSchema.Endpoint toProto() {
@@ -37,11 +53,19 @@ public record Endpoint(
         SignalingSchema.Endpoint.newBuilder()
             .setMappedAddresses(ProtoFields.encodeAddresses(mappedAddresses))
             .setLocalAddresses(ProtoFields.encodeAddresses(localAddresses))
-            .setReusesConnection(reusesConnection);
+            .setReusesConnection(reusesConnection)
+            .setFlight(flight);
     if (relay != null) {
       builder.setRelay(relay.toProto());
     }
     return builder.build();
+  }
+
+  /** Returns false if a NAT has preserved the port, as a symmetric one almost never does. */
+  boolean mayBeSymmetric() {
+    return mappedAddresses.isEmpty()
+        || localAddresses.stream()
+            .noneMatch(local -> local.getPort() == mappedAddresses.get(0).getPort());
   }
 
   /** Returns this endpoint with {@code observed}, unless null, as its first mapped address. */
@@ -55,6 +79,17 @@ public record Endpoint(
         merged.add(address);
       }
     }
-    return new Endpoint(merged, localAddresses, relay, reusesConnection);
+    return new Endpoint(merged, localAddresses, relay, reusesConnection, flight);
+  }
+
+  Endpoint withFlight(@Nullable EarlyHandshake early) {
+    return early == null
+        ? this
+        : new Endpoint(
+            mappedAddresses,
+            localAddresses,
+            relay,
+            reusesConnection,
+            ByteString.copyFrom(early.getFlight()));
   }
 }

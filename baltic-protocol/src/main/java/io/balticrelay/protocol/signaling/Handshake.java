@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.EarlyHandshake;
 import io.balticrelay.protocol.port.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,7 +20,9 @@ final class Handshake {
     void onFailed(@Nullable Refusal refusal);
   }
 
-  final Offer offer;
+  /** Changes only when a contact names the target of a join's offer. */
+  Offer offer;
+
   final boolean isOfferer;
 
   /** The connection that carries the ticket; null for an invite. */
@@ -41,6 +44,14 @@ final class Handshake {
 
   /** Null before the answer, and if an existing connection becomes the link. */
   @Nullable Connection connection;
+
+  @Nullable EarlyHandshake early;
+
+  /** Whether the link opens with the answer, and the peer's first frame ends the handshake. */
+  boolean isPathAssumed;
+
+  /** The link that has opened on an assumed path. */
+  @Nullable Session session;
 
   Handshake(Offer offer, boolean isOfferer, @Nullable Session broker) {
     this.offer = offer;

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.port.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -41,6 +42,7 @@ final class HandshakeTable {
   private static final int ROUND_GAP_MILLIS = 2000;
 
   private final LocalMember self;
+  private final SessionTable sessions;
   private final PathSelector paths;
   private final HolePuncher puncher;
   private final Map<Long, Handshake> handshakesByNonce = new LinkedHashMap<>();
@@ -50,8 +52,9 @@ final class HandshakeTable {
   private long roundStartMillis;
   private long roundEndMillis;
 
-  HandshakeTable(LocalMember self, PathSelector paths, HolePuncher puncher) {
+  HandshakeTable(LocalMember self, SessionTable sessions, PathSelector paths, HolePuncher puncher) {
     this.self = self;
+    this.sessions = sessions;
     this.paths = paths;
     this.puncher = puncher;
   }
@@ -182,8 +185,12 @@ final class HandshakeTable {
       refusalCount = Math.min(Offer.MAX_REFUSAL_COUNT, refusalCount + 1);
     }
     puncher.onHandshakeEnded(handshake, null);
-    if (handshake.connection != null) {
+    if (handshake.session != null) {
+      sessions.closeSession(handshake.session);
+    } else if (handshake.connection != null) {
       handshake.connection.close();
+    } else if (handshake.early != null) {
+      handshake.early.close();
     }
     if (handshake.callback != null) {
       handshake.callback.onFailed(refusal);

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.MappingLease;
@@ -83,6 +84,7 @@ final class HolePuncher implements SessionTable.Listener {
                   handshake.getPeerId(),
                   step,
                   triedPriority,
+                  self.getDescriptor().isSymmetric(),
                   (int) retryAfterMillis));
     }
   }
@@ -201,6 +203,16 @@ final class HolePuncher implements SessionTable.Listener {
     if (punch == null || !(source.equals(punch.link) || source.equals(punch.handshake.broker))) {
       return;
     }
+    PeerDescriptor peer = getPeer(punch);
+    if (frame.isSymmetric() && !peer.isSymmetric()) {
+      punch.handshake.peer =
+          new PeerDescriptor(
+              peer.id(),
+              peer.deviceClass(),
+              NatType.SYMMETRIC,
+              peer.channels(),
+              peer.revocations());
+    }
     if (punch.state == State.PROPOSED && frame.step() == PunchFrame.Step.REJECT) {
       punch.setState(State.IDLE, Math.max(Refusal.MIN_RETRY_MILLIS, frame.retryAfterMillis()));
       advancePunches();
@@ -263,6 +275,7 @@ final class HolePuncher implements SessionTable.Listener {
   }
 
   private LinkPriority getPriority(Punch punch) {
+
     return punch.link == null && punch.handshake.offer.purpose() != Offer.Purpose.LOW_PRIORITY
         ? LinkPriority.ISOLATED
         : limitPriority(punch, priorities.apply(getPeer(punch)));

@@ -27,7 +27,6 @@ public final class Invites {
   private static final int MAX_TEXT_LENGTH = 4096;
   private static final String OFFER_PREFIX = "baltic-offer-2:";
   private static final String ANSWER_PREFIX = "baltic-answer-2:";
-  private static final MemberId ANY_MEMBER = new MemberId(0);
 
   private final LocalMember self;
   private final SessionTable sessions;
@@ -65,7 +64,7 @@ public final class Invites {
         new Offer(
             self.getRandom().nextLong(),
             getShortDescriptor(),
-            ANY_MEMBER,
+            Offer.ANY_MEMBER,
             Offer.Purpose.MERGE,
             0,
             0,

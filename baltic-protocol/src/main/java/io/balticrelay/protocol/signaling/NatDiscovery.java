@@ -85,6 +85,10 @@ public final class NatDiscovery implements SessionTable.Listener {
     return !isSymmetric && !isConfirmed && self.getTimeMillis() < secondObserverDeadlineMillis;
   }
 
+  boolean isConfirmed() {
+    return isConfirmed;
+  }
+
   /** Returns whether all the latest connections beyond the LAN have used TCP. */
   public boolean isUdpBlocked() {
     return isUdpBlocked;
@@ -182,7 +186,8 @@ public final class NatDiscovery implements SessionTable.Listener {
     for (Session session : reportsBySession.keySet()) {
       if (session.isAlive() && !session.isOnLan()) {
         Candidate path = session.getConnection().getPath();
-        PeerDescriptor peer = session.getDescriptor();
+        // Until the peer has been heard, the path may be an assumption.
+        PeerDescriptor peer = session.getHello() == null ? null : session.getDescriptor();
         hasTcp |= path.isTcp();
         hasUdp |= !path.isTcp();
         hasFailedPunch |= path.isRelayed() && peer != null && peer.natType() == NatType.CONE;

@@ -31,6 +31,9 @@ public record Offer(
 
   public static final int MAX_REFUSAL_COUNT = 100;
 
+  /** The target of an invite, and of an offer in a join until the contact has selected one. */
+  public static final MemberId ANY_MEMBER = new MemberId(0);
+
   /** What the connection is for. */
   public enum Purpose {
     /** A link that needs a free slot. */
@@ -40,11 +43,16 @@ public record Offer(
     /** A link that joins two components. It may evict another, and is itself exempt for a while. */
     MERGE,
     /** One hop of a walk: the peer only brokers the next hop. */
-    TRANSIT
+    TRANSIT,
+    /** A joiner's link to a member that its contact has selected. It needs a free slot. */
+    JOIN
   }
 
   static Offer readFrom(WireReader reader) {
-    SignalingSchema.Offer proto = reader.readProto(SignalingSchema.Offer.parser());
+    return fromProto(reader.readProto(SignalingSchema.Offer.parser()));
+  }
+
+  public static Offer fromProto(SignalingSchema.Offer proto) {
     return new Offer(
         proto.getNonce(),
         PeerDescriptor.fromProto(proto.getOfferer()),
@@ -62,16 +70,28 @@ public record Offer(
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeProto(
-        SignalingSchema.Offer.newBuilder()
-            .setNonce(nonce)
-            .setOfferer(offerer.toProto())
-            .setTarget(target.value())
-            .setPurposeValue(ProtoFields.encodeEnum(purpose))
-            .setRefusalCount(refusalCount)
-            .setTimeoutMillis(timeoutMillis)
-            .setEndpoint(endpoint.toProto())
-            .build());
+    writer.writeProto(toProto());
+  }
+
+  public SignalingSchema.Offer toProto() {
+    return SignalingSchema.Offer.newBuilder()
+        .setNonce(nonce)
+        .setOfferer(offerer.toProto())
+        .setTarget(target.value())
+        .setPurposeValue(ProtoFields.encodeEnum(purpose))
+        .setRefusalCount(refusalCount)
+        .setTimeoutMillis(timeoutMillis)
+        .setEndpoint(endpoint.toProto())
+        .build();
+  }
+
+  /** Returns whether the target refuses the offer if its active view is full. */
+  public boolean needsFreeSlot() {
+    return purpose == Purpose.LOW_PRIORITY || purpose == Purpose.JOIN;
+  }
+
+  public Offer withTarget(MemberId member) {
+    return new Offer(nonce, offerer, member, purpose, refusalCount, timeoutMillis, endpoint);
   }
 
   /** Returns whether the offer may use the tokens that admission control holds in reserve. */

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.port.EarlyHandshake;
 import io.balticrelay.protocol.port.Ticket;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -43,13 +44,39 @@ final class PathNegotiator {
     for (Relay relay : handshake.relays.values()) {
       candidates.addAll(paths.getRelayCandidates(relay));
     }
+    if (handshake.isOfferer && handshake.early != null) {
+      assumePath(handshake, handshake.early, candidates);
+    }
     Ticket ticket =
         new Ticket(
             handshake.offer.nonce(),
             handshake.getPeerId(),
             paths.orderCandidates(candidates),
-            handshake.isOfferer);
+            handshake.isOfferer,
+            handshake.early);
     handshake.connection = self.getPorts().transport().openLink(ticket);
+  }
+
+  /**
+   * Saves the round trip that would find a path, if the NAT types predict one: the answerer has
+   * already punched it.
+   */
+  private void assumePath(Handshake handshake, EarlyHandshake early, List<Candidate> candidates) {
+    Endpoint remote = Objects.requireNonNull(handshake.remote);
+    if (remote.flight().isEmpty() || !paths.isOtherSite(remote) || paths.isUdpBlocked()) {
+      return;
+    }
+    // A ticket has a relay this early only if a symmetric NAT is known or possible.
+    boolean needsRelay = !handshake.relays.isEmpty() || lacksRelay(handshake);
+    for (Candidate candidate : candidates) {
+      if (needsRelay && !Objects.requireNonNull(handshake.peer).isPublic()
+          ? candidate.kind() == Candidate.Kind.RELAY
+          : candidate.equals(Candidate.createDirect(remote.mappedAddresses().get(0)))) {
+        early.acceptReply(remote.flight().toByteArray(), candidate);
+        handshake.isPathAssumed = true;
+        return;
+      }
+    }
   }
 
   @Nullable Relay allocateRelay(long nonce, @Nullable Endpoint remote, Set<MemberId> excluded) {

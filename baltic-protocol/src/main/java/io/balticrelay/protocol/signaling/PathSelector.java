@@ -199,9 +199,11 @@ public final class PathSelector {
       }
     }
     Session relay = self.pickRandom(best);
-    if (relay == null) {
-      return null;
-    }
+    return relay == null ? null : allocateRelay(nonce, relay);
+  }
+
+  /** Asks the peer of {@code relay}, a public member, to relay {@code nonce}. */
+  Relay allocateRelay(long nonce, Session relay) {
     // One relayed link is seldom the last.
     relay.keepOpenUntil(self.getTimeMillis() + Offer.MAX_TIMEOUT_MILLIS);
     relay.sendFrame(new RelayRequest(nonce));
@@ -225,6 +227,10 @@ public final class PathSelector {
     List<InetAddress> hosts = new ArrayList<>();
     nat.getMappedAddresses().forEach(address -> hosts.add(address.getAddress()));
     return hosts;
+  }
+
+  boolean isConeConfirmed() {
+    return nat.isConfirmed() && !self.getDescriptor().isSymmetric();
   }
 
   boolean isUdpBlocked() {
@@ -284,7 +290,7 @@ public final class PathSelector {
   }
 
   /** Returns whether both ends know their mapped addresses, and have no IP address in common. */
-  private boolean isOtherSite(Endpoint remote) {
+  boolean isOtherSite(Endpoint remote) {
     List<InetSocketAddress> own = nat.getMappedAddresses();
     for (InetSocketAddress address : remote.mappedAddresses()) {
       for (InetSocketAddress ownAddress : own) {

@@ -11,10 +11,16 @@ import io.balticrelay.protocol.wire.schema.SignalingSchema;
  * address, and passes through the ticket's broker until the link is up.
  *
  * @param target the other end of the ticket
+ * @param isSymmetric the sender's NAT type, which a joiner learns only after its offer
  * @param retryAfterMillis positive in a rejection
  */
 public record PunchFrame(
-    long nonce, MemberId target, Step step, LinkPriority priority, int retryAfterMillis)
+    long nonce,
+    MemberId target,
+    Step step,
+    LinkPriority priority,
+    boolean isSymmetric,
+    int retryAfterMillis)
     implements ControlFrame {
   public static final int TYPE = 9;
 
@@ -35,6 +41,7 @@ public record PunchFrame(
         new MemberId(proto.getTarget()),
         ProtoFields.decodeEnum(Step.values(), proto.getStepValue()),
         ProtoFields.decodeEnum(LinkPriority.values(), proto.getPriorityValue()),
+        proto.getIsSymmetric(),
         WireReader.requireCount(
             "retry_after_millis", proto.getRetryAfterMillis(), Refusal.MAX_RETRY_MILLIS));
   }
@@ -52,6 +59,7 @@ public record PunchFrame(
             .setTarget(target.value())
             .setStepValue(ProtoFields.encodeEnum(step))
             .setPriorityValue(ProtoFields.encodeEnum(priority))
+            .setIsSymmetric(isSymmetric)
             .setRetryAfterMillis(retryAfterMillis)
             .build());
   }

@@ -4,14 +4,18 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +55,9 @@ public final class RouteDialer {
   private final ExpiringSet<MemberId> fullMembers;
 
   private final Map<MemberId, Integer> failureCounts = new HashMap<>();
-  private final Map<MemberId, Attempt> attempts = new LinkedHashMap<>();
+
+  /** Two contacts may select the same target, which then refuses one of the two attempts. */
+  private final List<Attempt> attempts = new ArrayList<>();
 
   public RouteDialer(
       LocalMember self,
@@ -81,7 +87,8 @@ public final class RouteDialer {
 
   /** Returns whether either end is setting up a link to {@code member}. */
   public boolean isLinking(MemberId member) {
-    return attempts.containsKey(member) || handshakes.isLinkPending(member);
+    return attempts.stream().anyMatch(attempt -> attempt.target.equals(member))
+        || handshakes.isLinkPending(member);
   }
 
   public boolean hasAttempts() {
@@ -93,13 +100,13 @@ public final class RouteDialer {
    * longer counts, so that another peer is tried without waiting for its timeout.
    */
   public List<PeerDescriptor> getExpectedPeers() {
-    List<PeerDescriptor> peers = new ArrayList<>();
-    for (Attempt attempt : attempts.values()) {
-      if (attempt.isOnSchedule()) {
-        peers.add(attempt.route.member());
+    Map<MemberId, PeerDescriptor> peersById = new LinkedHashMap<>();
+    for (Attempt attempt : attempts) {
+      if (attempt.isOnSchedule() && !sessions.isLinked(attempt.target)) {
+        peersById.put(attempt.target, attempt.route.member());
       }
     }
-    return peers;
+    return new ArrayList<>(peersById.values());
   }
 
   /** Returns the smoothed duration of successful handshakes, or 0 if none is recent. */
@@ -136,8 +143,66 @@ public final class RouteDialer {
     if (!attempt.sendNextOffer()) {
       return false;
     }
-    attempts.put(route.member().id(), attempt);
+    attempts.add(attempt);
     return true;
+  }
+
+  /** Returns up to {@code offerCount} offers for a join, whose targets {@code contact} selects. */
+  public List<Offer> createJoinOffers(Session contact, int offerCount) {
+    List<Offer> offers = new ArrayList<>();
+    while (offers.size() < offerCount
+        && attempts.size() < MAX_ATTEMPT_COUNT
+        && handshakes.canStartHandshake()) {
+      offers.add(tickets.createOffer(contact, Offer.ANY_MEMBER, false, Offer.Purpose.JOIN).offer);
+    }
+    return offers;
+  }
+
+  /** Returns whether a contact is due to name the targets of a join's offers. */
+  public boolean isAwaitingTargets() {
+    return selectUnboundOffers().stream()
+        .anyMatch(
+            handshake ->
+                self.getTimeMillis() - handshake.startMillis
+                    < 2L
+                        * Objects.requireNonNull(handshake.broker)
+                            .getConnection()
+                            .getRoundTripMillis());
+  }
+
+  private List<Handshake> selectUnboundOffers() {
+    return handshakes.selectHandshakes(
+        handshake ->
+            handshake.offer.purpose() == Offer.Purpose.JOIN
+                && handshake.getPeerId().equals(Offer.ANY_MEMBER));
+  }
+
+  /** Turns the offers that {@code contact} has passed on into attempts, and drops its others. */
+  public void bindJoinOffers(
+      Session contact, List<PeerDescriptor> targets, Function<Route, Callback> callbacks) {
+    Iterator<PeerDescriptor> remaining = targets.iterator();
+    for (Handshake handshake : selectUnboundOffers()) {
+      if (!contact.equals(handshake.broker)) {
+        continue;
+      }
+      PeerDescriptor target = remaining.hasNext() ? remaining.next() : null;
+      if (target == null
+          || target.id().equals(self.getId())
+          || target.id().equals(contact.getPeer())
+          || sessions.isLinked(target.id())
+          || isBlocked.test(target.id())) {
+        handshakes.failHandshake(handshake, null);
+        continue;
+      }
+      Route route = new Route(target, List.of(contact.getPeer()));
+      Attempt attempt = new Attempt(route, Offer.Purpose.JOIN, callbacks.apply(route));
+      attempt.currentBroker = contact;
+      attempt.dueMillis = handshake.startMillis + handshakes.getExpectedMillis(contact);
+      attempts.add(attempt);
+      handshake.offer = handshake.offer.withTarget(target.id());
+      handshake.callback = attempt;
+      self.incrementCounter(MembershipCounter.OFFERS_SENT);
+    }
   }
 
   private final class Attempt implements Handshake.Callback {
@@ -196,18 +261,20 @@ public final class RouteDialer {
       PeerDescriptor own = self.getDescriptor();
       currentBroker = broker;
       dueMillis = self.getTimeMillis() + handshakes.getExpectedMillis(broker);
-      if (nextHop == null) {
-        tickets.sendOffer(
-            broker, target, PathSelector.needsRelay(own, route.member()), purpose, this);
-      } else {
-        tickets.sendOffer(broker, nextHop, own.isSymmetric(), Offer.Purpose.TRANSIT, this);
-      }
+      Handshake handshake =
+          nextHop == null
+              ? tickets.createOffer(
+                  broker, target, PathSelector.needsRelay(own, route.member()), purpose)
+              : tickets.createOffer(broker, nextHop, own.isSymmetric(), Offer.Purpose.TRANSIT);
+      handshake.callback = this;
+      self.incrementCounter(MembershipCounter.OFFERS_SENT);
+      broker.sendFrame(handshake.offer);
     }
 
     @Override
     public void onConnected(Session session) {
       if (session.getRole() == Session.Role.LINK) {
-        attempts.remove(target);
+        attempts.remove(this);
         failureCounts.remove(target);
 
         callback.onLinked(session);
@@ -221,6 +288,7 @@ public final class RouteDialer {
       Session direct = findSignalingSession();
       if (refusal != null
           && refusal.reason() == Refusal.Reason.NO_ROUTE
+          && purpose != Offer.Purpose.JOIN
           && direct != null
           && !direct.equals(currentBroker)
           && !isSuperseded()) {
@@ -228,7 +296,7 @@ public final class RouteDialer {
         sendOffer(direct, null);
         return;
       }
-      attempts.remove(target);
+      attempts.remove(this);
       if (refusal != null) {
         (refusal.reason() == Refusal.Reason.FULL ? fullMembers : avoidedMembers)
             .add(target, Math.max(Refusal.MIN_RETRY_MILLIS, refusal.retryAfterMillis()));

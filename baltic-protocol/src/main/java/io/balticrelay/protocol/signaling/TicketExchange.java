@@ -10,6 +10,7 @@ import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.EarlyHandshake;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -55,6 +56,10 @@ public final class TicketExchange implements SessionTable.Listener {
   final HandshakeTable handshakes;
   final PathNegotiator negotiator;
   private final ExpiringSet<Long> answeredNonces;
+
+  /** A second contact's offer for one of them is a duplicate, and must not replace the first. */
+  private final ExpiringSet<MemberId> recentJoiners;
+
   private final RateLimiter offerLimiter =
       new RateLimiter(OFFERS_PER_SECOND, 2 * OFFERS_PER_SECOND);
 
@@ -70,11 +75,12 @@ public final class TicketExchange implements SessionTable.Listener {
     this.listener = listener;
     broker = new Broker(self, sessions);
     puncher = new HolePuncher(self, paths, listener::getLinkPriority);
-    handshakes = new HandshakeTable(self, paths, puncher);
+    handshakes = new HandshakeTable(self, sessions, paths, puncher);
     negotiator = new PathNegotiator(self, handshakes, paths, puncher);
     answeredNonces =
         new ExpiringSet<>(
             self.getPorts().scheduler(), OFFERS_PER_SECOND * HandshakeTable.MEMORY_MILLIS / 1000);
+    recentJoiners = new ExpiringSet<>(self.getPorts().scheduler(), OFFERS_PER_SECOND);
     sessions.addListener(this);
     sessions.addListener(puncher);
     dispatcher.registerHandler(Offer.class, this::onOffer);
@@ -109,17 +115,13 @@ public final class TicketExchange implements SessionTable.Listener {
   // The offerer.
 
   /**
-   * Sends an offer to {@code target} through {@code brokerSession}, which is the target's own
-   * signaling connection if the target is a contact that no third member can broker.
+   * Starts a handshake whose offer the caller sends to {@code brokerSession}, which is the target's
+   * own signaling connection if the target is a contact that no third member can broker.
    *
    * @param needsRelay whether the NAT types are known to rule out an ordinary punch
    */
-  void sendOffer(
-      Session brokerSession,
-      MemberId target,
-      boolean needsRelay,
-      Offer.Purpose purpose,
-      Handshake.Callback callback) {
+  Handshake createOffer(
+      Session brokerSession, MemberId target, boolean needsRelay, Offer.Purpose purpose) {
     long nonce = self.getRandom().nextLong();
     Session existing = purpose == Offer.Purpose.TRANSIT ? null : sessions.findAuxiliary(target);
     boolean reusesConnection =
@@ -135,6 +137,10 @@ public final class TicketExchange implements SessionTable.Listener {
                 Math.min(
                     Offer.MAX_TIMEOUT_MILLIS,
                     BASE_TIMEOUT_MILLIS + 3 * handshakes.getExpectedMillis(brokerSession) / 2);
+    EarlyHandshake early =
+        purpose == Offer.Purpose.JOIN
+            ? self.getPorts().transport().startHandshake(nonce, new byte[0])
+            : null;
     Offer offer =
         new Offer(
             nonce,
@@ -143,14 +149,20 @@ public final class TicketExchange implements SessionTable.Listener {
             purpose,
             handshakes.getRefusalCount(),
             timeoutMillis,
-            paths.createEndpoint(relay, reusesConnection));
+            paths.createEndpoint(relay, reusesConnection).withFlight(early));
     Handshake handshake = new Handshake(offer, true, brokerSession);
-    handshake.callback = callback;
+    handshake.early = early;
+
     handshakes.addHandshake(handshake, timeoutMillis);
     negotiator.addRelay(handshake, relay);
-    self.incrementCounter(MembershipCounter.OFFERS_SENT);
+
     sessions.keepOpen(brokerSession);
-    brokerSession.sendFrame(offer);
+    return handshake;
+  }
+
+  /** Passes on an offer that has come in the join of {@code source}. */
+  public void forwardOffer(Session source, Offer offer) {
+    broker.forwardOffer(source, offer);
   }
 
   /** Takes an answer only once, from the offer's target, and through the offer's broker. */
@@ -175,7 +187,9 @@ public final class TicketExchange implements SessionTable.Listener {
     handshakes.resetRefusalCount();
     Session existing = sessions.findAuxiliary(handshake.getPeerId());
     if (!answer.endpoint().reusesConnection() && !source.getPeer().equals(handshake.getPeerId())) {
-      negotiator.addRelay(handshake, answer.endpoint().relay());
+      if (handshake.offer.purpose() != Offer.Purpose.JOIN || !paths.isConeConfirmed()) {
+        negotiator.addRelay(handshake, answer.endpoint().relay());
+      }
       negotiator.openConnection(handshake);
       // The direct round trip is rarely longer than the answer's, through the broker.
       long answerMillis = self.getTimeMillis() - handshake.startMillis;
@@ -208,11 +222,18 @@ public final class TicketExchange implements SessionTable.Listener {
         offer.endpoint().reusesConnection()
             && offer.purpose() != Offer.Purpose.TRANSIT
             && sessions.findAuxiliary(peer) != null;
+    boolean isJoin = offer.purpose() == Offer.Purpose.JOIN;
     Handshake handshake = new Handshake(offer, false, source);
     negotiator.addRelay(handshake, offer.endpoint().relay());
     Refusal refusal = checkOffer(source, offer, reusesConnection);
     Relay relay = null;
-    if (refusal == null && !reusesConnection && negotiator.lacksRelay(handshake)) {
+    if (refusal == null
+        && isJoin
+        && (negotiator.lacksRelay(handshake) || offer.endpoint().mayBeSymmetric())
+        && PathSelector.isPublicSession(source)) {
+      // A joiner learns its NAT type only while the offer is on its way.
+      relay = paths.allocateRelay(offer.nonce(), source);
+    } else if (refusal == null && !reusesConnection && negotiator.lacksRelay(handshake)) {
       relay = negotiator.allocateRelay(offer.nonce(), offer.endpoint(), Set.of(peer));
       if (relay == null && !paths.requestRelay() && !negotiator.hasAlternative(handshake)) {
         refusal = paths.createRelayRefusal(offer.nonce(), peer);
@@ -224,6 +245,9 @@ public final class TicketExchange implements SessionTable.Listener {
       return;
     }
     answeredNonces.add(offer.nonce(), HandshakeTable.MEMORY_MILLIS);
+    if (isJoin) {
+      recentJoiners.add(peer, Refusal.MIN_RETRY_MILLIS);
+    }
     handshakes.addHandshake(handshake, offer.timeoutMillis());
     // The peer has abandoned its earlier offers, and this one wins over any of this member's own.
     for (Handshake other :
@@ -234,6 +258,12 @@ public final class TicketExchange implements SessionTable.Listener {
       }
     }
     if (!reusesConnection) {
+      if (!offer.endpoint().flight().isEmpty()) {
+        handshake.early =
+            self.getPorts()
+                .transport()
+                .startHandshake(offer.nonce(), offer.endpoint().flight().toByteArray());
+      }
       negotiator.addRelay(handshake, relay);
       negotiator.openConnection(handshake);
     }
@@ -242,7 +272,7 @@ public final class TicketExchange implements SessionTable.Listener {
             offer.nonce(),
             self.getDescriptor(),
             peer,
-            paths.createEndpoint(relay, reusesConnection)));
+            paths.createEndpoint(relay, reusesConnection).withFlight(handshake.early)));
     if (!reusesConnection) {
       // The offerer adds a relay first.
       negotiator.scheduleRelay(handshake, offer.timeoutMillis() / 3);
@@ -266,6 +296,10 @@ public final class TicketExchange implements SessionTable.Listener {
             .selectHandshakes(
                 other -> other.isOfferer && other.broker != null && isCompeting(other, offer))
             .isEmpty()) {
+      return createRefusal(offer, Refusal.Reason.CROSSED);
+    }
+    if (offer.purpose() == Offer.Purpose.JOIN
+        && (recentJoiners.contains(peer) || handshakes.isLinkPending(peer))) {
       return createRefusal(offer, Refusal.Reason.CROSSED);
     }
     Refusal refusal = listener.checkOffer(offer);
@@ -365,12 +399,17 @@ public final class TicketExchange implements SessionTable.Listener {
     List<Handshake> matches =
         handshakes.selectHandshakes(handshake -> connection.equals(handshake.connection));
     for (Handshake handshake : matches) {
-      if (connection.getPeer().equals(handshake.getPeerId())) {
+      if (!connection.getPeer().equals(handshake.getPeerId())) {
+        handshakes.failHandshake(handshake, null);
+      } else if (handshake.isPathAssumed) {
+        handshake.session = sessions.openSession(connection, Session.Role.LINK, true);
+        announceSession(handshake, handshake.session);
+      } else {
         handshakes.removeHandshake(handshake);
         Session.Role role = handshake.isTransit() ? Session.Role.TRANSIT : Session.Role.LINK;
-        completeHandshake(handshake, sessions.openSession(connection, role, handshake.isOfferer));
-      } else {
-        handshakes.failHandshake(handshake, null);
+        Session session = sessions.openSession(connection, role, handshake.isOfferer);
+        announceSession(handshake, session);
+        completeHandshake(handshake, session);
       }
     }
     return !matches.isEmpty();
@@ -380,11 +419,23 @@ public final class TicketExchange implements SessionTable.Listener {
     handshakes.failHandshakes(handshake -> connection.equals(handshake.connection));
   }
 
-  /** Fails the unanswered offers that {@code session} carried. */
+  /** Completes the handshake of a link that has opened on an assumed path. */
+  @Override
+  public void onDescriptorReceived(Session session, @Nullable PeerDescriptor previous) {
+    for (Handshake handshake :
+        handshakes.selectHandshakes(other -> session.equals(other.session))) {
+      handshakes.removeHandshake(handshake);
+      completeHandshake(handshake, session);
+    }
+  }
+
+  /** Fails the unanswered offers that {@code session} carried, and its own handshake. */
   @Override
   public void onSessionClosed(Session session) {
     handshakes.failHandshakes(
-        handshake -> handshake.peer == null && session.equals(handshake.broker));
+        handshake ->
+            session.equals(handshake.session)
+                || (handshake.peer == null && session.equals(handshake.broker)));
   }
 
   /** Returns whether a handshake still needs {@code session}, as its broker or as its link. */
@@ -406,11 +457,11 @@ public final class TicketExchange implements SessionTable.Listener {
   private void promoteSession(Handshake handshake, Session session) {
     handshakes.removeHandshake(handshake);
     sessions.promoteSession(session);
+    announceSession(handshake, session);
     completeHandshake(handshake, session);
   }
 
-  private void completeHandshake(Handshake handshake, Session session) {
-    handshakes.recordSuccess(handshake, session);
+  private void announceSession(Handshake handshake, Session session) {
     if (session.getDescriptor() == null) {
       session.setDescriptor(Objects.requireNonNull(handshake.peer));
     }
@@ -421,6 +472,10 @@ public final class TicketExchange implements SessionTable.Listener {
       handshakes.failHandshakes(
           other -> other.broker == null && other.getPeerId().equals(session.getPeer()));
     }
+  }
+
+  private void completeHandshake(Handshake handshake, Session session) {
+    handshakes.recordSuccess(handshake, session);
     puncher.onHandshakeEnded(handshake, handshake.isTransit() ? null : session);
     if (handshake.callback != null) {
       handshake.callback.onConnected(session);

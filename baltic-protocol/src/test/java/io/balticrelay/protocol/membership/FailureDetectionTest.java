@@ -67,7 +67,11 @@ class FailureDetectionTest {
             sender.equals(laptop)
                 || (network.getTimeMillis() / 2000 + sender.address.getPort()) % 3 == 0;
 
-    network.runFor(30_000);
+    // A released link would change the share of peers that are silent.
+    for (int seconds = 0; seconds < 30; seconds++) {
+      network.members.forEach(member -> member.neighbors.forEach(member.membership::retainLink));
+      network.runFor(1000);
+    }
 
     assertThat(laptop.getCounter("congestion_periods")).isPositive();
   }
@@ -173,6 +177,8 @@ class FailureDetectionTest {
             .filter(neighbor -> neighbor.getDescriptor().id().equals(phone.id))
             .findAny()
             .orElseThrow();
+    peer.membership.retainLink(link);
+    phone.membership.retainLink(phone.neighbors.get(0));
     link.sendFrame(new DataFrame());
     network.runFor(2000);
     List<Integer> requests = new ArrayList<>();

@@ -113,7 +113,8 @@ class HolePunchTest {
     for (int index = 0; index < 100; index++) {
       phone.transport.injectFrame(
           laptop,
-          new PunchFrame(nonce, laptop.id, PunchFrame.Step.PROPOSE, LinkPriority.ISOLATED, 0));
+          new PunchFrame(
+              nonce, laptop.id, PunchFrame.Step.PROPOSE, LinkPriority.ISOLATED, true, 0));
       network.runFor(100);
     }
 

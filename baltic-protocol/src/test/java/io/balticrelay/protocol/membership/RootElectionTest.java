@@ -34,6 +34,10 @@ class RootElectionTest {
   }
 
   private TestMember findCommonRoot() {
+    return findCommonRoot(network);
+  }
+
+  private static TestMember findCommonRoot(TestNetwork network) {
     Set<MemberId> roots =
         network.members.stream()
             .filter(member -> member.isRunning)
@@ -60,13 +64,24 @@ class RootElectionTest {
 
   @Test
   void deadRootIsReplacedWithFewMerges() {
-    long mergeCount = network.sumCounter("merges_started");
-    root.isRunning = false;
+    int seedCount = 6;
+    long mergeCount = 0;
+    for (int seed = 1; seed <= seedCount; seed++) {
+      TestNetwork fleet = new TestNetwork(seed);
+      fleet.addMember(PUBLIC, LAPTOP, "alpha");
+      List<TestMember> candidates = fleet.addMembers(20, CONE, LAPTOP, "alpha");
+      fleet.addMembers(20, CONE, PHONE, "alpha");
+      fleet.runFor(40_000);
+      TestMember deadRoot = findCommonRoot(fleet);
+      mergeCount -= fleet.sumCounter("merges_started");
+      deadRoot.isRunning = false;
 
-    network.runFor(14_000);
+      fleet.runFor(14_000);
 
-    assertThat(findCommonRoot()).isNotEqualTo(root).isIn(laptops);
-    assertThat(network.sumCounter("merges_started") - mergeCount).isLessThan(5);
+      assertThat(findCommonRoot(fleet)).isNotEqualTo(deadRoot).isIn(candidates);
+      mergeCount += fleet.sumCounter("merges_started");
+    }
+    assertThat(mergeCount).isLessThanOrEqualTo(4L * seedCount);
   }
 
   @Test

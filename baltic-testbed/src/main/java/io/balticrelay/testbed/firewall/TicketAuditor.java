@@ -1,8 +1,11 @@
 package io.balticrelay.testbed.firewall;
 
+import io.balticrelay.protocol.discovery.Join;
+import io.balticrelay.protocol.discovery.JoinReply;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.EarlyHandshake;
 import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Ticket;
@@ -17,6 +20,7 @@ import io.balticrelay.testbed.firewall.TicketLedger.Carrier;
 import io.balticrelay.testbed.firewall.TicketLedger.Exchange;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,6 +138,11 @@ public final class TicketAuditor implements Transport {
     return connection;
   }
 
+  @Override
+  public @Nullable EarlyHandshake startHandshake(long nonce, byte[] peerFlight) {
+    return transport.startHandshake(nonce, peerFlight);
+  }
+
   /** A relay is no end of the link; each end's auditor checks the ticket. */
   @Override
   public boolean openRelay(long nonce) {
@@ -170,7 +179,7 @@ public final class TicketAuditor implements Transport {
 
     void auditEstablishment() {
       MemberId peer = inner.getPeer();
-      carrier = new Carrier(connectionCount++, peer, isSignaling);
+      carrier = new Carrier(connectionCount++, peer, isSignaling, new ArrayList<>(0));
       if (exchange != null && (!exchange.isAnswered() || !peer.equals(ticketPeer))) {
         onUnticketedLink.accept(peer);
       }
@@ -182,6 +191,10 @@ public final class TicketAuditor implements Transport {
       }
       if (frame instanceof Offer offer) {
         ledger.recordOffer(offer, carrier, isSent);
+      } else if (frame instanceof Join join && isSent) {
+        ledger.recordJoin(join.offers(), carrier);
+      } else if (frame instanceof JoinReply reply && !isSent) {
+        ledger.recordTargets(reply.targets(), carrier);
       } else if (frame instanceof Answer answer) {
         ledger.recordAnswer(answer, carrier, isSent);
       } else if (frame instanceof LinkOpen open) {

@@ -1,10 +1,12 @@
 package io.balticrelay.testbed.firewall;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.signaling.Answer;
 import io.balticrelay.protocol.signaling.Offer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,7 @@ final class TicketLedger {
   }
 
   /** Identifies a connection without retaining it. */
-  record Carrier(long serialNumber, MemberId peer, boolean isSignaling) {
+  record Carrier(long serialNumber, MemberId peer, boolean isSignaling, List<Offer> joinOffers) {
     boolean isSameConnection(Carrier other) {
       return serialNumber == other.serialNumber;
     }
@@ -60,6 +62,23 @@ final class TicketLedger {
         exchanges.remove(exchanges.keySet().iterator().next());
       }
     }
+  }
+
+  /** Remembers the offers of the latest join on {@code carrier}. They justify nothing yet. */
+  void recordJoin(List<Offer> offers, Carrier carrier) {
+    carrier.joinOffers().clear();
+    carrier.joinOffers().addAll(offers);
+  }
+
+  /** Records those offers as sent to the targets that the contact's first reply names. */
+  void recordTargets(List<PeerDescriptor> targets, Carrier carrier) {
+    List<Offer> offers = carrier.joinOffers();
+    for (int index = 0; index < Math.min(offers.size(), targets.size()); index++) {
+      if (!targets.get(index).id().equals(carrier.peer())) {
+        recordOffer(offers.get(index).withTarget(targets.get(index).id()), carrier, true);
+      }
+    }
+    offers.clear();
   }
 
   void recordAnswer(Answer answer, Carrier carrier, boolean isSent) {

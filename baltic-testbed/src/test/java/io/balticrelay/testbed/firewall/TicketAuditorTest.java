@@ -2,6 +2,8 @@ package io.balticrelay.testbed.firewall;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.discovery.Join;
+import io.balticrelay.protocol.discovery.JoinReply;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
@@ -22,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TicketAuditorTest {
   private static final MemberId SELF = new MemberId(1);
@@ -106,6 +110,65 @@ class TicketAuditorTest {
 
     assertThat(violations).containsExactly(PEER);
     assertThat(allowedNonces).containsExactly(NONCE);
+  }
+
+  private void sendJoin(Ends contact) {
+    contact
+        .outer()
+        .sendFrame(
+            new Join(Join.Purpose.ENTER, 0, List.of(createOffer(SELF, Offer.ANY_MEMBER)), 1));
+  }
+
+  private void receiveTarget(Ends contact, MemberId target) {
+    receiveFrame(contact, new JoinReply(0, List.of(), List.of(createDescriptor(target))));
+  }
+
+  @Test
+  void acceptsOfferInJoinOnceForTheTargetThatTheContactNames() {
+    Ends contact = acceptSignaling(BROKER);
+    sendJoin(contact);
+    receiveTarget(contact, PEER);
+    receiveFrame(contact, createAnswer(PEER, SELF));
+    openLink(true);
+    assertThat(violations).isEmpty();
+
+    openLink(true);
+    assertThat(violations).containsExactly(PEER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"no reply", "no answer", "other target", "other connection", "second reply"})
+  void countsLinkOfOfferInJoinThatIsIncomplete(String fault) {
+    Ends contact = acceptSignaling(BROKER);
+    sendJoin(contact);
+    switch (fault) {
+      case "no answer" -> receiveTarget(contact, PEER);
+      case "other target" -> receiveTarget(contact, new MemberId(4));
+      case "other connection" -> receiveTarget(acceptSignaling(BROKER), PEER);
+      case "second reply" -> {
+        receiveFrame(contact, new JoinReply(0, List.of(), List.of()));
+        receiveTarget(contact, PEER);
+      }
+      default -> {}
+    }
+    if (!fault.equals("no answer")) {
+      receiveFrame(contact, createAnswer(PEER, SELF));
+    }
+    openLink(true);
+
+    assertThat(violations).containsExactly(PEER);
+  }
+
+  @Test
+  void countsContactThatSelectsItselfForOfferInJoin() {
+    Ends contact = acceptSignaling(PEER);
+    sendJoin(contact);
+    receiveTarget(contact, PEER);
+    receiveFrame(contact, createAnswer(PEER, SELF));
+    receiveFrame(contact, LIVE_FRAME);
+
+    assertThat(violations).containsExactly(PEER);
   }
 
   @Test

@@ -70,8 +70,11 @@ class MembershipRecoveryTest {
     try (Simulation simulation = createSimulation(scenario)) {
       runUntil(simulation, 10);
 
-      assertThat(getLinkedDevices(simulation, phone)).hasSize(3);
-      assertThat(getCounter(simulation, phone, "offers_sent")).isEqualTo(3);
+      // One link through each of the four contacts that it has raced, and one to each.
+      assertThat(getLinkedDevices(simulation, phone)).hasSizeBetween(3, 8);
+      assertThat(getCounter(simulation, phone, "offers_sent")).isLessThanOrEqualTo(8);
+      assertThat(getCounter(simulation, phone, "handshakes_timed_out")).isZero();
+      assertThat(getCounter(simulation, phone, "relay_fallbacks")).isZero();
     }
   }
 

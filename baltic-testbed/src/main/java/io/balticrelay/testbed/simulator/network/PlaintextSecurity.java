@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 
 /** Flights of the real sizes that contain only a member id, and no encryption. */
 record PlaintextSecurity(MemberId member, SplittableRandom random) implements Security {
+  private static final int HELLO_BYTES = 240;
   private static final int REPLY_BYTES = 670;
   private static final int FINISH_BYTES = 505;
 
@@ -26,7 +27,9 @@ record PlaintextSecurity(MemberId member, SplittableRandom random) implements Se
         lastFlight = flight;
         return Arrays.copyOf(
             WireWriter.encodeValue(member::writeTo),
-            ConnectionIds.isAcceptor(localId) ? REPLY_BYTES : FINISH_BYTES);
+            ConnectionIds.isAcceptor(localId)
+                ? REPLY_BYTES
+                : flight.length == 0 ? HELLO_BYTES : FINISH_BYTES);
       }
 
       @Override

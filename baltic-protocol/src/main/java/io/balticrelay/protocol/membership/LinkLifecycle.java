@@ -1,0 +1,166 @@
+package io.balticrelay.protocol.membership;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.link.FailureDetector;
+import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.link.ProcessClock;
+import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.membership.Membership.LinkStatus;
+import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.signaling.RouteDialer;
+import io.balticrelay.protocol.wire.Frame;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each link from its opening to its end, and reports it. The application learns of it at
+ * once, and the data plane once its ends have compared revocations.
+ */
+final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.Listener {
+  /** The rest of the membership. */
+  interface Listener {
+    Neighbor.Listener getDataPlane();
+
+    /** Reports that a link has opened, has closed, or has other scopes. */
+    void onViewChanged();
+
+    void onLinkAnnounced(ActiveLink link);
+  }
+
+  private final LocalMember self;
+  private final ActiveView activeView;
+  private final HeartbeatExchange heartbeats;
+  private final AccessControl access;
+  private final RouteDialer dialer;
+  private final Membership.Listener application;
+  private final Listener listener;
+
+  LinkLifecycle(
+      LocalMember self,
+      ActiveView activeView,
+      HeartbeatExchange heartbeats,
+      AccessControl access,
+      RouteDialer dialer,
+      Membership.Listener application,
+      Listener listener) {
+    this.self = self;
+    this.activeView = activeView;
+    this.heartbeats = heartbeats;
+    this.access = access;
+    this.dialer = dialer;
+    this.application = application;
+    this.listener = listener;
+  }
+
+  ActiveLink openLink(Session session, String brokerName) {
+    ActiveLink link = new ActiveLink(session, brokerName, self.getTimeMillis());
+    activeView.addLink(link);
+    listener.onViewChanged();
+    heartbeats.sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED);
+    application.onLinkUp(getStatus(link));
+    access.getExchange().compareLink(link);
+    return link;
+  }
+
+  /** Reports the links whose shared channels differ from those under the {@code previous} ones. */
+  void onChannelsChanged(PeerDescriptor previous) {
+    for (ActiveLink link : activeView.getLinks()) {
+      LinkStatus status = getStatus(link);
+      if (!status.channels().equals(getVisibleChannels(previous, link))) {
+        application.onLinkUp(status);
+      }
+    }
+  }
+
+  LinkStatus getStatus(ActiveLink link) {
+    return new LinkStatus(
+        link.getPeer(),
+        link.brokerName,
+        link.isRelayed(),
+        getVisibleChannels(self.getDescriptor(), link),
+        link.getRoundTripMillis());
+  }
+
+  private static List<ChannelId> getVisibleChannels(PeerDescriptor own, ActiveLink link) {
+    List<ChannelId> channels = Scopes.getSharedChannels(own, link.getDescriptor());
+    channels.removeIf(ChannelId::isDerivedScope);
+    return channels;
+  }
+
+  @Override
+  public void onDescriptorReceived(Session session, @Nullable PeerDescriptor previous) {
+    ActiveLink link = activeView.findLink(session);
+    if (link == null) {
+      return;
+    }
+    PeerDescriptor peer = link.getDescriptor();
+    if (previous != null
+        && (previous.natType() != peer.natType() || !previous.channels().equals(peer.channels()))) {
+      link.peerRoots.keySet().removeIf(scope -> !link.isInScope(scope));
+      activeView.recordChange(link);
+      heartbeats.sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED);
+      application.onLinkUp(getStatus(link));
+      if (link.isAnnounced) {
+        listener.getDataPlane().onNeighborChanged(link);
+      }
+      listener.onViewChanged();
+    }
+    access.getExchange().compareLink(link);
+  }
+
+  @Override
+  public void onWritable(Session session) {
+    access.getExchange().onWritable(session);
+    ActiveLink link = activeView.findLink(session);
+    if (link != null && link.isAnnounced) {
+      listener.getDataPlane().onWritable(link);
+    }
+  }
+
+  @Override
+  public void onSessionClosed(Session session) {
+    ActiveLink link = activeView.findLink(session);
+    if (link == null) {
+      return;
+    }
+    activeView.removeLink(link);
+    access.getExchange().removeLink(link);
+    application.onLinkDown(link.getPeer());
+    listener.onViewChanged();
+    if (!session.getFailureDetector().isUnconfirmed()) {
+      // Other neighbors may list a dead peer until their next heartbeat.
+      dialer.avoidMember(
+          link.getPeer(), FailureDetector.MIN_INTERVAL_MILLIS + ProcessClock.TICK_MILLIS);
+    }
+    if (link.isAnnounced) {
+      listener.getDataPlane().onNeighborDown(link);
+    }
+  }
+
+  @Override
+  public void onLinkReady(ActiveLink link) {
+    listener.getDataPlane().onNeighborUp(link);
+    listener.onLinkAnnounced(link);
+  }
+
+  @Override
+  public void onDataFrame(ActiveLink link, Frame frame) {
+    if (frame.getPayloadCount() > 0 && !self.getDescriptor().isLaptop()) {
+      heartbeats.recordPayload();
+    }
+    listener.getDataPlane().onFrame(link, frame);
+  }
+
+  @Override
+  public void onRevocations(Session sender, List<Revocation> received) {
+    access.onRevocations(sender, received);
+  }
+
+  @Override
+  public void onViolation(Session sender, String reason) {
+    access.rejectSession(sender, reason);
+  }
+}
