@@ -100,7 +100,7 @@ final class HolePuncher implements SessionTable.Listener {
     this.self = self;
     this.paths = paths;
     this.priorities = priorities;
-    budget = new MappingBudget(self::getTimeMillis);
+    budget = new MappingBudget(self.getPorts().scheduler());
   }
 
   /** Returns whether a birthday punch can replace the relay of an answered ticket, or has begun. */

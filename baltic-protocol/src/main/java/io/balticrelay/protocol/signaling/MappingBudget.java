@@ -1,8 +1,8 @@
 package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.port.MappingLease;
+import io.balticrelay.protocol.port.Scheduler;
 import java.util.ArrayDeque;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +28,20 @@ final class MappingBudget {
 
   private record Charge(long timeMillis, int mappingCount) {}
 
-  private final LongSupplier clockMillis;
+  private final Scheduler scheduler;
   private final ArrayDeque<Charge> charges = new ArrayDeque<>();
   private int leasedCount;
+  private long wallOffsetMillis = Long.MIN_VALUE;
 
-  MappingBudget(LongSupplier clockMillis) {
-    this.clockMillis = clockMillis;
+  MappingBudget(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Never runs backwards, and counts a suspension, which stops the monotonic clock but no NAT. */
+  private long getTimeMillis() {
+    long monotonicMillis = scheduler.getTimeMillis();
+    wallOffsetMillis = Math.max(wallOffsetMillis, scheduler.getWallTimeMillis() - monotonicMillis);
+    return monotonicMillis + wallOffsetMillis;
   }
 
   static int getShortTermLimit(LinkPriority priority) {
@@ -62,8 +70,8 @@ final class MappingBudget {
 
   /** Returns the time until enough consumed mappings have expired for {@code mappingCount} more. */
   long getWaitMillis(int mappingCount, LinkPriority priority) {
-    charges.removeIf(
-        charge -> charge.timeMillis() + MAX_LIFETIME_MILLIS <= clockMillis.getAsLong());
+    long nowMillis = getTimeMillis();
+    charges.removeIf(charge -> charge.timeMillis() + MAX_LIFETIME_MILLIS <= nowMillis);
     return Math.max(
         getWaitMillis(getShortTermLimit(priority) - mappingCount, MIN_LIFETIME_MILLIS),
         getWaitMillis(getLongTermLimit(priority) - mappingCount, MAX_LIFETIME_MILLIS));
@@ -77,7 +85,7 @@ final class MappingBudget {
     for (Charge charge : charges) {
       newerCount += charge.mappingCount();
       if (newerCount > allowedCount) {
-        return Math.max(0, charge.timeMillis() + lifetimeMillis - clockMillis.getAsLong());
+        return Math.max(0, charge.timeMillis() + lifetimeMillis - getTimeMillis());
       }
     }
     return 0;
@@ -103,7 +111,7 @@ final class MappingBudget {
       }
       reservedCount -= coveredCount;
       leasedCount -= coveredCount;
-      charges.addFirst(new Charge(clockMillis.getAsLong(), mappingCount));
+      charges.addFirst(new Charge(getTimeMillis(), mappingCount));
       return true;
     }
 

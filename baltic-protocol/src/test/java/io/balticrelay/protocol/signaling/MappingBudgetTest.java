@@ -3,17 +3,37 @@ package io.balticrelay.protocol.signaling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.port.MappingLease;
+import io.balticrelay.protocol.port.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MappingBudgetTest {
   private long nowMillis;
-  private final MappingBudget budget = new MappingBudget(() -> nowMillis);
+  private long wallOffsetMillis;
+  private final MappingBudget budget =
+      new MappingBudget(
+          new Scheduler() {
+            @Override
+            public long getTimeMillis() {
+              return nowMillis;
+            }
+
+            @Override
+            public long getWallTimeMillis() {
+              return nowMillis + wallOffsetMillis;
+            }
+
+            @Override
+            public Timer schedule(long delayMillis, Runnable task) {
+              throw new AssertionError("the budget has no timer");
+            }
+          });
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 20);
@@ -44,6 +64,18 @@ class MappingBudgetTest {
     leases.forEach(MappingLease::release);
     nowMillis += budget.getWaitMillis(640, LinkPriority.CATCH_UP);
     assertThat(budget.canAdd(640, LinkPriority.CATCH_UP)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 290000, false", "0, 310000, true", "310000, -3600000, true"})
+  void expiresMappingsDuringASuspensionAndDespiteAClockStep(
+      long runningMillis, long wallStepMillis, boolean isExpired) {
+    budget.tryLease(640, LinkPriority.CATCH_UP).tryConsume(640);
+
+    nowMillis += runningMillis;
+    wallOffsetMillis += wallStepMillis;
+
+    assertThat(budget.canAdd(640, LinkPriority.CATCH_UP)).isEqualTo(isExpired);
   }
 
   @Test
