@@ -15,7 +15,7 @@ import java.util.concurrent.TimeoutException;
 /** The program behind {@code scripts/run_histories.sh}. */
 final class RandomHistories {
   /** In real time. Only an endless loop or a deadlock takes this long. */
-  private static final int SEED_TIMEOUT_SECONDS = 300;
+  private static final int SEED_TIMEOUT_SECONDS = 120;
 
   private RandomHistories() {}
 

@@ -126,7 +126,8 @@ final class StreamReader {
         world.reportViolation("false_pruned", "%s has had all that can be pruned", this);
       }
       Cursor resumeCursor = refusal.getResumeCursor();
-      if (resumeCursor != null && !resumeCursor.equals(cursor)) {
+      // A cursor below the floor cannot be verified, so it may also be one of a lost store.
+      if (!mayBeReplaced && resumeCursor != null && !resumeCursor.equals(cursor)) {
         world.channels.forEach(each -> notifiedMillis.put(each, world.getTimeMillis()));
         cursor = resumeCursor;
         return true;
