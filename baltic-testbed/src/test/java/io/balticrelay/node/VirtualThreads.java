@@ -114,7 +114,8 @@ final class VirtualThreads {
 
     @Override
     public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-      return new TimerFuture(process.scheduleMicros(Math.floorDiv(unit.toNanos(delay) - 1, 1000) + 1, task));
+      return new TimerFuture(
+          process.scheduleMicros(Math.floorDiv(unit.toNanos(delay) - 1, 1000) + 1, task));
     }
 
     @Override

@@ -172,7 +172,9 @@ final class QuietPeriod {
           && device.application.getReader(post.channel).deliveredPosts.get(post.index)
           && !reader.deliveredPosts.get(post.index)
           && !post.isResubmitted
-          && !post.predecessors.intersects(awaitedPosts)) {
+          && awaitedPosts.stream()
+              .mapToObj(world.posts::get)
+              .noneMatch(other -> mayFollow(post, other))) {
         world.reportViolation(
             "held_back",
             "%s has not delivered %s; %s",
@@ -181,6 +183,14 @@ final class QuietPeriod {
             readStatus(device).channels().values());
       }
     }
+  }
+
+  /** A post that is sequenced after its author has recovered a lost store's also follows those. */
+  private static boolean mayFollow(ModelPost post, ModelPost other) {
+    return post.predecessors.get(other.index)
+        || (other.author == post.author
+            && other.index < post.index
+            && other.postedMillis <= post.author.storeReplacedMillis);
   }
 
   /** Returns whether the device stream may hold back the successors of an undelivered post. */
