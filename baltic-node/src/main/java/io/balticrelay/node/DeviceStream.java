@@ -134,6 +134,9 @@ final class DeviceStream {
       throw createFailure(e);
     } finally {
       isClosed = true;
+      if (openLog != null) {
+        openLog.getIndex().close();
+      }
     }
   }
 
@@ -315,6 +318,10 @@ final class DeviceStream {
       throw e;
     } catch (IOException e) {
       throw createFailure(e);
+    } finally {
+      if (openLog == null && log != null) {
+        log.getIndex().close();
+      }
     }
   }
 

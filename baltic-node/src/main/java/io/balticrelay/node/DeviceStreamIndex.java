@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import java.io.Closeable;
 import io.balticrelay.protocol.delivery.StreamEntry;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
@@ -26,14 +27,21 @@ import org.jspecify.annotations.Nullable;
  * The files of the device stream: its order, as fixed-size records in segments, and a checkpoint of
  * the merge. Records are numbered from 1. Not thread-safe.
  */
-final class DeviceStreamIndex {
+final class DeviceStreamIndex implements Closeable {
   static final int SEGMENT_RECORD_COUNT = 65_536;
   private static final int RECORD_BYTES = 40;
+  private static final int MAX_RECENT_COUNT = 1024;
   private static final String SEGMENT_SUFFIX = ".order";
 
   private final Path directory;
   private long firstSegmentIndex;
   private long recordCount;
+
+  /** The last records, from which readers at the end of the stream are served. */
+  private final List<IndexRecord> recentRecords = new ArrayList<>();
+
+  /** The last segment, if it has been appended to. */
+  private @Nullable RandomAccessFile activeFile;
 
   /** Opens or creates {@code directory}. The last records may be torn. */
   DeviceStreamIndex(Path directory) throws IOException {
@@ -69,6 +77,11 @@ final class DeviceStreamIndex {
 
   /** Reads records after number {@code after}, up to a segment's end or a damaged record. */
   List<IndexRecord> readRecords(long after, int maxCount) throws IOException {
+    long recentIndex = after - (recordCount - recentRecords.size());
+    if (recentIndex >= 0 && after <= recordCount) {
+      int end = (int) Math.min(recentRecords.size(), recentIndex + maxCount);
+      return new ArrayList<>(recentRecords.subList((int) recentIndex, end));
+    }
     int start = (int) (after % SEGMENT_RECORD_COUNT);
     Path path = getSegmentPath(after / SEGMENT_RECORD_COUNT);
     int count = (int) Math.min(maxCount, path.toFile().length() / RECORD_BYTES - start);
@@ -98,23 +111,48 @@ final class DeviceStreamIndex {
         records.get(doneCount++).writeTo(ByteBuffer.wrap(bytes, offset, RECORD_BYTES));
         writeChecksum(bytes, offset, RECORD_BYTES);
       }
-      Path path = getSegmentPath(recordCount / SEGMENT_RECORD_COUNT);
       if (start == 0) {
-        DurableFiles.replaceFile(path, bytes);
+        close();
+        DurableFiles.replaceFile(getSegmentPath(recordCount / SEGMENT_RECORD_COUNT), bytes);
       } else {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-          file.seek((long) start * RECORD_BYTES);
-          file.write(bytes);
-          // Unlike the mode "rwd", this also empties the drive's cache on macOS.
-          file.getChannel().force(false);
-        }
+        RandomAccessFile file = openActiveFile();
+        file.seek((long) start * RECORD_BYTES);
+        file.write(bytes);
+        // Unlike the mode "rwd", this also empties the drive's cache on macOS.
+        file.getChannel().force(false);
       }
       recordCount += count;
+      recentRecords.addAll(records.subList(doneCount - count, doneCount));
     }
+    if (recentRecords.size() > MAX_RECENT_COUNT) {
+      recentRecords.subList(0, recentRecords.size() - MAX_RECENT_COUNT / 2).clear();
+    }
+  }
+
+  private RandomAccessFile openActiveFile() throws IOException {
+    if (activeFile == null) {
+      activeFile = new RandomAccessFile(getSegmentPath(recordCount / SEGMENT_RECORD_COUNT).toFile(), "rw");
+    }
+    return activeFile;
+  }
+
+  /** Releases the open file. A later append opens it again. */
+  @Override
+  public void close() {
+    try {
+      if (activeFile != null) {
+        activeFile.close();
+      }
+    } catch (IOException expected) {
+      // Every write has been synced, or has already failed.
+    }
+    activeFile = null;
   }
 
   /** Deletes the records after number {@code count}, the last ones first. */
   void truncateRecords(long count) throws IOException {
+    close();
+    recentRecords.clear();
     for (long index = recordCount / SEGMENT_RECORD_COUNT;
         index * SEGMENT_RECORD_COUNT >= count;
         index--) {

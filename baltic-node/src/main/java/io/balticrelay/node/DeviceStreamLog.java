@@ -68,7 +68,9 @@ final class DeviceStreamLog {
       resetOrder("its first records are missing");
     } else {
       replayRecords(recordCount);
-      appendEntries(merger.finishReplay());
+      try (DeviceStreamIndex unused = index) {
+ appendEntries(merger.finishReplay());
+}
     }
   }
 
