@@ -1,6 +1,5 @@
 package io.balticrelay.node;
 
-import java.io.Closeable;
 import io.balticrelay.protocol.delivery.StreamEntry;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
@@ -8,6 +7,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -131,7 +131,8 @@ final class DeviceStreamIndex implements Closeable {
 
   private RandomAccessFile openActiveFile() throws IOException {
     if (activeFile == null) {
-      activeFile = new RandomAccessFile(getSegmentPath(recordCount / SEGMENT_RECORD_COUNT).toFile(), "rw");
+      activeFile =
+          new RandomAccessFile(getSegmentPath(recordCount / SEGMENT_RECORD_COUNT).toFile(), "rw");
     }
     return activeFile;
   }

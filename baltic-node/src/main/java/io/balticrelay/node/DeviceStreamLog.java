@@ -69,8 +69,8 @@ final class DeviceStreamLog {
     } else {
       replayRecords(recordCount);
       try (DeviceStreamIndex unused = index) {
- appendEntries(merger.finishReplay());
-}
+        appendEntries(merger.finishReplay());
+      }
     }
   }
 

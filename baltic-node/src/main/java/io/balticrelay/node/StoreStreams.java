@@ -83,13 +83,19 @@ final class StoreStreams implements ChannelStreams {
 
   @Override
   public boolean followsFloor(StreamEntry entry) {
-    return getReader(entry.channel()).getFloors(entry.author()).stream()
-        .anyMatch(floor -> floor.sequence() == entry.sequence() - 1);
+    return getReader(entry.channel()).followsFloor(entry.author(), entry.sequence());
   }
 
   @Override
   public Set<ChannelId> getIncompleteChannels() {
     Set<ChannelId> channels = incompleteChannels.getChannels();
+    for (ChannelId channel : channelsAwaitingKey) {
+      String name = followedChannels.findName(channel);
+      StoredMessage blocking = blockingMessages.get(channel);
+      if (name != null && blocking != null && !privateChannels.isExcluded(name, blocking)) {
+        channels.add(channel);
+      }
+    }
     channels.removeIf(channel -> !isFetched(channel));
     return channels;
   }

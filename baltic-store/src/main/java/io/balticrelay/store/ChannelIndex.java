@@ -86,7 +86,7 @@ final class ChannelIndex {
     return hasMessageAboveHeads;
   }
 
-  /** Returns false if no feed has had a floor since the log was opened. Thread-safe. */
+  /** Returns false if no feed has ever had a floor. Thread-safe. */
   boolean mayHaveFloors() {
     return mayHaveFloors;
   }
@@ -396,7 +396,7 @@ final class ChannelIndex {
     for (Branch branch : feed.getBranches()) {
       long sequence = branch.getLastIntactSequence();
       hasMessageAboveHeads |= sequence > maxHeadSequence && branch.isAvailable(sequence);
-      if (branch.hasFloor()) {
+      if (branch.getFloorSequence() > 0) {
         mayHaveFloors = true;
       }
     }

@@ -89,6 +89,18 @@ public final class ChannelReader {
                 && records.getView().getExtentAt(offset).getBranch() == 0);
   }
 
+  /**
+   * Returns whether the predecessor of message {@code sequence} is pruned, or was absent when that
+   * was appended.
+   */
+  public boolean followsFloor(MemberId author, long sequence) {
+    return readLog(
+        (log, end, records) ->
+            log.getIndex().mayHaveFloors()
+                && log.getIndex().copyFeed(author).getBranches().stream()
+                    .anyMatch(branch -> branch.getFloorSequence() == sequence - 1));
+  }
+
   public List<FeedFloor> getFloors(MemberId author) {
     return logSupplier.get().getFloors(author);
   }
@@ -277,6 +289,10 @@ public final class ChannelReader {
       // A result that ended inside a record would make the next call read that record again.
       if (payloadBytes + extent.getBodyBytes() > maxPayloadBytes && !messages.isEmpty()) {
         break;
+      }
+      RecordBody recent = log.findRecentBody(extent.getPosition());
+      if (recent != null) {
+        records.cacheBody(extent.getPosition(), recent);
       }
       for (; offset <= extent.getLastOffset() && messages.size() < count; offset++) {
         long sequence = extent.getSequence(offset);

@@ -69,6 +69,7 @@ public final class DiskStore implements MessageStore, Closeable {
             lock,
             new FileCache(disk, lock),
             new PageCache(),
+            new RecentRecords(),
             self,
             limits,
             new GroupCommitter(protocolExecutor, diskExecutor, lock, events::onFailure),

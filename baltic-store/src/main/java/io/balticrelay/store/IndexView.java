@@ -7,8 +7,6 @@ import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -177,31 +175,19 @@ final class IndexView {
    */
   List<OrderRow> findNewest(@Nullable ConversationPosition before, int maxCount, long endPosition)
       throws IOException {
-    long[] key = before == null ? new long[] {Rows.ORDER} : OrderRow.createKeyBefore(before);
-    NavigableSet<long[]> newest = new TreeSet<>(RowCursor::compareRows);
+    NewestRows newest = new NewestRows(before, maxCount, floor.position(), endPosition);
     for (int index = sources.size() - 1; index >= 0; index--) {
-      if (newest.size() == maxCount
-          && index < runEnds.size()
-          && runEnds.get(index).newestClock() < OrderRow.fromRow(newest.last()).clock()) {
-        break;
-      }
-      RowCursor rows = sources.get(index).seekRow(key);
-      for (long[] row = rows.readRow();
-          row != null
-              && (newest.size() < maxCount || RowCursor.compareRows(row, newest.last()) < 0);
-          row = rows.readRow()) {
-        long position = Rows.getPosition(row);
-        if (position >= floor.position()
-            && position < endPosition
-            && newest.add(row)
-            && newest.size() > maxCount) {
-          newest.pollLast();
+      if (sources.get(index) instanceof Memtable memtable) {
+        memtable.findNewest(newest);
+      } else if (runEnds.get(index).newestClock() >= newest.getMinClock()) {
+        RowCursor rows = sources.get(index).seekRow(newest.getStartKey());
+        long[] row = rows.readRow();
+        while (row != null && newest.addRow(row)) {
+          row = rows.readRow();
         }
       }
     }
-    List<OrderRow> result = new ArrayList<>(newest.size());
-    newest.forEach(row -> result.add(OrderRow.fromRow(row)));
-    return result;
+    return newest.getRows();
   }
 
   private int findFirstSource(long offset) {

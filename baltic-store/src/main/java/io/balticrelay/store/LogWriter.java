@@ -57,6 +57,11 @@ final class LogWriter {
     ((Buffer) record).limit(end).position(start);
     ((Buffer) record.put(headerBlock)).position(start);
     segment.appendRecord(record, headerBlock);
+    if (range != null) {
+      context
+          .recentRecords()
+          .addRange(directory, segment.getEndPosition() - header.bodyBytes(), range);
+    }
     return header;
   }
 

@@ -33,7 +33,9 @@ final class Memtable implements RowSource {
   private final Queue<Entry> offsetQueue = new ArrayDeque<>();
   private final Map<Long, Queue<Entry>> feedQueues = new HashMap<>();
   private final Map<Long, Queue<Entry>> postQueues = new HashMap<>();
-  private final Queue<Entry> orderQueue = new ArrayDeque<>();
+
+  /** All extents, oldest first. Their ORDER rows never enter the set. */
+  private final List<Entry> entries = new ArrayList<>();
 
   private long weight;
   private long rowCount;
@@ -63,13 +65,14 @@ final class Memtable implements RowSource {
     offsetQueue.add(entry);
     getQueue(feedQueues, byFeed.getAuthor()).add(entry);
     getQueue(postQueues, byFeed.getAuthor()).add(entry);
-    orderQueue.add(entry);
+    entries.add(entry);
     rowCount += 2 + 2L * byFeed.getCount();
     weight += EXTENT_WEIGHT + (long) MESSAGE_WEIGHT * byFeed.getCount();
   }
 
   /**
    * The cursor is complete only for the key's kind, and for FEED and POST rows only for its author.
+   * It has no ORDER rows.
    */
   @Override
   public RowCursor seekRow(long... key) {
@@ -90,13 +93,20 @@ final class Memtable implements RowSource {
     };
   }
 
+  /** Offers the ORDER rows to {@code newest}, and builds only those that it may accept. */
+  synchronized void findNewest(NewestRows newest) {
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      entries.get(index).findNewest(newest);
+    }
+  }
+
   /** Returns cursors that together have all rows. */
   synchronized List<RowCursor> scanRows() {
     Queue<Supplier<RowCursor>> groups = new ArrayDeque<>();
     addGroups(groups, Rows.OFFSET, Map.of(0L, offsetQueue));
     addGroups(groups, Rows.FEED, feedQueues);
     addGroups(groups, Rows.POST, postQueues);
-    addGroups(groups, Rows.ORDER, Map.of(0L, orderQueue));
+    addGroups(groups, Rows.ORDER, Map.of(0L, entries));
     // Builds one group of rows at a time, so that few are live.
     RowCursor missingRows =
         new RowCursor() {
@@ -118,15 +128,14 @@ final class Memtable implements RowSource {
   /** Returns false if the set has all rows that a search for {@code key} needs. */
   private synchronized boolean insertNextEntry(long[] key) {
     long kind = key[0];
-    Queue<Entry> queue = kind == Rows.OFFSET ? offsetQueue : kind == Rows.ORDER ? orderQueue : null;
+    Queue<Entry> queue = kind == Rows.OFFSET ? offsetQueue : null;
     if (kind == Rows.FEED || kind == Rows.POST) {
       queue = (kind == Rows.FEED ? feedQueues : postQueues).get(key[1]);
     }
     Entry entry = queue == null ? null : queue.poll();
     if (entry != null) {
       entry.emitRows(kind, rows);
-      weight +=
-          kind == Rows.POST || kind == Rows.ORDER ? (long) ROW_WEIGHT * entry.extent.getCount() : 0;
+      weight += kind == Rows.POST ? (long) ROW_WEIGHT * entry.extent.getCount() : 0;
     }
     return entry != null;
   }
@@ -136,18 +145,18 @@ final class Memtable implements RowSource {
   }
 
   private static void addGroups(
-      Queue<Supplier<RowCursor>> groups, long kind, Map<Long, Queue<Entry>> queues) {
-    Map<Long, Queue<Entry>> sortedQueues = new TreeMap<>(Long::compareUnsigned);
+      Queue<Supplier<RowCursor>> groups, long kind, Map<Long, ? extends Collection<Entry>> queues) {
+    Map<Long, Collection<Entry>> sortedQueues = new TreeMap<>(Long::compareUnsigned);
     sortedQueues.putAll(queues);
-    for (Queue<Entry> queue : sortedQueues.values()) {
-      List<Entry> entries = new ArrayList<>(queue);
-      groups.add(() -> sortRows(entries, kind));
+    for (Collection<Entry> queue : sortedQueues.values()) {
+      List<Entry> group = new ArrayList<>(queue);
+      groups.add(() -> sortRows(group, kind));
     }
   }
 
-  private static RowCursor sortRows(List<Entry> entries, long kind) {
+  private static RowCursor sortRows(List<Entry> group, long kind) {
     List<long[]> sorted = new ArrayList<>();
-    for (Entry entry : entries) {
+    for (Entry entry : group) {
       entry.emitRows(kind, sorted);
     }
     sorted.sort(RowCursor::compareRows);
@@ -181,27 +190,47 @@ final class Memtable implements RowSource {
         target.add(kind == Rows.OFFSET ? offsetRow : extent.getRow());
         return;
       }
-      long author = extent.getAuthor();
-      int branch = extent.getBranch();
-      long position = extent.getPosition();
-      long sequence = extent.getFirstSequence();
-      for (int start = 0; start < fields.length; start += FIELD_COUNT, sequence++) {
-        target.add(
-            kind == Rows.POST
-                ? new PostRow(author, fields[start], sequence, branch, position, fields[start + 1])
-                    .toRow()
-                : new OrderRow(
-                        fields[start + 2],
-                        fields[start + 2] == 0
-                            ? Math.max(1, extent.getOffset(sequence))
-                            : fields[start + 3],
-                        sequence,
-                        author,
-                        extent.getShortHash(sequence),
-                        position,
-                        branch)
-                    .toRow());
+      for (int index = 0; index < extent.getCount(); index++) {
+        target.add(kind == Rows.POST ? createPostRow(index) : createOrderRow(index));
       }
+    }
+
+    void findNewest(NewestRows newest) {
+      if (extent.getMaxClock() >= newest.getMinClock()
+          && newest.coversPosition(extent.getPosition())) {
+        for (int index = extent.getCount() - 1; index >= 0; index--) {
+          if (newest.mayAcceptClock(fields[FIELD_COUNT * index + 2])) {
+            newest.addRow(createOrderRow(index));
+          }
+        }
+      }
+    }
+
+    private long[] createPostRow(int index) {
+      int start = FIELD_COUNT * index;
+      return new PostRow(
+              extent.getAuthor(),
+              fields[start],
+              extent.getFirstSequence() + index,
+              extent.getBranch(),
+              extent.getPosition(),
+              fields[start + 1])
+          .toRow();
+    }
+
+    private long[] createOrderRow(int index) {
+      int start = FIELD_COUNT * index;
+      long sequence = extent.getFirstSequence() + index;
+      long clock = fields[start + 2];
+      return new OrderRow(
+              clock,
+              clock == 0 ? Math.max(1, extent.getOffset(sequence)) : fields[start + 3],
+              sequence,
+              extent.getAuthor(),
+              extent.getShortHash(sequence),
+              extent.getPosition(),
+              extent.getBranch())
+          .toRow();
     }
   }
 }

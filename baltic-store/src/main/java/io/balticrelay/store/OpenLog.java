@@ -129,6 +129,11 @@ final class OpenLog implements Closeable {
     return index;
   }
 
+  /** Returns the body at {@code position} if it is still in memory. Thread-safe. */
+  @Nullable RecordBody findRecentBody(long position) {
+    return context.recentRecords().findBody(directory, position);
+  }
+
   ActiveSegment getSegment() {
     return writer.getSegment();
   }

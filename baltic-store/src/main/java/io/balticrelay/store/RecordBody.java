@@ -32,6 +32,13 @@ record RecordBody(MessageRange range, ByteBuffer hashes) {
     return new RecordBody(range, hashes);
   }
 
+  static RecordBody fromRange(VerifiedRange verified) {
+    ByteBuffer hashes = ByteBuffer.allocate(verified.hashes().size() * Hash.BYTES);
+    WireWriter writer = WireWriter.wrap(hashes.duplicate());
+    verified.hashes().forEach(hash -> hash.writeTo(writer));
+    return new RecordBody(verified.range(), hashes);
+  }
+
   static void writeRange(VerifiedRange verified, WireWriter writer) {
     verified.range().writeTo(writer);
     writer.writeVarint((long) verified.hashes().size() * Hash.BYTES);

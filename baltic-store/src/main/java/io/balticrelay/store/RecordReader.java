@@ -69,6 +69,12 @@ final class RecordReader {
     return message == null ? null : message.getHash();
   }
 
+  /** Takes the body at {@code position}, which then needs no read. */
+  void cacheBody(long position, RecordBody body) {
+    cachedPositions[0] = position;
+    cachedBodies[0] = body;
+  }
+
   private @Nullable RecordBody readBody(int cacheIndex, long position, int bodyBytes)
       throws IOException {
     if (cachedPositions[cacheIndex] != position) {

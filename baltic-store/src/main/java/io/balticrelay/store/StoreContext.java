@@ -14,6 +14,7 @@ record StoreContext(
     StoreLock lock,
     FileCache files,
     PageCache pages,
+    RecentRecords recentRecords,
     MemberId self,
     StoreLimits limits,
     GroupCommitter committer,

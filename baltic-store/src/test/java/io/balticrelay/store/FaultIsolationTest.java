@@ -97,6 +97,16 @@ class FaultIsolationTest {
   }
 
   @Test
+  void deliversLiveMessageWithoutReadingIt() {
+    store.appendSingly(feed.subList(0, 2));
+    store.disk.readBytes = 0;
+
+    store.assertDelivered(feed.subList(0, 2));
+
+    assertThat(store.disk.readBytes).isZero();
+  }
+
+  @Test
   void keepsUpdatesThatArriveDuringRewriteOfOutbox() throws IOException {
     store.store.getOutbox().addPost(CHANNEL, feed.get(0).post());
     store.store.getOutbox().markSaved(CHANNEL, 1, List.of(BOB));

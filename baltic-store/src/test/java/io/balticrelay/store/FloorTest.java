@@ -112,6 +112,7 @@ class FloorTest {
     store.rebuildIndex();
     assertThat(store.getLog().getHeads()).containsExactly(feed.get(24).getPosition());
     assertThat(store.getLog().getFloors(CAROL)).isEmpty();
+    assertThat(store.getReader().followsFloor(CAROL, 11)).isTrue();
     assertThat(store.readMessages()).hasSize(25);
     assertThat(TestMessage.verifyRange(store.readRanges(feed.get(24), 1).ranges().get(0)).hashes())
         .hasSize(25);

@@ -23,7 +23,10 @@ public interface ChannelStreams {
   /** Returns the gap at {@link #getFloorOffset}. */
   StreamEntry getFloorEntry(ChannelId channel);
 
-  /** Returns whether the predecessor of {@code entry} in its feed is pruned or excluded. */
+  /**
+   * Returns whether the predecessor of {@code entry} in its feed is pruned, or has no earlier
+   * offset.
+   */
   boolean followsFloor(StreamEntry entry);
 
   /** Returns the fetched channels that may lack messages which are older than some floor. */

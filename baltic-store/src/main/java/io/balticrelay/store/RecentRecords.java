@@ -1,0 +1,37 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.message.VerifiedRange;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's last records of single messages. Readers that follow live traffic get them without a
+ * read. One thread adds records, while any may search.
+ */
+final class RecentRecords {
+  /** Small, because a payload can keep a whole frame in memory. */
+  private static final int CAPACITY = 16;
+
+  private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(CAPACITY);
+  private int nextIndex;
+
+  private record Entry(SegmentDirectory log, long position, RecordBody body) {}
+
+  /** Takes the range whose body is at {@code position} of {@code log}. */
+  void addRange(SegmentDirectory log, long position, VerifiedRange range) {
+    if (range.hashes().size() == 1) {
+      entries.set(nextIndex, new Entry(log, position, RecordBody.fromRange(range)));
+      nextIndex = (nextIndex + 1) % CAPACITY;
+    }
+  }
+
+  @Nullable RecordBody findBody(SegmentDirectory log, long position) {
+    for (int index = 0; index < CAPACITY; index++) {
+      Entry entry = entries.get(index);
+      if (entry != null && entry.position == position && entry.log == log) {
+        return entry.body;
+      }
+    }
+    return null;
+  }
+}
