@@ -5,27 +5,25 @@ import java.io.IOException;
 
 /** A chunk that refers to the sender's frames. */
 public final class FrameChunk extends Chunk {
-  private final QueuedFrame firstFrame;
+  private final QueuedFrame[] frames;
 
-  /** {@code frame} contains {@code offset}, or precedes the frame that does. */
-  public FrameChunk(int laneIndex, long offset, int length, QueuedFrame frame) {
+  /** {@code frames} are consecutive, and cover the chunk. */
+  public FrameChunk(int laneIndex, long offset, int length, QueuedFrame... frames) {
     super(laneIndex, offset, length);
-    firstFrame = frame.findFrame(offset);
+    this.frames = frames;
   }
 
   /** Returns {@code byteCount} bytes, after the first {@code skippedBytes}. */
   public FrameChunk sliceChunk(int skippedBytes, int byteCount) {
-    return new FrameChunk(laneIndex, offset + skippedBytes, byteCount, firstFrame);
+    return new FrameChunk(laneIndex, offset + skippedBytes, byteCount, frames);
   }
 
   /** Delivers each frame whose last byte is in this chunk. */
   @Override
   public void deliverContent(long startOffset, FrameReader reader) {
-    QueuedFrame current = firstFrame;
-    for (long position = startOffset; position < getEndOffset(); position = current.endOffset) {
-      current = current.findFrame(position);
-      if (current.endOffset <= getEndOffset()) {
-        reader.deliverFrame(current.frame);
+    for (QueuedFrame frame : frames) {
+      if (frame.endOffset > startOffset && frame.endOffset <= getEndOffset()) {
+        reader.deliverFrame(frame.getFrame());
       }
     }
   }
@@ -37,13 +35,12 @@ public final class FrameChunk extends Chunk {
 
   @Override
   void writeTo(CodedOutputStream output) throws IOException {
-    QueuedFrame current = firstFrame;
-    for (long position = offset; position < getEndOffset(); position = current.endOffset) {
-      current = current.findFrame(position);
-      output.write(
-          current.getEncoding(),
-          (int) (position - current.startOffset),
-          (int) (Math.min(current.endOffset, getEndOffset()) - position));
+    for (QueuedFrame frame : frames) {
+      long start = Math.max(offset, frame.startOffset);
+      long end = Math.min(getEndOffset(), frame.endOffset);
+      if (start < end) {
+        output.write(frame.getEncoding(), (int) (start - frame.startOffset), (int) (end - start));
+      }
     }
   }
 }

@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A frame at its offset in a lane. It is encoded when its first byte is encrypted, so a frame that
  * waits for many peers is in memory once, and the simulator never encodes it.
+ *
+ * <p>Frames are not linked: a dead one in the old generation would keep all later ones alive.
  */
 public final class QueuedFrame {
   public final long endOffset;
   final long startOffset;
-  final Frame frame;
   private final int frameBytes;
-  private @Nullable QueuedFrame next;
+
+  // The encoding replaces the frame.
+  private @Nullable Frame frame;
   private byte @Nullable [] encoding;
 
   public QueuedFrame(Frame frame, int frameBytes, long startOffset) {
@@ -27,24 +30,16 @@ public final class QueuedFrame {
     endOffset = startOffset + CodedOutputStream.computeUInt32SizeNoTag(frameBytes) + frameBytes;
   }
 
-  public void setNext(QueuedFrame next) {
-    this.next = next;
-  }
-
-  /** Returns this frame or the later one that contains {@code offset}. */
-  public QueuedFrame findFrame(long offset) {
-    QueuedFrame current = this;
-    while (current.endOffset <= offset) {
-      current = Objects.requireNonNull(current.next, "offset is beyond the queued frames");
-    }
-    return current;
+  Frame getFrame() {
+    return Objects.requireNonNull(frame, "the frame has been encoded");
   }
 
   byte[] getEncoding() {
     if (encoding == null) {
       ByteBuffer target = ByteBuffer.allocate((int) (endOffset - startOffset));
       WireWriter.wrap(target).writeVarint(frameBytes);
-      FrameCodec.encodeFrame(frame, target);
+      FrameCodec.encodeFrame(getFrame(), target);
+      frame = null;
       encoding = target.array();
     }
     return encoding;

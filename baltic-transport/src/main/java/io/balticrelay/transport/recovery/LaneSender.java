@@ -4,10 +4,12 @@ import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.FrameChunk;
 import io.balticrelay.transport.packet.QueuedFrame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Objects;
+import java.util.List;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
 
 /** The bytes of one lane that wait for their first transmission or for a retransmission. */
 final class LaneSender {
@@ -16,8 +18,7 @@ final class LaneSender {
 
   private final int laneIndex;
   private final PriorityQueue<FrameChunk> lostChunks = new PriorityQueue<>(1, BY_OFFSET);
-  private @Nullable QueuedFrame firstFrame;
-  private @Nullable QueuedFrame lastFrame;
+  private final Queue<QueuedFrame> unsentFrames = new ArrayDeque<>(1);
   private long sentOffset;
   private long endOffset;
 
@@ -30,12 +31,7 @@ final class LaneSender {
 
   void addFrame(Frame frame, int frameBytes) {
     QueuedFrame queued = new QueuedFrame(frame, frameBytes, endOffset);
-    if (lastFrame == null) {
-      firstFrame = queued;
-    } else {
-      lastFrame.setNext(queued);
-    }
-    lastFrame = queued;
+    unsentFrames.add(queued);
     endOffset = queued.endOffset;
     if (!frame.isPeriodic()) {
       periodicOffset = endOffset;
@@ -84,16 +80,17 @@ final class LaneSender {
   }
 
   private FrameChunk takeNewChunk(int maxBytes) {
-    QueuedFrame frame = Objects.requireNonNull(firstFrame);
-    FrameChunk chunk =
-        new FrameChunk(laneIndex, sentOffset, (int) Math.min(maxBytes, getQueuedBytes()), frame);
-    sentOffset += chunk.length;
-    if (sentOffset == endOffset) {
-      firstFrame = null;
-      lastFrame = null;
-    } else {
-      firstFrame = frame.findFrame(sentOffset);
+    long offset = sentOffset;
+    sentOffset = Math.min(endOffset, offset + maxBytes);
+    int length = (int) (sentOffset - offset);
+    if (unsentFrames.element().endOffset > sentOffset) {
+      return new FrameChunk(laneIndex, offset, length, unsentFrames.element());
     }
-    return chunk;
+    List<QueuedFrame> frames = new ArrayList<>();
+    for (long position = offset; position < sentOffset; ) {
+      position = unsentFrames.element().endOffset;
+      frames.add(position <= sentOffset ? unsentFrames.remove() : unsentFrames.element());
+    }
+    return new FrameChunk(laneIndex, offset, length, frames.toArray(new QueuedFrame[0]));
   }
 }
