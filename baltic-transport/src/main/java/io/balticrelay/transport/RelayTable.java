@@ -22,11 +22,15 @@ final class RelayTable {
   /** 100 Mbit/s for all relayed links together. */
   private static final long NANOS_PER_BYTE = 80;
 
-  private static final int BURST_BYTES = 2 << 20;
+  private static final long BURST_MICROS = 20_000;
+
+  /** What a direction may send in its turn: a burst of packets, which costs one system call. */
+  private static final int QUANTUM_BYTES = 8 * Packet.MAX_BYTES;
+
   private static final int MAX_QUEUED_BYTES = 4 << 20;
   private static final long MAX_QUEUE_MICROS = 100_000;
 
-  /** Bulk packets beyond this count are dropped while the queue is older than its limit. */
+  /** A direction may always queue this many packets. */
   private static final int MIN_QUEUED_COUNT = 4;
 
   private static final int MAX_QUEUED_COUNT = 512;
@@ -36,7 +40,10 @@ final class RelayTable {
   private final UplinkScheduler scheduler;
   private long queuedBytes;
 
-  /** The time at which the budget will have paid for every byte forwarded so far. */
+  /** The directions that wait for their next quantum, in round robin. */
+  private final ArrayDeque<Direction> throttledDirections = new ArrayDeque<>();
+
+  /** The time at which the budget will have paid for every quantum so far. */
   private long paidUntilNanos;
 
   RelayTable(Network network, UplinkScheduler scheduler) {
@@ -90,15 +97,22 @@ final class RelayTable {
     (isFromDialer ? relay.toDialer : relay.toAcceptor).route = source;
     if (relay.isInUse()) {
       relay.lastPacketMicros = nowMicros;
-      long debtNanos =
-          Math.max(0, paidUntilNanos - 1000 * nowMicros) + packet.getByteCount() * NANOS_PER_BYTE;
-      // Bulk packets leave a part of the budget to the others.
-      if (debtNanos <= (packet.isBulk() ? BURST_BYTES * 7 / 8 : BURST_BYTES) * NANOS_PER_BYTE) {
-        paidUntilNanos = 1000 * nowMicros + debtNanos;
-        (isFromDialer ? relay.toAcceptor : relay.toDialer).offerPacket(packet, nowMicros);
-      }
+      (isFromDialer ? relay.toAcceptor : relay.toDialer).offerPacket(packet, nowMicros);
     }
     return true;
+  }
+
+  /** Shares the budget by deficit round robin. A timer is pending while a direction waits. */
+  private void grantQuanta() {
+    long nowMicros = network.getTimeMicros();
+    paidUntilNanos = Math.max(paidUntilNanos, 1000 * (nowMicros - BURST_MICROS));
+    while (!throttledDirections.isEmpty() && paidUntilNanos <= 1000 * nowMicros) {
+      paidUntilNanos += QUANTUM_BYTES * NANOS_PER_BYTE;
+      throttledDirections.remove().addQuantum();
+    }
+    if (!throttledDirections.isEmpty()) {
+      network.scheduleTask(paidUntilNanos / 1000 + 1 - nowMicros, this::grantQuanta);
+    }
   }
 
   private final class Relay {
@@ -127,12 +141,17 @@ final class RelayTable {
     private final ArrayDeque<QueuedPacket> queue = new ArrayDeque<>(2);
     @Nullable Route route;
 
+    /** Renewed as soon as it is spent, so that a quiet direction never waits. */
+    private long creditBytes = QUANTUM_BYTES;
+
+    private boolean isThrottled;
+
     void offerPacket(Packet packet, long nowMicros) {
       boolean isLate =
           packet.isBulk()
-              && queue.size() >= MIN_QUEUED_COUNT
+              && !queue.isEmpty()
               && nowMicros - queue.element().arrivalMicros() > MAX_QUEUE_MICROS;
-      if (queue.isEmpty()
+      if (queue.size() < MIN_QUEUED_COUNT
           || (!isLate && queue.size() < MAX_QUEUED_COUNT && queuedBytes < MAX_QUEUED_BYTES)) {
         queue.add(new QueuedPacket(packet.retainPacket(), nowMicros));
         queuedBytes += packet.getByteCount();
@@ -140,9 +159,15 @@ final class RelayTable {
       }
     }
 
+    void addQuantum() {
+      creditBytes += QUANTUM_BYTES;
+      isThrottled = false;
+      scheduler.requestTurn(this);
+    }
+
     @Override
     int getReadyLane(long nowMicros) {
-      if (queue.isEmpty()) {
+      if (queue.isEmpty() || creditBytes <= 0) {
         return ReliableSender.NO_LANE;
       }
       return queue.element().packet().isBulk() ? Chunk.BULK_LANE : Chunk.LIVE_LANE;
@@ -155,10 +180,22 @@ final class RelayTable {
       do {
         Packet packet = queue.remove().packet();
         sentBytes += packet.getByteCount();
+        creditBytes -= packet.getByteCount();
         scheduler.chargePacket(packet.getByteCount(), false);
         target.socket().sendPacket(packet, target.address());
       } while (sentBytes < maxBytes && getReadyLane(nowMicros) == laneIndex);
       queuedBytes -= sentBytes;
+    }
+
+    @Override
+    void finishTurn(long nowMicros) {
+      if (creditBytes <= 0 && !isThrottled) {
+        isThrottled = true;
+        throttledDirections.add(this);
+        if (throttledDirections.size() == 1) {
+          grantQuanta();
+        }
+      }
     }
   }
 }

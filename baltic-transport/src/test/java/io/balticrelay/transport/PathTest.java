@@ -2,11 +2,13 @@ package io.balticrelay.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.transport.packet.PunchPacket;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -172,6 +174,34 @@ class PathTest {
     Frame frame = TestFrame.createRandom(Lane.LIVE, 100, 1);
     own.get(0).sendFrame(frame);
     assertThat(clock.runUntil(() -> dialer.frames.contains(frame), 1000)).isLessThan(100);
+  }
+
+  /** An equal share of the 100 Mbit/s for 8 s is 1 MB. */
+  @Test
+  void relaySharesItsRateEquallyAndDelaysNoQuietLink() {
+    openRelayedLink();
+    long[] receivedBytes = new long[100];
+    for (int index = 0; index < receivedBytes.length; index++) {
+      int linkIndex = index;
+      VirtualHost sender = new VirtualHost(clock);
+      VirtualHost receiver = new VirtualHost(clock);
+      sender.uplink.delayMicros = 1000L * (1 + index);
+      sender.writableHandler = Transfer::fillQueue;
+      receiver.frameHandler =
+          (connection, frame) -> receivedBytes[linkIndex] += FrameCodec.getEncodedSize(frame);
+      relay.transport.openRelay(index);
+      receiver.openLink(index, sender, false, relayed);
+      Transfer.fillQueue(sender.openLink(index, receiver, true, relayed));
+    }
+    clock.runFor(4000);
+    Arrays.fill(receivedBytes, 0);
+    clock.runFor(8000);
+
+    assertThat(Arrays.stream(receivedBytes).min().orElseThrow()).isGreaterThan(600_000);
+    assertThat(Arrays.stream(receivedBytes).sum()).isBetween(85_000_000L, 105_000_000L);
+    Frame frame = TestFrame.createRandom(Lane.LIVE, 100, 1);
+    ends.get(0).sendFrame(frame);
+    assertThat(clock.runUntil(() -> acceptor.frames.contains(frame), 1000)).isLessThan(50);
   }
 
   @Test
