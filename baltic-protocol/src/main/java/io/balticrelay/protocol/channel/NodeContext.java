@@ -7,6 +7,7 @@ import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RangeCompressor;
+import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -55,6 +56,10 @@ public final class NodeContext {
 
   public RangeCompressor getCompressor() {
     return ports.compressor();
+  }
+
+  public Scheduler getScheduler() {
+    return ports.scheduler();
   }
 
   public Random getRandom() {

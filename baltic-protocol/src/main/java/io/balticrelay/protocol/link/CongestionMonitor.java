@@ -2,13 +2,15 @@ package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.port.PathStatistics;
+import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.UplinkStatus;
 import java.util.Collection;
 
 /**
  * Derives the {@link CongestionLevel} of this device's access link. The transport measures the
  * uplink's queue. The downlink's queue shows as a delay on most connections at once; a delay on a
- * few is at their other ends.
+ * few is at their other ends. A stall of this process delays all connections too, so the monitor
+ * measures stalls while it sees delays, and then disregards the delays.
  */
 public final class CongestionMonitor {
   private static final int MAX_QUEUE_MILLIS = 200;
@@ -22,10 +24,21 @@ public final class CongestionMonitor {
   private static final int CONGESTED_HOLD_SAMPLE_COUNT = 10;
   private static final int OVERLOADED_HOLD_SAMPLE_COUNT = 20;
 
+  /** An idle link keeps an inflated round trip until its next heartbeat. */
+  private static final int STALL_HOLD_SAMPLE_COUNT =
+      FailureDetector.MAX_INTERVAL_MILLIS / ProcessClock.TICK_MILLIS;
+
+  private final StallMonitor stalls;
   private int queueingSampleCount;
   private long sampleIndex;
   private long congestedUntilIndex;
   private long overloadedUntilIndex;
+  private long stalledUntilIndex;
+  private boolean isMeasuringStalls;
+
+  CongestionMonitor(Scheduler scheduler) {
+    stalls = new StallMonitor(scheduler, this::onStallSample);
+  }
 
   public CongestionLevel getLevel() {
     if (sampleIndex < overloadedUntilIndex) {
@@ -41,13 +54,28 @@ public final class CongestionMonitor {
   /** Takes the sample of one tick. */
   void addSample(UplinkStatus uplink, Collection<Session> sessions) {
     sampleIndex++;
-    boolean isQueueing = uplink.queueMillis() > MAX_QUEUE_MILLIS || areMostDelayed(sessions);
+    isMeasuringStalls = areMostDelayed(sessions);
+    if (isMeasuringStalls) {
+      stalls.requestTick();
+    }
+    boolean isQueueing =
+        uplink.queueMillis() > MAX_QUEUE_MILLIS
+            || (isMeasuringStalls && sampleIndex >= stalledUntilIndex);
     queueingSampleCount = isQueueing ? queueingSampleCount + 1 : 0;
     if (queueingSampleCount >= CONGESTED_SAMPLE_COUNT || (isQueueing && isCongested())) {
       congestedUntilIndex = sampleIndex + CONGESTED_HOLD_SAMPLE_COUNT;
     }
     if (queueingSampleCount >= OVERLOADED_SAMPLE_COUNT) {
       overloadedUntilIndex = sampleIndex + OVERLOADED_HOLD_SAMPLE_COUNT;
+    }
+  }
+
+  private void onStallSample() {
+    if (stalls.isCpuLimited() || stalls.getStallMillis() > MAX_QUEUE_MILLIS) {
+      stalledUntilIndex = sampleIndex + STALL_HOLD_SAMPLE_COUNT;
+    }
+    if (isMeasuringStalls) {
+      stalls.requestTick();
     }
   }
 

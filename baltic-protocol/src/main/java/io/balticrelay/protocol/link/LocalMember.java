@@ -19,13 +19,14 @@ import org.jspecify.annotations.Nullable;
 public final class LocalMember {
   private final Ports ports;
   private final long[] counts = new long[MembershipCounter.values().length];
-  private final CongestionMonitor congestion = new CongestionMonitor();
+  private final CongestionMonitor congestion;
   private final ProcessClock clock;
   private final long incarnation;
   private PeerDescriptor descriptor;
 
   public LocalMember(Ports ports, DeviceClass deviceClass) {
     this.ports = ports;
+    this.congestion = new CongestionMonitor(ports.scheduler());
     this.clock = new ProcessClock(ports.scheduler());
     this.incarnation = ports.random().nextLong();
     this.descriptor =

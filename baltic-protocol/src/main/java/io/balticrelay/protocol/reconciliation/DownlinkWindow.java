@@ -1,5 +1,7 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.link.StallMonitor;
+
 /**
  * Limits the bulk bytes that are requested and have not arrived, over all pipelines, to the
  * delivery rate times (round trip + queue time).

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.link.StallMonitor;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,7 +49,7 @@ public final class FetchScheduler {
   public FetchScheduler(NodeContext context) {
     this.context = context;
     this.alarm = context.createAlarm(this::sendRequests);
-    this.stalls = new StallMonitor(context, this::onTick);
+    this.stalls = new StallMonitor(context.getScheduler(), this::onTick);
     this.window = new DownlinkWindow(stalls);
   }
 

@@ -1,19 +1,17 @@
-package io.balticrelay.protocol.reconciliation;
+package io.balticrelay.protocol.link;
 
-import io.balticrelay.protocol.channel.Alarm;
-import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.port.Scheduler;
 
 /**
  * A periodic timer that measures its own lateness. It is late while the protocol thread is busy or
  * waits for a core, and never because of a peer or a link.
  */
-final class StallMonitor {
+public final class StallMonitor {
   private static final int TICK_MILLIS = 40;
   private static final int SMOOTHING_MILLIS = 2_000;
   private static final double MAX_STALLED_FRACTION = 0.2;
 
-  private final NodeContext context;
-  private final Alarm alarm;
+  private final Scheduler scheduler;
   private final Runnable onTick;
   private long dueMillis = Long.MAX_VALUE;
   private long totalStallMillis;
@@ -21,36 +19,35 @@ final class StallMonitor {
   private double stalledFraction;
   private double periodMillis = SMOOTHING_MILLIS / 8.0;
 
-  StallMonitor(NodeContext context, Runnable onTick) {
-    this.context = context;
-    this.alarm = context.createAlarm(this::runTick);
+  public StallMonitor(Scheduler scheduler, Runnable onTick) {
+    this.scheduler = scheduler;
     this.onTick = onTick;
   }
 
   /** Schedules one tick, unless one is pending. Stalls are measured only until that tick. */
-  void requestTick() {
+  public void requestTick() {
     if (dueMillis == Long.MAX_VALUE) {
-      dueMillis = context.getTimeMillis() + TICK_MILLIS;
-      alarm.scheduleWithin(TICK_MILLIS);
+      dueMillis = scheduler.getTimeMillis() + TICK_MILLIS;
+      scheduler.schedule(TICK_MILLIS, this::runTick);
     }
   }
 
   /** Returns a clock that stands still while the tick is overdue. */
-  long getRunningMillis() {
-    return Math.min(context.getTimeMillis(), dueMillis) - totalStallMillis;
+  public long getRunningMillis() {
+    return Math.min(scheduler.getTimeMillis(), dueMillis) - totalStallMillis;
   }
 
   /** Returns the decaying maximum of the stalls. */
-  int getStallMillis() {
+  public int getStallMillis() {
     return (int) recentStallMillis;
   }
 
-  boolean isCpuLimited() {
+  public boolean isCpuLimited() {
     return stalledFraction > MAX_STALLED_FRACTION;
   }
 
   private void runTick() {
-    long stallMillis = Math.max(0, context.getTimeMillis() - dueMillis);
+    long stallMillis = Math.max(0, scheduler.getTimeMillis() - dueMillis);
     dueMillis = Long.MAX_VALUE;
     totalStallMillis += stallMillis;
     double elapsedMillis = (double) (TICK_MILLIS + stallMillis);
