@@ -68,6 +68,11 @@ final class UplinkEstimator {
     long urgentBytes;
     long minQueueMicros = Long.MAX_VALUE;
     int measuredCount;
+
+    // The same, of only the measurements within the interval.
+    long freshMinQueueMicros = Long.MAX_VALUE;
+    int freshCount;
+
     int lossyCount;
   }
 
@@ -149,6 +154,11 @@ final class UplinkEstimator {
       sample.deliveredBytes += deliveredBytes;
       RoundTripEstimator roundTrip = sender.getRoundTrip();
       boolean isMeasured = roundTrip.hasSampleSince(nowMicros - 2 * SAMPLE_MICROS);
+      long freshMicros = roundTrip.takeMinOutboundQueueMicros();
+      if (isMeasured && freshMicros != Long.MAX_VALUE) {
+        sample.freshCount++;
+        sample.freshMinQueueMicros = Math.min(sample.freshMinQueueMicros, freshMicros);
+      }
       if (isMeasured) {
         sample.measuredCount++;
         sample.lossyCount += 8 * lostBytes > deliveredBytes ? 1 : 0;
@@ -161,6 +171,9 @@ final class UplinkEstimator {
         sample.urgentBytes +=
             sender.getQueuedBytes(Lane.CONTROL) + sender.getQueuedBytes(Lane.LIVE);
       }
+    }
+    if (sample.freshCount >= REQUIRED_CONNECTION_COUNT) {
+      sample.minQueueMicros = sample.freshMinQueueMicros;
     }
     return sample;
   }

@@ -142,12 +142,9 @@ final class EagerPeers implements SendScheduler.Tree {
     return scheduler.getSpareRate() >= copyCount * getOwnRate();
   }
 
-  /**
-   * The child that supplies the least has the fewest authors behind it, and costs the most. One
-   * that supplies most messages stays while the uplink can carry one copy of them.
-   */
+  /** The child that supplies the least has the fewest authors behind it, and costs the most. */
   @Override
-  public @Nullable ChannelPeer shedChild() {
+  public @Nullable ChannelPeer shedChild(boolean isForced) {
     if (children.isEmpty() || getLinkCount() == 1) {
       return null;
     }
@@ -155,8 +152,9 @@ final class EagerPeers implements SendScheduler.Tree {
     for (ChannelPeer child : children) {
       shed = getSupplyRate(child) <= getSupplyRate(shed) ? child : shed;
     }
-    long capacity = channel.getContext().getOverlay().getUplinkStatus().capacityBytesPerSecond();
-    if (2 * getSupplyRate(shed) > getMessageRate() && getMessageRate() < capacity) {
+    boolean isSupplier = 2 * getSupplyRate(shed) > getMessageRate();
+    boolean isOnlyOutlet = getLinkCount() == 2 && 2 * getOwnRate() < getMessageRate();
+    if (!isForced && (isSupplier || isOnlyOutlet)) {
       return null;
     }
     channel.getContext().incrementCounter(Counter.CHILDREN_SHED);

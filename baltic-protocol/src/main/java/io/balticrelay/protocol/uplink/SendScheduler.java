@@ -78,8 +78,12 @@ public final class SendScheduler {
     /** Returns the bytes a second that the channel's pushes need. */
     double getLoad();
 
-    /** Prunes and returns one child, or returns null if the channel needs all that it has. */
-    @Nullable ChannelPeer shedChild();
+    /**
+     * Prunes and returns one child, or returns null if the channel needs all that it has.
+     *
+     * @param isForced whether to shed even a child on which most messages of the channel depend
+     */
+    @Nullable ChannelPeer shedChild(boolean isForced);
   }
 
   /** A range for any number of peers. */
@@ -125,14 +129,17 @@ public final class SendScheduler {
 
   /** Returns the bytes a second by which the pushes may grow. It is negative in an overload. */
   public double getSpareRate() {
-    if (getUplink().capacityBytesPerSecond() == 0) {
-      return Double.POSITIVE_INFINITY;
-    }
-    double spareRate = getRate(MAX_PUSH_SHARE);
+    return getUplink().capacityBytesPerSecond() == 0
+        ? Double.POSITIVE_INFINITY
+        : getRate(MAX_PUSH_SHARE) - getLoad();
+  }
+
+  private double getLoad() {
+    double load = 0;
     for (Tree tree : trees) {
-      spareRate -= tree.getLoad();
+      load += tree.getLoad();
     }
-    return spareRate;
+    return load;
   }
 
   /** Returns {@code share} of the capacity, less what drains the transport's queue in a second. */
@@ -225,7 +232,8 @@ public final class SendScheduler {
     List<Tree> candidates = new ArrayList<>(trees);
     while (getSpareRate() < 0 && !candidates.isEmpty()) {
       Tree busiest = Collections.max(candidates, Comparator.comparingDouble(Tree::getLoad));
-      ChannelPeer child = busiest.shedChild();
+      ChannelPeer child =
+          busiest.shedChild(getLoad() > (double) getUplink().capacityBytesPerSecond());
       if (child == null) {
         candidates.remove(busiest);
       } else {

@@ -215,7 +215,7 @@ class SendSchedulerTest {
     }
 
     @Override
-    public @Nullable ChannelPeer shedChild() {
+    public @Nullable ChannelPeer shedChild(boolean isForced) {
       ChannelPeer last = receivers.get(channel.countPeers(ChannelPeer::isEager) - 1).peer;
       last.setEager(false);
       return last;

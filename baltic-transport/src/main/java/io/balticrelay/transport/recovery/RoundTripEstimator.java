@@ -25,6 +25,7 @@ public final class RoundTripEstimator {
 
   private short clockOffsetMillis;
   private long latestOutboundMicros;
+  private long untakenOutboundMicros = Long.MAX_VALUE;
   private final StandingQueue outboundQueue = new StandingQueue();
   private final StandingQueue inboundQueue = new StandingQueue();
 
@@ -96,6 +97,7 @@ public final class RoundTripEstimator {
       latestOutboundMicros = queueMicros;
       clockOffsetMillis = (short) (transitMillis - (queueMicros + 999) / 1000);
     }
+    untakenOutboundMicros = Math.min(untakenOutboundMicros, latestOutboundMicros);
     outboundQueue.addSample(latestOutboundMicros, nowMicros);
     inboundQueue.addSample(queueMicros - latestOutboundMicros, nowMicros);
     sampleTimeMicros = nowMicros;
@@ -111,6 +113,13 @@ public final class RoundTripEstimator {
 
   public long getOutboundQueueMicros() {
     return outboundQueue.minMicros;
+  }
+
+  /** Returns the lowest outbound queueing delay since the last call, or {@link Long#MAX_VALUE}. */
+  public long takeMinOutboundQueueMicros() {
+    long micros = untakenOutboundMicros;
+    untakenOutboundMicros = Long.MAX_VALUE;
+    return micros;
   }
 
   public long getInboundQueueMicros() {
