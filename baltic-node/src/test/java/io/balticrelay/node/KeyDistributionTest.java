@@ -380,7 +380,7 @@ final class KeyDistributionTest {
   /** Delivers {@code post} as the first message of {@code author} in the channel {@code name}. */
   private static void appendPost(NodeEngine target, NodeEngine author, String name, Post post) {
     ChannelId id = ChannelId.fromName(name);
-    VerifiedRange range = author.authenticator.signPost(id, 1, Hash.ZERO, post);
+    VerifiedRange range = author.authenticator.signPosts(id, 1, Hash.ZERO, List.of(post));
     awaitResult(
         target.calls.submitCall(
             promise -> {

@@ -172,7 +172,8 @@ final class UplinkEstimator {
             sender.getQueuedBytes(Lane.CONTROL) + sender.getQueuedBytes(Lane.LIVE);
       }
     }
-    if (sample.freshCount >= REQUIRED_CONNECTION_COUNT) {
+    // An old measurement of a quiet connection would hide the start of an overload.
+    if (rateLimit == 0 && sample.freshCount >= REQUIRED_CONNECTION_COUNT) {
       sample.minQueueMicros = sample.freshMinQueueMicros;
     }
     return sample;

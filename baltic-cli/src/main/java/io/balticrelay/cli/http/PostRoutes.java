@@ -96,14 +96,18 @@ final class PostRoutes {
 
   /** ISO-8859-1 maps bytes to characters one to one, so a line keeps its bytes. */
   private static List<byte[]> splitLines(byte[] body) {
-    List<byte[]> lines =
-        Arrays.stream(
-                new String(body, StandardCharsets.ISO_8859_1)
-                    .replaceFirst("^\u00EF\u00BB\u00BF", "")
-                    .split("\r?\n"))
-            .filter(line -> !line.isEmpty())
-            .map(line -> line.getBytes(StandardCharsets.ISO_8859_1))
-            .toList();
+    // A regular expression would cost a tenth of a post's CPU time.
+    String text = new String(body, StandardCharsets.ISO_8859_1);
+    List<byte[]> lines = new ArrayList<>();
+    for (int start = text.startsWith("\u00EF\u00BB\u00BF") ? 3 : 0; start < body.length; ) {
+      int newline = text.indexOf('\n', start);
+      int end = newline < 0 ? body.length : newline;
+      int contentEnd = newline > start && body[newline - 1] == '\r' ? end - 1 : end;
+      if (contentEnd > start) {
+        lines.add(Arrays.copyOfRange(body, start, contentEnd));
+      }
+      start = end + 1;
+    }
     if (lines.isEmpty() || lines.size() > ApiServer.MAX_LINE_COUNT) {
       throw new IllegalArgumentException(
           "the body must have 1 to "

@@ -48,8 +48,9 @@ public final class DeviceAuthenticator implements Authenticator {
   }
 
   @Override
-  public VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post) {
-    return identity.signRange(channel, sequence, previousHash, List.of(post));
+  public VerifiedRange signPosts(
+      ChannelId channel, long firstSequence, Hash previousHash, List<Post> posts) {
+    return identity.signRange(channel, firstSequence, previousHash, posts);
   }
 
   @Override

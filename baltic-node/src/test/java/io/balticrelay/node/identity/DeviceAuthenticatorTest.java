@@ -37,8 +37,8 @@ class DeviceAuthenticatorTest {
   @Test
   void hashesRangeLikeSingleMessages() {
     Authenticator signer = new DeviceAuthenticator(author, protocolTasks::add, workerTasks::add);
-    VerifiedRange first = signer.signPost(CHANNEL, 1, Hash.ZERO, posts.get(0));
-    VerifiedRange second = signer.signPost(CHANNEL, 2, first.getLastHash(), posts.get(1));
+    VerifiedRange first = signer.signPosts(CHANNEL, 1, Hash.ZERO, posts.subList(0, 1));
+    VerifiedRange second = signer.signPosts(CHANNEL, 2, first.getLastHash(), posts.subList(1, 2));
     MessageRange joined =
         new MessageRange(
             author.getMemberId(),

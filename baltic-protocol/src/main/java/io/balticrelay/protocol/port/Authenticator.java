@@ -7,14 +7,18 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Signs as this device, and verifies signatures against the deployment's authority. */
 public interface Authenticator {
   Credential getCredential();
 
-  /** Returns this device's message as a range of one. The result is deterministic. */
-  VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post);
+  /**
+   * Returns consecutive messages of this device, with one signature. The result is deterministic.
+   */
+  VerifiedRange signPosts(
+      ChannelId channel, long firstSequence, Hash previousHash, List<Post> posts);
 
   /**
    * Hashes {@code range} and checks its signature with {@code author}, and the range's own

@@ -206,18 +206,12 @@ final class OwnFeed {
     }
     Authenticator authenticator = channel.getContext().getAuthenticator();
     long firstSequence = getNextSequence();
-    List<Hash> hashes = new ArrayList<>();
-    Hash lastHash = previousHash;
-    byte[] signature = {};
-    for (Post post : posts) {
-      VerifiedRange signed =
-          authenticator.signPost(channel.getId(), firstSequence + hashes.size(), lastHash, post);
-      lastHash = signed.getLastHash();
-      signature = signed.range().signature();
-      hashes.add(lastHash);
-    }
+    VerifiedRange signed =
+        authenticator.signPosts(channel.getId(), firstSequence, previousHash, posts);
+    byte[] signature = signed.range().signature();
     Credential credential = head == null ? authenticator.getCredential() : null;
     return new VerifiedRange(
-        new MessageRange(self, firstSequence, previousHash, credential, posts, signature), hashes);
+        new MessageRange(self, firstSequence, previousHash, credential, posts, signature),
+        signed.hashes());
   }
 }

@@ -254,7 +254,8 @@ final class TestMember
   }
 
   @Override
-  public VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post) {
+  public VerifiedRange signPosts(
+      ChannelId channel, long firstSequence, Hash previousHash, List<Post> posts) {
     throw new AssertionError("the membership signs no message");
   }
 

@@ -31,8 +31,9 @@ record FakeAuthenticator(Credential credential, Scheduler scheduler) implements 
   }
 
   @Override
-  public VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post) {
-    return signPosts(sequence, previousHash, List.of(post));
+  public VerifiedRange signPosts(
+      ChannelId channel, long firstSequence, Hash previousHash, List<Post> posts) {
+    return signPosts(firstSequence, previousHash, posts);
   }
 
   VerifiedRange signPosts(long sequence, Hash previousHash, List<Post> posts) {

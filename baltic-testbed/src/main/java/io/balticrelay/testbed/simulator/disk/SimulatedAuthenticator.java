@@ -52,18 +52,24 @@ public final class SimulatedAuthenticator implements Authenticator {
   }
 
   @Override
-  public VerifiedRange signPost(ChannelId channel, long sequence, Hash previousHash, Post post) {
+  public VerifiedRange signPosts(
+      ChannelId channel, long firstSequence, Hash previousHash, List<Post> posts) {
     MemberId author = credential.getMemberId();
-    Hash hash = hashMessage(channel, author, sequence, previousHash, post);
+    List<Hash> hashes = new ArrayList<>();
+    Hash hash = previousHash;
+    for (Post post : posts) {
+      hash = hashMessage(channel, author, firstSequence + hashes.size(), hash, post);
+      hashes.add(hash);
+    }
     MessageRange range =
         new MessageRange(
             author,
-            sequence,
+            firstSequence,
             previousHash,
-            sequence == 1 ? credential : null,
-            List.of(post),
+            firstSequence == 1 ? credential : null,
+            posts,
             createSignature(hash.word0()));
-    return new VerifiedRange(range, List.of(hash));
+    return new VerifiedRange(range, hashes);
   }
 
   @Override

@@ -148,7 +148,8 @@ class SimulatedStoreTest {
     Hash hash = Hash.ZERO;
     for (int index = 0; index < postIds.length; index++) {
       VerifiedRange range =
-          authenticator.signPost(CHANNEL, index + 1, hash, archive.createPost(postIds[index], 10));
+          authenticator.signPosts(
+              CHANNEL, index + 1, hash, List.of(archive.createPost(postIds[index], 10)));
       source.appendRange(range);
       hash = range.getLastHash();
     }
