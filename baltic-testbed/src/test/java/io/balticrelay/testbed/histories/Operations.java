@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.histories;
 
+import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.testbed.workload.AccessLink;
@@ -150,7 +151,7 @@ final class Operations {
     device.application.deviceReader.readToEnd();
     if (channel != null) {
       device.application.getReader(channel).readToEnd();
-      new PageCheck(world, device, channel);
+      new PageCheck(world, device, channel, HistoryQuery.NEWEST.withPreview());
     }
   }
 

@@ -25,12 +25,12 @@ final class PageCheck {
   private final Device device;
   private final boolean hasOneWrongClockAtMost;
 
-  PageCheck(World world, Device device, ModelChannel channel) {
+  PageCheck(World world, Device device, ModelChannel channel, HistoryQuery firstQuery) {
     this.world = world;
     this.device = device;
     hasOneWrongClockAtMost =
         world.devices.stream().filter(other -> other.hasHadWrongClock).count() <= 1;
-    HistoryQuery query = HistoryQuery.NEWEST.withLimit(4 + (int) world.drawLogUniform(500));
+    HistoryQuery query = firstQuery.withLimit(4 + (int) world.drawLogUniform(500));
     History page = world.awaitResult(device.getNode().readHistory(channel.name, query));
     boolean areAllComplete = true;
     while (true) {

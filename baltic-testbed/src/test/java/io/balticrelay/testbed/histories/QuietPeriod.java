@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.histories;
 
 import io.balticrelay.node.ChannelProgress;
+import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.NodeStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -116,7 +117,7 @@ final class QuietPeriod {
   private void checkClaims(Device device) {
     for (ModelChannel channel : world.channels) {
       if (device.getFollowing(channel).isFetched() && canRead(device, channel)) {
-        PageCheck page = new PageCheck(world, device, channel);
+        PageCheck page = new PageCheck(world, device, channel, HistoryQuery.NEWEST);
         for (ModelPost post : channel.posts) {
           if (page.isComplete && isOwed(device, post) && !page.postIndexes.get(post.index)) {
             world.reportViolation("false_caught_up", "%s is current without %s", device, post);
@@ -135,7 +136,7 @@ final class QuietPeriod {
       StreamReader reader = device.application.getReader(channel);
       reader.readToEnd();
       List<Integer> knownPosts = List.copyOf(device.store.offsets.keySet());
-      PageCheck page = new PageCheck(world, device, channel);
+      PageCheck page = new PageCheck(world, device, channel, HistoryQuery.NEWEST);
       pages.put(List.of(device, channel), page);
       earlierPages.forEach(page::compareOrder);
       earlierPages.add(page);
@@ -268,6 +269,8 @@ final class QuietPeriod {
               && !post.isLegacy
               && !world.mayBeRepeated(post)
               && !device.store.unsavedPosts.get(index)
+              // A new branch of a feed brings its pruned beginning back.
+              && (post.author == device || post.author.storeReplacedMillis < post.postedMillis)
               && !isOnDisk(device, post)) {
             labels.add(post.label + " ");
           }
