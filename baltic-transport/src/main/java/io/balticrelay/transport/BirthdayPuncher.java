@@ -72,8 +72,6 @@ final class BirthdayPuncher {
       }
       punches.add(punch);
       punch.connection.paths.allowPrompts();
-    } else {
-      punch.lease.release();
     }
   }
 
@@ -87,7 +85,7 @@ final class BirthdayPuncher {
               : punch.connection.isOpen();
       if (!isNeeded || !punch.advancePunch(nowMicros)) {
         punches.remove(punch);
-        punch.endPunch();
+        punch.closeUnusedSockets();
         punch.lease.release();
       }
     }
@@ -108,7 +106,7 @@ final class BirthdayPuncher {
     /** Sends what is due. Returns false if nothing is left to try. */
     abstract boolean advancePunch(long nowMicros);
 
-    void endPunch() {}
+    void closeUnusedSockets() {}
 
     final void sendPunch(Network.Socket socket, InetSocketAddress target) {
       transport.sendPacket(
@@ -188,13 +186,9 @@ final class BirthdayPuncher {
       return true;
     }
 
-    @Override
-    void endPunch() {
-      closeUnusedSockets();
-    }
-
     /** Passes those that the peer has reached to the connection. */
-    private void closeUnusedSockets() {
+    @Override
+    void closeUnusedSockets() {
       for (Network.Socket socket : sockets) {
         if (connection.isOpen() && connection.paths.usesSocket(socket)) {
           connection.adoptSocket(socket);

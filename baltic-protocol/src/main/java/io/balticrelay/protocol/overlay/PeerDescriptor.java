@@ -92,6 +92,10 @@ public record PeerDescriptor(
     return new PeerDescriptor(id, deviceClass, natType, subset, revocations);
   }
 
+  public PeerDescriptor asSymmetric() {
+    return new PeerDescriptor(id, deviceClass, NatType.SYMMETRIC, channels, revocations);
+  }
+
   public boolean carriesChannel(ChannelId channel) {
     return Collections.binarySearch(channels, channel) >= 0;
   }

@@ -1,11 +1,21 @@
 package io.balticrelay.protocol.signaling;
 
-/** How much a member needs a direct path to a peer, in ascending order. */
+/** How much a member needs a direct path, in ascending order, and its limits on NAT mappings. */
 public enum LinkPriority {
   /** The link works through its relay. */
-  UPGRADE,
-  /** The relay's uplink limits a catch-up. */
-  CATCH_UP,
-  /** No relay is available, and a scope has no link or is split. */
-  ISOLATED
+  UPGRADE(448, 448),
+  /**
+   * The relay's uplink limits a catch-up. 896 leaves an eighth of a NAT of 1,024 to other flows.
+   */
+  CATCH_UP(640, 896),
+  /** No relay works, and a scope has no link or is split. That is worth filling a small NAT. */
+  ISOLATED(896, 3 * 896);
+
+  final int shortTermLimit;
+  final int longTermLimit;
+
+  LinkPriority(int shortTermLimit, int longTermLimit) {
+    this.shortTermLimit = shortTermLimit;
+    this.longTermLimit = longTermLimit;
+  }
 }

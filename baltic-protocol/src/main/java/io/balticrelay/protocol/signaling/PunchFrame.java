@@ -7,43 +7,24 @@ import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
 
 /**
- * One step of the agreement to punch a direct path for the ticket {@code nonce}. It names no
- * address, and passes through the ticket's broker until the link is up.
+ * Proposes, accepts or rejects a punch for the ticket {@code nonce}. It names no address, and
+ * passes through the ticket's broker until the link is up.
  *
- * @param target the other end of the ticket
  * @param isSymmetric the sender's NAT type, which a joiner learns only after its offer
- * @param retryAfterMillis positive in a rejection
  */
 public record PunchFrame(
-    long nonce,
-    MemberId target,
-    Step step,
-    LinkPriority priority,
-    boolean isSymmetric,
-    int retryAfterMillis)
+    long nonce, MemberId target, boolean hasLease, LinkPriority priority, boolean isSymmetric)
     implements ControlFrame {
   public static final int TYPE = 9;
-
-  /** What the sender has done. */
-  public enum Step {
-    /** It holds no lease. */
-    REJECT,
-    /** It holds a lease, and starts its half when the receiver has one too. */
-    PROPOSE,
-    /** It has started its half. */
-    ACCEPT
-  }
 
   static PunchFrame readFrom(WireReader reader) {
     SignalingSchema.Punch proto = reader.readProto(SignalingSchema.Punch.parser());
     return new PunchFrame(
         proto.getNonce(),
         new MemberId(proto.getTarget()),
-        ProtoFields.decodeEnum(Step.values(), proto.getStepValue()),
+        proto.getHasLease(),
         ProtoFields.decodeEnum(LinkPriority.values(), proto.getPriorityValue()),
-        proto.getIsSymmetric(),
-        WireReader.requireCount(
-            "retry_after_millis", proto.getRetryAfterMillis(), Refusal.MAX_RETRY_MILLIS));
+        proto.getIsSymmetric());
   }
 
   @Override
@@ -57,10 +38,9 @@ public record PunchFrame(
         SignalingSchema.Punch.newBuilder()
             .setNonce(nonce)
             .setTarget(target.value())
-            .setStepValue(ProtoFields.encodeEnum(step))
+            .setHasLease(hasLease)
             .setPriorityValue(ProtoFields.encodeEnum(priority))
             .setIsSymmetric(isSymmetric)
-            .setRetryAfterMillis(retryAfterMillis)
             .build());
   }
 }

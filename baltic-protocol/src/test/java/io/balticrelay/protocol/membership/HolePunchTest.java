@@ -112,9 +112,7 @@ class HolePunchTest {
 
     for (int index = 0; index < 100; index++) {
       phone.transport.injectFrame(
-          laptop,
-          new PunchFrame(
-              nonce, laptop.id, PunchFrame.Step.PROPOSE, LinkPriority.ISOLATED, true, 0));
+          laptop, new PunchFrame(nonce, laptop.id, true, LinkPriority.ISOLATED, true));
       network.runFor(100);
     }
 
@@ -134,7 +132,7 @@ class HolePunchTest {
     Map<TestMember, List<Charge>> charges = new HashMap<>();
     network.frameFilter =
         (sender, frame) -> {
-          if (frame instanceof PunchFrame punch && punch.step() != PunchFrame.Step.REJECT) {
+          if (frame instanceof PunchFrame punch && punch.hasLease()) {
             leasedNonces.computeIfAbsent(sender, unused -> new HashSet<>()).add(punch.nonce());
           }
           return !(frame instanceof PunchFrame) || random.nextInt(10) > 0;

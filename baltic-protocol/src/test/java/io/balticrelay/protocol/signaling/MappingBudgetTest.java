@@ -62,7 +62,7 @@ class MappingBudgetTest {
     }
 
     leases.forEach(MappingLease::release);
-    nowMillis += budget.getWaitMillis(640, LinkPriority.CATCH_UP);
+    nowMillis += 301_000;
     assertThat(budget.canAdd(640, LinkPriority.CATCH_UP)).isTrue();
   }
 

@@ -22,10 +22,7 @@ class SignalingFramesTest {
       assertThat(ProtoFields.encodeEnum(value))
           .isEqualTo(SignalingSchema.Refusal.Reason.valueOf(value.name()).getNumber());
     }
-    for (PunchFrame.Step value : PunchFrame.Step.values()) {
-      assertThat(ProtoFields.encodeEnum(value))
-          .isEqualTo(SignalingSchema.Punch.Step.valueOf(value.name()).getNumber());
-    }
+
     for (LinkPriority value : LinkPriority.values()) {
       assertThat(ProtoFields.encodeEnum(value))
           .isEqualTo(SignalingSchema.Punch.Priority.valueOf(value.name()).getNumber());
