@@ -269,8 +269,7 @@ final class QuietPeriod {
               && !post.isLegacy
               && !world.mayBeRepeated(post)
               && !device.store.unsavedPosts.get(index)
-              // A new branch of a feed brings its pruned beginning back.
-              && (post.author == device || post.author.storeReplacedMillis < post.postedMillis)
+              && !mayBeFetchedAgain(device, post)
               && !isOnDisk(device, post)) {
             labels.add(post.label + " ");
           }
@@ -286,6 +285,13 @@ final class QuietPeriod {
         }
       }
     }
+  }
+
+  /** A new branch of a feed, or a lower {@code since}, may bring pruned messages back from a peer. */
+  private static boolean mayBeFetchedAgain(Device device, ModelPost post) {
+    return post.author != device
+        && (post.author.storeReplacedMillis >= post.postedMillis
+            || device.getFollowing(post.channel).highestSinceMillis > 0);
   }
 
   private void recordAnnouncedMembers() {
