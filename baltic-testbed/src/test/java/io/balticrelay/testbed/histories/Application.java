@@ -91,6 +91,8 @@ final class Application {
       following.resumedMillis = world.getTimeMillis();
     }
     if (!wasFollowed) {
+      // A refusal during the call may have been that of the channel followed before.
+      deviceReader.onChannelFollowed(channel);
       getReader(channel).startReading();
     }
   }

@@ -287,7 +287,9 @@ final class QuietPeriod {
     }
   }
 
-  /** A new branch of a feed, or a lower {@code since}, may bring pruned messages back from a peer. */
+  /**
+   * A new branch of a feed, or a lower {@code since}, may bring pruned messages back from a peer.
+   */
   private static boolean mayBeFetchedAgain(Device device, ModelPost post) {
     return post.author != device
         && (post.author.storeReplacedMillis >= post.postedMillis

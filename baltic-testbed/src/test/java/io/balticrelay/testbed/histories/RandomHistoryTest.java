@@ -1,0 +1,31 @@
+package io.balticrelay.testbed.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The quick set. {@code scripts/run_histories.sh} runs others, and traces a seed that fails. */
+class RandomHistoryTest {
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 24);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void historyKeepsThePromises(long seed) throws IOException {
+    RandomHistory.Result result = RandomHistory.runHistory(seed, null);
+
+    assertThat(result.violations()).as("seed %d with %s", seed, result.features()).isEmpty();
+    assertThat(result.savedCount()).isPositive();
+    assertThat(result.deliveryCount()).isGreaterThan(result.savedCount());
+  }
+
+  @Test
+  void seedDeterminesTheHistory() throws IOException {
+    assertThat(RandomHistory.runHistory(5, null)).isEqualTo(RandomHistory.runHistory(5, null));
+  }
+}
