@@ -1,5 +1,7 @@
 package io.balticrelay.transport;
 
+import io.balticrelay.transport.recovery.Traffic;
+import io.balticrelay.transport.packet.Chunk;
 import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
@@ -54,6 +56,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   /** The UDP sockets that close with this connection. */
   private final List<Network.Socket> ownedSockets = new ArrayList<>();
 
+  final Traffic inboundTraffic = new Traffic();
+
   /** When the last authentic packet arrived. */
   long receivedMicros;
 
@@ -79,6 +83,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   private Scheduler.@Nullable Timer timer;
   private long timerMicros = NEVER;
+  private long bulkMicros = Long.MIN_VALUE / 2;
 
   /** With {@code expectedPeer} null, any member of the deployment is accepted. */
   PacedConnection(
@@ -269,7 +274,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       } else if (session != null) {
         DataPacket plaintext = session.openPacket(packet, receiver.getNextNumber());
         if (plaintext != null) {
-          onDataPacket(plaintext, socket, source);
+          onDataPacket(plaintext, packet.getByteCount(), socket, source);
         }
       }
     } catch (RuntimeException e) {
@@ -352,6 +357,10 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
     // Measures the path before it is loaded. The dialer's probe timeout repeats its last flight.
     sender.requestPing();
+    InetSocketAddress tcpAddress = isOnLink ? null : paths.findTcpAddress();
+    if (tcpAddress != null) {
+      transport.udpMonitor.setTcpAddress(tcpAddress);
+    }
     transport.connections.markEstablished(this);
     transport.reportConnection(this);
   }
@@ -364,12 +373,16 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     sender.startPath(roundTripMicros, transport.network.getMtuBytes() - headerBytes, nowMicros);
   }
 
-  private void onDataPacket(DataPacket packet, Network.Socket socket, InetSocketAddress source) {
+  private void onDataPacket(DataPacket packet, int byteCount, Network.Socket socket, InetSocketAddress source) {
     long nowMicros = getTimeMicros();
     boolean isNewest = packet.number >= receiver.getNextNumber();
+    long skippedCount = packet.number - receiver.getNextNumber();
     if (!receiver.acceptPacket(packet, nowMicros)) {
       return;
     }
+    inboundTraffic.deliveredBytes += byteCount;
+    inboundTraffic.lostBytes += byteCount * Math.max(-1, skippedCount);
+    bulkMicros = packet.isBulk() ? nowMicros : bulkMicros;
     handshake = null;
     receivedMicros = nowMicros;
     Path path = paths.findOrLearnPath(socket, source);
@@ -438,6 +451,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   @Override
   void sendBurst(int laneIndex, long maxBytes, long nowMicros) {
     sender.sendBurst(laneIndex, maxBytes, output, nowMicros);
+    bulkMicros = laneIndex == Chunk.BULK_LANE ? nowMicros : bulkMicros;
   }
 
   @Override
@@ -448,6 +462,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     if (state == State.CLOSING) {
       terminateConnection(nowMicros);
     } else if (isOpen()) {
+      updateTcpSocket(nowMicros);
       if (nowMicros >= receiver.getAckDeadlineMicros()) {
         output.sendPacket(output.createPacket(nowMicros));
       }
@@ -455,6 +470,19 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       if (isWriterBlocked && isEstablished() && sender.isWritable()) {
         isWriterBlocked = false;
         transport.getListener().onWritable(this);
+      }
+    }
+  }
+
+  /** Moves an outbound TCP path to a connection of its own for bulk data, and back. */
+  void updateTcpSocket(long nowMicros) {
+    Path path = isEstablished() ? paths.getCurrent() : null;
+    if (path != null && path.candidate.isTcp() && !path.isLearned) {
+      Network.Socket socket = transport.tcpPool.selectSocket(path, bulkMicros, nowMicros);
+      if (socket != null && !socket.equals(path.socket)) {
+        path.socket = socket;
+        sender.requestPing(); // The peer or the relay answers where the newest packet came from.
+        transport.scheduler.requestTurn(this);
       }
     }
   }

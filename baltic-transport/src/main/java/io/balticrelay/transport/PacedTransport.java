@@ -1,5 +1,6 @@
 package io.balticrelay.transport;
 
+import io.balticrelay.transport.packet.EchoPacket;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
@@ -44,7 +45,7 @@ public abstract class PacedTransport implements Transport {
   final UplinkScheduler scheduler;
   final TcpPool tcpPool;
   final BirthdayPuncher puncher = new BirthdayPuncher(this);
-  int createdConnectionCount;
+  final UdpMonitor udpMonitor = new UdpMonitor(this);
   private final RelayTable relays;
 
   /** Sources of link packets that arrived before their ticket, by the id of their receiver. */
@@ -62,7 +63,7 @@ public abstract class PacedTransport implements Transport {
     this.security = security;
     this.frameDecoder = frameDecoder;
     scheduler = new UplinkScheduler(network, uplink);
-    tcpPool = new TcpPool(network);
+    tcpPool = new TcpPool(this);
     relays = new RelayTable(network, scheduler);
   }
 
@@ -124,6 +125,16 @@ public abstract class PacedTransport implements Transport {
   @Override
   public final boolean isOnLink(InetAddress address) {
     return network.isOnLink(address);
+  }
+
+  @Override
+  public final boolean isUdpThrottled() {
+    return udpMonitor.isThrottled();
+  }
+
+  @Override
+  public final boolean hasTcpCapacity() {
+    return tcpPool.hasCapacity();
   }
 
   @Override
@@ -218,8 +229,17 @@ public abstract class PacedTransport implements Transport {
     if (listener == null || isStopped) {
       return;
     }
+    long nowMicros = network.getTimeMicros();
+    udpMonitor.updateState(nowMicros);
     if (socket.isTcp()) {
-      onSocketActive(socket);
+      tcpPool.recordActivity(socket, true, nowMicros);
+      scheduleSweep();
+      if (packet instanceof EchoPacket echo) {
+        udpMonitor.onEcho(echo, new Route(socket, source));
+        return;
+      }
+    } else if (packet instanceof EchoPacket || udpMonitor.isForbidden(source.getAddress())) {
+      return;
     }
     PacedConnection connection = connections.getById(packet.receiverId());
     if (connection != null) {
@@ -315,9 +335,9 @@ public abstract class PacedTransport implements Transport {
     }
   }
 
-  /** Restarts the idle timeout of a TCP connection, which is new or has received a packet. */
+  /** Starts the idle timeout of a new TCP connection. */
   public final void onSocketActive(Network.Socket socket) {
-    tcpPool.recordActivity(socket, network.getTimeMicros());
+    tcpPool.recordActivity(socket, false, network.getTimeMicros());
     scheduleSweep();
   }
 
@@ -342,7 +362,11 @@ public abstract class PacedTransport implements Transport {
   private void closeSilentConnections() {
     isSweepScheduled = false;
     long nowMicros = network.getTimeMicros();
+    udpMonitor.updateState(nowMicros);
+    List<Path> tcpPaths = new ArrayList<>();
     for (PacedConnection connection : connections.getAll()) {
+      connection.updateTcpSocket(nowMicros);
+ connection.paths.collectTcpPaths(tcpPaths);
       if (connection.isEstablished()
           ? nowMicros - connection.receivedMicros >= IDLE_TIMEOUT_MICROS
           : connection.isInboundSignaling()
@@ -350,7 +374,7 @@ public abstract class PacedTransport implements Transport {
         connection.failConnection("the peer is silent");
       }
     }
-    tcpPool.closeSilentSockets(nowMicros - IDLE_TIMEOUT_MICROS);
+    tcpPool.closeSilentSockets(tcpPaths, IDLE_TIMEOUT_MICROS, nowMicros);
     if (!connections.getAll().isEmpty() || !tcpPool.isEmpty()) {
       scheduleSweep();
     }

@@ -34,6 +34,10 @@ final class Path {
     this.challenge = challenge;
   }
 
+  boolean isInboundTcp() {
+    return isLearned && candidate.isTcp();
+  }
+
   /** A relay may still answer over an earlier TCP connection to the same address. */
   boolean matchesSource(Network.Socket sourceSocket, InetSocketAddress source) {
     return (candidate.isTcp() ? sourceSocket.isTcp() : sourceSocket.equals(socket))

@@ -1,5 +1,6 @@
 package io.balticrelay.transport;
 
+import java.net.InetAddress;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.transport.packet.Packet;
 import java.net.InetAddress;
@@ -29,7 +30,6 @@ final class PathSet {
 
   private final PacedTransport transport;
   private final Network.Socket udpSocket;
-  private final int connectionIndex;
   private final List<Path> paths = new ArrayList<>(2);
   private @Nullable Path current;
   private long nextProbeMicros = NEVER;
@@ -42,7 +42,6 @@ final class PathSet {
   PathSet(PacedTransport transport, Network.Socket udpSocket) {
     this.transport = transport;
     this.udpSocket = udpSocket;
-    connectionIndex = transport.createdConnectionCount++;
   }
 
   Path getCurrent() {
@@ -64,11 +63,33 @@ final class PathSet {
   }
 
   private boolean isRoutable(Path path) {
-    return path.isLearned || transport.network.canReach(path.candidate.address().getAddress());
+    InetAddress host = path.candidate.address().getAddress();
+    return (path.isLearned || transport.network.canReach(host))
+        && (path.candidate.isTcp() || !transport.udpMonitor.isForbidden(host));
   }
 
   boolean usesSocket(Network.Socket socket) {
     return paths.stream().anyMatch(path -> socket.equals(path.socket));
+  }
+
+  /** Adds the TCP paths that need their sockets. */
+  void collectTcpPaths(List<Path> target) {
+    for (Path path : paths) {
+      if (path.candidate.isTcp() && (path.equals(current) || current == null || nextProbeMicros != NEVER)) {
+        target.add(path);
+      }
+    }
+  }
+
+  /** Returns the TCP address of the peer or relay that answers on the current path, or null. */
+  @Nullable InetSocketAddress findTcpAddress() {
+    InetAddress host = getCurrent().candidate.address().getAddress();
+    for (Path path : paths) {
+      if (path.candidate.isTcp() && !path.isLearned && host.equals(path.candidate.address().getAddress())) {
+        return path.candidate.address();
+      }
+    }
+    return null;
   }
 
   void addCandidates(List<Candidate> candidates, long nowMicros) {
@@ -192,6 +213,10 @@ final class PathSet {
 
   /** Records the path of an authentic packet that is the peer's newest and is no probe. */
   void onPeerData(Path path, long nowMicros) {
+    // A dialer moves between its TCP connections, and TLS has proved its address.
+    if (getCurrent().isInboundTcp() && path.isInboundTcp()) {
+      current = path;
+    }
     Path previous = peerPath;
     peerPath = path.equals(current) ? null : path;
     if (peerPath != null && !peerPath.equals(previous)) {
@@ -229,7 +254,7 @@ final class PathSet {
       if (nowMicros >= path.probeStartMicros && isRoutable(path)) {
         if (path.candidate.isTcp() && !path.isLearned) {
           path.socket =
-              transport.tcpPool.getSocket(path.candidate.address(), connectionIndex, nowMicros);
+              transport.tcpPool.getSharedSocket(path.candidate.address(), nowMicros);
         }
         needsComparison |= current != null && path.rank >= current.rank;
         prober.accept(path);

@@ -75,6 +75,10 @@ final class NetworkChecks {
           new Explanation(
               "UDP is blocked: the node uses TCP to public members, and their relays to the others",
               "Allow outbound UDP for direct and faster links.");
+      case "udp_throttled" ->
+          new Explanation(
+              "this network throttles UDP: the node uses TCP to public members, and their relays to the others",
+              "Lift the limit on UDP, or use another network, for direct links.");
       case "no_relay" ->
           new Explanation(
               "links need a relay, and no public member is reachable",

@@ -229,7 +229,9 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
       problems.add(
           new NetworkProblem(NetworkProblem.Cause.INCOMPATIBLE_DIALER, List.of(dialer), ""));
     }
-    addProblemIf(nat.isUdpBlocked(), NetworkProblem.Cause.UDP_BLOCKED, problems);
+    boolean isThrottled = self.getPorts().transport().isUdpThrottled();
+    addProblemIf(isThrottled, NetworkProblem.Cause.UDP_THROTTLED, problems);
+    addProblemIf(nat.isUdpBlocked() && !isThrottled, NetworkProblem.Cause.UDP_BLOCKED, problems);
     addProblemIf(client.lacksRelay(), NetworkProblem.Cause.NO_RELAY, problems);
     addProblemIf(
         sessions.getAll().stream().anyMatch(this::lacksDirectPath),

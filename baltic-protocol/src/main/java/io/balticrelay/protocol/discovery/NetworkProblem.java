@@ -32,6 +32,8 @@ public record NetworkProblem(Cause cause, List<InetSocketAddress> addresses, Str
     CONTACT_OVERLOADED,
     /** Only TCP passes. */
     UDP_BLOCKED,
+    /** The network slows UDP down, so the device uses TCP. */
+    UDP_THROTTLED,
     /** A link needs a relay, and no public member is reachable. */
     NO_RELAY,
     /** Links are relayed although neither end is behind a symmetric NAT. */

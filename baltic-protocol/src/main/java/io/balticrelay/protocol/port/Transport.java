@@ -82,6 +82,16 @@ public interface Transport {
     return null;
   }
 
+  /** Tells whether the transport uses only TCP beyond the LAN, because that is much faster. */
+  default boolean isUdpThrottled() {
+    return false;
+  }
+
+  /** Returns false if this device has so many TCP connections that no joiner should keep one. */
+  default boolean hasTcpCapacity() {
+    return true;
+  }
+
   /** Returns the state of this device's uplink. */
   default UplinkStatus getUplinkStatus() {
     return UplinkStatus.IDLE;

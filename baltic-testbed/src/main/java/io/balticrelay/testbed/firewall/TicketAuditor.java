@@ -110,6 +110,16 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
+  public boolean isUdpThrottled() {
+    return transport.isUdpThrottled();
+  }
+
+  @Override
+  public boolean hasTcpCapacity() {
+    return transport.hasTcpCapacity();
+  }
+
+  @Override
   public int getExtraTcpPort() {
     return transport.getExtraTcpPort();
   }

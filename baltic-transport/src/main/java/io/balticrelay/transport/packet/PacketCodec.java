@@ -16,6 +16,7 @@ public final class PacketCodec {
   static final int LONG_HEADER_BYTES = 23;
 
   private static final byte PUNCH_TYPE = 0x02;
+  private static final byte ECHO_TYPE = 0x03;
   private static final int LONG_HEADER_TYPE = 0xC0;
 
   /** "BLT3" in ASCII. */
@@ -23,6 +24,8 @@ public final class PacketCodec {
 
   private static final int NEGOTIATION_VERSION = 0;
   private static final HandshakePacket.Step[] STEPS = HandshakePacket.Step.values();
+
+  private static final EchoPacket.Step[] ECHO_STEPS = EchoPacket.Step.values();
 
   private final byte[] sealedBytes = new byte[Packet.MAX_BYTES];
 
@@ -32,6 +35,12 @@ public final class PacketCodec {
       return target.writeBytes(sealed.bytes(), 0, sealed.length());
     } else if (packet instanceof PunchPacket) {
       return target.writeByte(PUNCH_TYPE).writeLong(packet.receiverId());
+    } else if (packet instanceof EchoPacket echo) {
+      return target
+          .writeByte(ECHO_TYPE)
+          .writeByte(echo.step().ordinal())
+          .writeShort(echo.requestedCount())
+          .writeZero(packet.getByteCount() - EchoPacket.HEADER_BYTES);
     } else if (packet instanceof VersionPacket) {
       return writeLongHeader(packet, NEGOTIATION_VERSION, target).writeInt(VERSION);
     }
@@ -62,8 +71,12 @@ public final class PacketCodec {
 
   /** Returns null for an invalid datagram. The result is valid until the next call. */
   public @Nullable Packet decodePacket(ByteBuf source) {
-    long receiverId = ConnectionIds.readReceiverId(source);
     int length = source.readableBytes();
+    if (length >= EchoPacket.HEADER_BYTES && source.getByte(source.readerIndex()) == ECHO_TYPE) {
+      int stepIndex = source.skipBytes(1).readUnsignedByte();
+      return stepIndex < ECHO_STEPS.length ? new EchoPacket(ECHO_STEPS[stepIndex], source.readUnsignedShort()) : null;
+    }
+    long receiverId = ConnectionIds.readReceiverId(source);
     if (receiverId == ConnectionIds.INVALID || length > Packet.MAX_BYTES) {
       return null;
     }

@@ -55,6 +55,8 @@ public final class ReliableSender implements LossDetector.Listener {
     void sendPacket(DataPacket packet);
   }
 
+  public final Traffic traffic = new Traffic();
+
   private final LaneSender[] lanes = {new LaneSender(0), new LaneSender(1), new LaneSender(2)};
   private final long[] inFlightBytes = new long[Chunk.LANE_COUNT];
   private final LossDetector detector = new LossDetector(this);
@@ -359,6 +361,7 @@ public final class ReliableSender implements LossDetector.Listener {
   @Override
   public void onDelivered(SentPacket packet, long nowMicros) {
     deliveredBytes += packet.byteCount;
+    traffic.deliveredBytes += packet.byteCount;
     mtu.onDelivered(packet);
     if (packet.isInFlight) {
       inFlightBytes[packet.laneIndex] -= packet.byteCount;
@@ -375,6 +378,7 @@ public final class ReliableSender implements LossDetector.Listener {
     requeueChunks(packet);
     if (packet.isInFlight) {
       lostBytes += packet.byteCount;
+      traffic.lostBytes += packet.byteCount;
       inFlightBytes[packet.laneIndex] -= packet.byteCount;
       controller.onLost(packet, nowMicros);
     }

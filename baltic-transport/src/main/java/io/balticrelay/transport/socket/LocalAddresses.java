@@ -26,7 +26,6 @@ final class LocalAddresses {
   private final Consumer<List<InetSocketAddress>> changeListener;
   private final List<InterfaceAddress> prefixes = new ArrayList<>();
   private List<InetSocketAddress> addresses = List.of();
-  private int lowestMtuBytes = Integer.MAX_VALUE;
   private long readNanos;
 
   LocalAddresses(
@@ -98,13 +97,8 @@ final class LocalAddresses {
         && (address.isLoopbackAddress() || address.isLinkLocalAddress());
   }
 
-  int getLowestMtuBytes() {
-    return lowestMtuBytes;
-  }
-
   private void readInterfaces() {
     prefixes.clear();
-    lowestMtuBytes = Integer.MAX_VALUE;
     if (bound.getAddress().isLoopbackAddress()) {
       return;
     }
@@ -130,8 +124,6 @@ final class LocalAddresses {
       if (!host.isLoopbackAddress() && (isIpv4 || !host.isLinkLocalAddress()) && device.isUp()) {
         // IPv4 first: a device often has many IPv6 addresses.
         target.add(isIpv4 ? 0 : target.size(), prefix);
-        lowestMtuBytes =
-            device.getMTU() > 0 ? Math.min(lowestMtuBytes, device.getMTU()) : lowestMtuBytes;
       }
     }
   }

@@ -39,7 +39,12 @@ final class NettyNetwork implements Network {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int ETHERNET_MTU_BYTES = 1500;
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
-  private static final int MAX_INBOUND_TCP_COUNT = 1024;
+  /** The minimum of IPv6, which tunnels and mobile networks carry. */
+  private static final int SAFE_MTU_BYTES = 1280;
+
+  /** Leaves room for the joiners that get a refusal because the transport's capacity is used. */
+  private static final int MAX_INBOUND_TCP_COUNT = 1536;
+
   private static final int MAX_INBOUND_TCP_PER_MEMBER = 32;
   private static final int MAX_TCP_HANDSHAKE_COUNT = 128;
 
@@ -281,12 +286,10 @@ final class NettyNetwork implements Network {
     return localAddresses.canReach(address);
   }
 
-  /** A probe that the kernel may fragment would succeed at any size. */
+  /** A probe that the kernel or a router may fragment would succeed at any size. */
   @Override
   public int getMtuBytes() {
-    return Sockets.isFragmentationForbidden()
-        ? ETHERNET_MTU_BYTES
-        : Math.min(ETHERNET_MTU_BYTES, localAddresses.getLowestMtuBytes());
+    return Sockets.isFragmentationForbidden() ? ETHERNET_MTU_BYTES : SAFE_MTU_BYTES;
   }
 
   private final class TcpAcceptor extends ChannelInboundHandlerAdapter {
