@@ -606,7 +606,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     @Override
     public DataPacket createPacket(long nowMicros) {
       DataPacket packet = new DataPacket(ConnectionIds.toPeerId(localId), nextNumber++);
-      packet.acknowledgement = receiver.takeAcknowledgement(nowMicros);
+      packet.acknowledgement = receiver.takeAcknowledgement(sender.getBulkQueueMillis(nowMicros), nowMicros);
       return packet;
     }
 

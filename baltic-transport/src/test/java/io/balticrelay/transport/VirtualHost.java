@@ -1,5 +1,7 @@
 package io.balticrelay.transport;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
@@ -28,6 +30,9 @@ import java.util.function.Consumer;
 final class VirtualHost implements Network, Network.Socket, Transport.Listener {
   final VirtualLink uplink = new VirtualLink();
   final VirtualLink downlink = new VirtualLink();
+  final VirtualLink tcpUplink = new VirtualLink();
+  final VirtualLink tcpDownlink = new VirtualLink();
+  final Set<VirtualTcpSocket> tcpSockets = new HashSet<>();
   final List<Connection> connected = new ArrayList<>();
   final List<Connection> closed = new ArrayList<>();
   final List<Frame> frames = new ArrayList<>();
@@ -60,6 +65,8 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
     this.clock = clock;
     clockOffsetMicros = clock.random.nextInt(Integer.MAX_VALUE);
     id = keys.credential().getMemberId();
+    tcpUplink.queueMillis = 1_000_000;
+    tcpDownlink.queueMillis = 1_000_000;
     changeAddress();
     transport =
         new PacedTransport(this, new RecordingSecurity(new TlsSecurity(keys)), TestFrame::decode) {
@@ -93,9 +100,13 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
   }
 
   void receiveBytes(byte[] bytes, InetSocketAddress source) {
+ receiveBytes(bytes, this, source);
+ }
+
+ void receiveBytes(byte[] bytes, Socket socket, InetSocketAddress source) {
     Packet packet = codec.decodePacket(Unpooled.wrappedBuffer(bytes));
     if (packet != null) {
-      transport.receivePacket(packet, this, source);
+      transport.receivePacket(packet, socket, source);
     }
   }
 
@@ -160,7 +171,8 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
 
   @Override
   public Socket connectTcp(InetSocketAddress target) {
-    return null;
+ VirtualHost server = clock.hosts.get(target);
+    return server == null ? null : VirtualTcpSocket.connectHosts(clock, this, server);
   }
 
   @Override

@@ -11,16 +11,18 @@ import java.io.IOException;
  * @param delayMicros the time since the highest ack-eliciting packet arrived
  * @param arrivalMillis the low 16 bits of the receiver's clock at that arrival
  * @param sourceCount the connections from which the receiver is taking bulk data, from 1 to 8
+ * @param queueMillis the standing queue of the receiver's own bulk data on this path, or -1
  * @param ranges the highest and the lowest number of each range, in descending order
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
 public record Acknowledgement(
-    long delayMicros, short arrivalMillis, int sourceCount, long[] ranges) {
+    long delayMicros, short arrivalMillis, int sourceCount, int queueMillis, long[] ranges) {
   public static final int MAX_RANGE_COUNT = 32;
   public static final int MAX_SOURCE_COUNT = 8;
 
   int getByteCount() {
-    int byteCount = CodedOutputStream.computeUInt64SizeNoTag(delayMicros) + Short.BYTES + 1;
+    int byteCount = CodedOutputStream.computeUInt64SizeNoTag(delayMicros << 1) + Short.BYTES + 1;
+ byteCount += queueMillis < 0 ? 0 : CodedOutputStream.computeUInt32SizeNoTag(queueMillis);
     for (int index = 0; index < ranges.length; index++) {
       byteCount += CodedOutputStream.computeUInt64SizeNoTag(getDifference(index));
     }
@@ -28,7 +30,10 @@ public record Acknowledgement(
   }
 
   void writeTo(CodedOutputStream output) throws IOException {
-    output.writeUInt64NoTag(delayMicros);
+    output.writeUInt64NoTag(delayMicros << 1 | (queueMillis < 0 ? 0 : 1));
+ if (queueMillis >= 0) {
+ output.writeUInt32NoTag(queueMillis);
+}
     output.write((byte) (arrivalMillis >> 8));
     output.write((byte) arrivalMillis);
     output.write((byte) ((sourceCount - 1) * MAX_RANGE_COUNT + ranges.length / 2 - 1));
@@ -42,12 +47,10 @@ public record Acknowledgement(
   }
 
   static Acknowledgement readFrom(CodedInputStream input) throws IOException {
-    long delayMicros = input.readUInt64();
+    long delayField = input.readUInt64();
+ int queueMillis = (delayField & 1) == 0 ? -1 : input.readUInt32();
     short arrivalMillis = (short) ((input.readRawByte() << 8) | (input.readRawByte() & 0xFF));
     int counts = input.readRawByte() & 0xFF;
-    if (delayMicros < 0) {
-      throw new MalformedDataException("an acknowledgement has delayMicros " + delayMicros);
-    }
     long[] ranges = new long[2 * (counts % MAX_RANGE_COUNT + 1)];
     for (int index = 0; index < ranges.length; index++) {
       long difference = input.readUInt64();
@@ -56,6 +59,6 @@ public record Acknowledgement(
         throw new MalformedDataException("an acknowledgement has a negative packet number");
       }
     }
-    return new Acknowledgement(delayMicros, arrivalMillis, counts / MAX_RANGE_COUNT + 1, ranges);
+    return new Acknowledgement(delayField >>> 1, arrivalMillis, counts / MAX_RANGE_COUNT + 1, queueMillis, ranges);
   }
 }

@@ -154,6 +154,11 @@ final class CongestionController {
     return getBandwidth() * minRoundTripMicros / 1_000_000;
   }
 
+  /** Deviation: acknowledgements that share a relay's queue with the data would feed the window. */
+  private long getAggregationBytes() {
+    return Math.min(model.getExtraBytes(), getBandwidth() * MAX_AGGREGATION_MICROS / 1_000_000);
+  }
+
   /** The wait behind this flow's own burst, which has at least two packets, is no queue. */
   private boolean isQueue(long delayMicros) {
     long linkRate = Math.max(1, model.getMaxRate() * sourceCount);
@@ -204,12 +209,11 @@ final class CongestionController {
   void onLost(SentPacket packet, long nowMicros) {
     model.inFlightBytes -= packet.byteCount;
     boolean hasQueue = isQueue(packet.queueMicros);
-    // Deviation: a receiver's requests keep a queue, in which a phone's rare loss is still random.
-    boolean isQueueIntended =
-        packet.isApplicationLimited || nowMicros - deepQueueMicros < DEEP_QUEUE_MEMORY_MICROS;
+    // Deviation: a receiver's requests keep a deep queue, in which a phone's rare loss is random.
+    boolean isQueueDeep = nowMicros - deepQueueMicros < DEEP_QUEUE_MEMORY_MICROS;
     if (packet.sentMicros <= ignoredUntilMicros) {
       return;
-    } else if (!losses.onLost(hasQueue, isQueueIntended)) {
+    } else if (!losses.onLost(hasQueue, isQueueDeep)) {
       if (losses.isLossRandom()) {
         fairShare.removeLimit();
         longTermBytes = NO_LIMIT;
@@ -367,7 +371,8 @@ final class CongestionController {
   }
 
   private boolean isExcessive(long roundTripMicros) {
-    return roundTripMicros > 2 * minRoundTripMicros + EXCESSIVE_QUEUE_MICROS;
+    long batchMicros = getAggregationBytes() * 1_000_000 / Math.max(1, getBandwidth());
+    return roundTripMicros > 2 * minRoundTripMicros + Math.max(EXCESSIVE_QUEUE_MICROS, 2 * batchMicros);
   }
 
   private void respondToLoss(long nowMicros) {
@@ -535,7 +540,7 @@ final class CongestionController {
     pacingRate = Math.max(isPipeFull ? MIN_PACING_RATE : pacingRate, rate);
     long targetBytes =
         (long) (0.01 * lossGain * (double) (getPathBytes() * state.windowPercent))
-            + Math.min(model.getExtraBytes(), getBandwidth() * MAX_AGGREGATION_MICROS / 1_000_000)
+            + getAggregationBytes()
             + (state == State.PROBE_UP ? 2 * Packet.MAX_BYTES : 0);
     targetBytes = Math.max(targetBytes, getBandwidth() * ReliableSender.BURST_MICROS / 1_000_000);
     if (isPipeFull) {

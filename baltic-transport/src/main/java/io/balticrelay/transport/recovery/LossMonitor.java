@@ -70,17 +70,13 @@ final class LossMonitor {
         Math.min(SAMPLE_LOSS_COUNT, deepQueueTokens + TOLERATED_QUEUE_LOSS * packetCount);
   }
 
-  /**
-   * Records a loss, and returns whether it shows congestion.
-   *
-   * @param isQueueIntended whether the queue is deep, or the receiver's requests limit the flow
-   */
-  boolean onLost(boolean hasQueue, boolean isQueueIntended) {
+  /** Records a loss, and returns whether it shows congestion. */
+  boolean onLost(boolean hasQueue, boolean isQueueDeep) {
     (hasQueue ? withQueue : withoutQueue).eventCount += isInEvent ? 0 : 1;
     isInEvent = true;
     samplePacketCount += hasQueue ? 0 : 1;
     sampleLostCount += hasQueue ? 0 : 1;
-    if (isQueueIntended && deepQueueTokens >= 1) {
+    if (isQueueDeep && deepQueueTokens >= 1) {
       deepQueueTokens--;
       return false;
     }

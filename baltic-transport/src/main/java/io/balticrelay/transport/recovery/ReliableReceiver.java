@@ -176,7 +176,7 @@ public final class ReliableReceiver {
   }
 
   /** Returns the acknowledgement for the next packet, or null if the peer expects none. */
-  public @Nullable Acknowledgement takeAcknowledgement(long nowMicros) {
+  public @Nullable Acknowledgement takeAcknowledgement(int queueMillis, long nowMicros) {
     if (!isAcknowledgementPending) {
       return null;
     }
@@ -185,7 +185,7 @@ public final class ReliableReceiver {
     return new Acknowledgement(
         nowMicros - arrivalMicros,
         (short) (arrivalMicros / 1000),
-        downlink.getSourceCount(),
+        downlink.getSourceCount(), queueMillis,
         numbers.reportRanges());
   }
 

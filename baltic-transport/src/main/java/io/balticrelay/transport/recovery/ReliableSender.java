@@ -72,6 +72,7 @@ public final class ReliableSender implements LossDetector.Listener {
 
   private long lastSentMicros;
   private long silenceStartMicros;
+  private long bulkDeliveryMicros = Long.MIN_VALUE / 2;
   private long ackRequestMicros;
   private long lossCheckMicros = NEVER;
   private int timeoutCount;
@@ -142,6 +143,11 @@ public final class ReliableSender implements LossDetector.Listener {
 
   public RoundTripEstimator getRoundTrip() {
     return roundTrip;
+  }
+
+  /** Returns the standing queue that bulk data has lately met, or -1. */
+  public int getBulkQueueMillis(long nowMicros) {
+    return nowMicros - bulkDeliveryMicros < MAX_PROBE_INTERVAL_MICROS ? (int) (roundTrip.getOutboundQueueMicros() / 1000) : -1;
   }
 
   public long getBandwidth() {
@@ -339,6 +345,9 @@ public final class ReliableSender implements LossDetector.Listener {
             (short) (acknowledgement.arrivalMillis() - newest.sentMicros / 1000),
             nowMicros);
       }
+      if (acknowledgement.queueMillis() >= 0) {
+ roundTrip.limitInboundQueue(1000L * acknowledgement.queueMillis());
+ }
       if (timeoutCount >= OUTAGE_TIMEOUT_COUNT) {
         controller.onOutageEnded(nowMicros);
       }
@@ -367,6 +376,7 @@ public final class ReliableSender implements LossDetector.Listener {
       inFlightBytes[packet.laneIndex] -= packet.byteCount;
       controller.onDelivered(packet, nowMicros);
       newestInFlight = packet;
+ bulkDeliveryMicros = packet.laneIndex == Chunk.BULK_LANE ? nowMicros : bulkDeliveryMicros;
     }
   }
 

@@ -103,6 +103,11 @@ public final class RoundTripEstimator {
     sampleTimeMicros = nowMicros;
   }
 
+  /** A receiver of bulk data has few samples, and all of them may have waited for a batch. */
+  void limitInboundQueue(long peerMeasuredMicros) {
+    inboundQueue.minMicros = Math.min(inboundQueue.minMicros, peerMeasuredMicros);
+  }
+
   public long getSmoothedMicros() {
     return smoothedMicros;
   }
