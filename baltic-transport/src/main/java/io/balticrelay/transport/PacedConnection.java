@@ -476,7 +476,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   /** Moves an outbound TCP path to a connection of its own for bulk data, and back. */
   void updateTcpSocket(long nowMicros) {
-    Path path = isEstablished() ? paths.getCurrent() : null;
+    Path path = isEstablished() && handshake == null ? paths.getCurrent() : null;
     if (path != null && path.candidate.isTcp() && !path.isLearned) {
       Network.Socket socket = transport.tcpPool.selectSocket(path, bulkMicros, nowMicros);
       if (socket != null && !socket.equals(path.socket)) {

@@ -88,7 +88,15 @@ final class TcpPool {
     }
     Network.Socket socket = bulkSockets.getOrDefault(path, sharedSockets.get(address));
     SocketState state = states.get(socket);
-    return state != null && state.hasReceived ? socket : null;
+    if (state == null || !state.hasReceived) {
+      return null;
+    }
+    // The former connection stays open until the peer has seen the move.
+    SocketState former = states.get(path.socket);
+    if (former != null && !former.equals(state)) {
+      former.activityMicros = nowMicros;
+    }
+    return socket;
   }
 
   void recordActivity(Network.Socket socket, boolean isPacket, long nowMicros) {

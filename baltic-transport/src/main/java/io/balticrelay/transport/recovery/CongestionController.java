@@ -215,7 +215,7 @@ final class CongestionController {
       return;
     } else if (!losses.onLost(hasQueue, isQueueDeep)) {
       if (losses.isLossRandom()) {
-        fairShare.removeLimit();
+        fairShare.onRandomLoss(nowMicros);
         longTermBytes = NO_LIMIT;
       }
       return;
@@ -234,7 +234,7 @@ final class CongestionController {
       long usedBytes =
           packet.isApplicationLimited
               ? windowBytes
-              : Math.max(getPathBytes(), packet.inFlightBytes);
+              : Math.max(getPathBytes() + getAggregationBytes(), packet.inFlightBytes);
       fairShare.onCongestion(packet, Math.min(windowBytes, usedBytes), sourceCount, nowMicros);
     }
     if (isProbeInFlight && isLossTooHigh(packet)) {
@@ -371,7 +371,7 @@ final class CongestionController {
   }
 
   private boolean isExcessive(long roundTripMicros) {
-    long batchMicros = getAggregationBytes() * 1_000_000 / Math.max(1, getBandwidth());
+    long batchMicros = (getAggregationBytes() - MIN_WINDOW_BYTES) * 1_000_000 / Math.max(1, getBandwidth());
     return roundTripMicros > 2 * minRoundTripMicros + Math.max(EXCESSIVE_QUEUE_MICROS, 2 * batchMicros);
   }
 

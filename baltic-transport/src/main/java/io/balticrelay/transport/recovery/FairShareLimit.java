@@ -10,7 +10,7 @@ import io.balticrelay.transport.packet.Packet;
  */
 final class FairShareLimit {
   private static final double NO_LIMIT = Double.POSITIVE_INFINITY;
-  private static final double TOTAL_DECREASE = 0.1;
+  private static final double TOTAL_DECREASE = 0.15;
   private static final double MAX_DECREASE = 0.3;
   private static final double ROUND_INCREASE_BYTES = 0.3 * Packet.MAX_BYTES;
   private static final double RELEASE_GAIN = 1.03;
@@ -51,6 +51,13 @@ final class FairShareLimit {
               ? totalBytes * RELEASE_GAIN
               : totalBytes + ROUND_INCREASE_BYTES / sourceCount;
     } else if (emptyMicros > 2 * RELEASE_MICROS) {
+      removeLimit();
+    }
+  }
+
+  /** TCP does not fill a link with random loss, so an empty queue there means an idle link. */
+  void onRandomLoss(long nowMicros) {
+    if (nowMicros - queueSeenMicros > QUEUE_MEMORY_MICROS) {
       removeLimit();
     }
   }

@@ -37,7 +37,7 @@ final class LossMonitor {
 
   private final EventRate withQueue = new EventRate();
   private final EventRate withoutQueue = new EventRate();
-  private boolean isInEvent;
+  private int eventLossCount;
   private double deepQueueTokens = SAMPLE_LOSS_COUNT;
   private double tokens = BURST_LOSS_COUNT;
 
@@ -65,15 +65,18 @@ final class LossMonitor {
     tokens = Math.min(BURST_LOSS_COUNT + MIN_SAMPLE_PACKETS * rate, tokens + rate * packetCount);
     (hasQueue ? withQueue : withoutQueue).addPackets(packetCount);
     samplePacketCount += hasQueue ? 0 : packetCount;
-    isInEvent = false;
+    eventLossCount = 0;
     deepQueueTokens =
         Math.min(SAMPLE_LOSS_COUNT, deepQueueTokens + TOLERATED_QUEUE_LOSS * packetCount);
   }
 
   /** Records a loss, and returns whether it shows congestion. */
   boolean onLost(boolean hasQueue, boolean isQueueDeep) {
-    (hasQueue ? withQueue : withoutQueue).eventCount += isInEvent ? 0 : 1;
-    isInEvent = true;
+    if (++eventLossCount == 1) {
+      (hasQueue ? withQueue : withoutQueue).eventCount++;
+    } else if (eventLossCount == SAMPLE_LOSS_COUNT && !hasQueue) {
+      withoutQueue.eventCount--; // A burst has overflowed a short queue.
+    }
     samplePacketCount += hasQueue ? 0 : 1;
     sampleLostCount += hasQueue ? 0 : 1;
     if (isQueueDeep && deepQueueTokens >= 1) {
