@@ -24,10 +24,6 @@
       <artifactId>baltic-transport</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.jmdns</groupId>
-      <artifactId>jmdns</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.conscrypt</groupId>
       <artifactId>conscrypt-openjdk-uber</artifactId>
     </dependency>

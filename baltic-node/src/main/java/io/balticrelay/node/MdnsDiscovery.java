@@ -1,11 +1,18 @@
 package io.balticrelay.node;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
 import java.net.Inet4Address;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,48 +24,57 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import javax.jmdns.JmDNS;
-import javax.jmdns.ServiceEvent;
-import javax.jmdns.ServiceInfo;
-import javax.jmdns.ServiceListener;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * DNS-SD over mDNS. An announcement has an address, a port and a random name that lasts until the
  * node goes offline. It names no member, channel, deployment or host.
+ *
+ * <p>A node queries once on each network, and then only repeats its own announcement, so the
+ * traffic is linear in the number of nodes. It opens its socket anew each time, because the kernel
+ * drops the group membership of an interface that is recreated.
  */
 final class MdnsDiscovery implements LanDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(MdnsDiscovery.class);
-  private static final String SERVICE_TYPE = "_baltic._udp.local.";
+  private static final int MDNS_PORT = 5353;
+  private static final int MDNS_HOP_LIMIT = 255;
+  private static final int MAX_MESSAGE_BYTES = 9000;
+  private static final int TTL_SECONDS = 120;
+  private static final int MIN_ANSWER_INTERVAL_MILLIS = 2000;
   private static final int MAX_REPORTED_COUNT = 1024;
 
+  private final int mdnsPort;
   private final Map<InetSocketAddress, Responder> responders = new HashMap<>();
+
+  MdnsDiscovery() {
+    this(MDNS_PORT);
+  }
+
+  MdnsDiscovery(int mdnsPort) {
+    this.mdnsPort = mdnsPort;
+  }
 
   @Override
   public void announceAddresses(
       List<InetSocketAddress> ownAddresses, Consumer<InetSocketAddress> onFound) {
-    Collection<InetSocketAddress> selected = selectAddresses(ownAddresses);
-    for (InetSocketAddress address : selected) {
-      try {
-        Responder responder = responders.get(address);
-        if (responder == null) {
-          responders.put(address, new Responder(address, onFound));
-        } else {
-          responder.sendQuery();
-        }
-      } catch (IOException e) {
-        LOGGER.debug("cannot use mDNS at {}", address, e);
+    announceOnInterfaces(selectAddresses(ownAddresses), onFound);
+  }
+
+  /** Each of {@code addresses} must be on another interface. */
+  void announceOnInterfaces(
+      Collection<InetSocketAddress> addresses, Consumer<InetSocketAddress> onFound) {
+    for (InetSocketAddress address : new ArrayList<>(responders.keySet())) {
+      if (!addresses.contains(address)) {
+        Objects.requireNonNull(responders.remove(address)).withdrawAnnouncement();
       }
     }
-    for (InetSocketAddress address : new ArrayList<>(responders.keySet())) {
-      if (!selected.contains(address)) {
-        // Closing waits seconds for the goodbye packets, which must not delay an announcement.
-        Thread thread =
-            new Thread(
-                Objects.requireNonNull(responders.remove(address))::close, "baltic-mdns-close");
-        thread.setDaemon(true);
-        thread.start();
+    for (InetSocketAddress address : addresses) {
+      try {
+        responders.computeIfAbsent(address, key -> new Responder(key, onFound)).renewAnnouncement();
+      } catch (IOException e) {
+        LOGGER.debug("cannot use mDNS at {}", address, e);
       }
     }
   }
@@ -89,60 +105,141 @@ final class MdnsDiscovery implements LanDiscovery {
   }
 
   /** The announcement and the search on one interface. */
-  private static final class Responder implements ServiceListener {
-    private final JmDNS mdns;
+  private final class Responder {
+    private final InetSocketAddress ownAddress;
     private final Consumer<InetSocketAddress> onFound;
+    private final String label = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+    private final InetSocketAddress group;
 
-    /** The names and addresses that have been reported; each query repeats the cached ones. */
+    /** The names and addresses that have been reported; each node repeats its own. */
     private final Set<String> reportedKeys = ConcurrentHashMap.newKeySet();
 
-    Responder(InetSocketAddress address, Consumer<InetSocketAddress> onFound) throws IOException {
+    private @Nullable DatagramChannel channel;
+    private int interfaceIndex = -1;
+
+    Responder(InetSocketAddress ownAddress, Consumer<InetSocketAddress> onFound) {
+      this.ownAddress = ownAddress;
       this.onFound = onFound;
-      String name = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
-      // A named address keeps the library from a reverse lookup, which blocks without an uplink.
-      mdns = JmDNS.create(InetAddress.getByAddress(name, address.getAddress().getAddress()), name);
-      try {
-        sendQuery();
-        mdns.registerService(ServiceInfo.create(SERVICE_TYPE, name, address.getPort(), ""));
+      group = new InetSocketAddress(isIpv4() ? "224.0.0.251" : "ff02::fb", mdnsPort);
+    }
+
+    private boolean isIpv4() {
+      return ownAddress.getAddress() instanceof Inet4Address;
+    }
+
+    void renewAnnouncement() throws IOException {
+      NetworkInterface device = NetworkInterface.getByInetAddress(ownAddress.getAddress());
+      if (channel != null) {
+        channel.close();
+      }
+      if (device == null) {
+        return;
+      }
+      DatagramChannel opened =
+          DatagramChannel.open(
+              isIpv4() ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6);
+      channel = opened;
+      opened.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      opened.setOption(StandardSocketOptions.IP_MULTICAST_IF, device);
+      opened.setOption(StandardSocketOptions.IP_MULTICAST_TTL, MDNS_HOP_LIMIT);
+      opened.bind(getBindAddress(device));
+      opened.join(group.getAddress(), device);
+      boolean isNewNetwork = device.getIndex() != interfaceIndex;
+      interfaceIndex = device.getIndex();
+      if (isNewNetwork) {
+        opened.send(ByteBuffer.wrap(MdnsMessage.encodeQuery()), group);
+      }
+      sendAnnouncement(opened, TTL_SECONDS);
+      Thread thread = new Thread(() -> receiveMessages(opened), "baltic-mdns");
+      thread.setDaemon(true);
+      thread.start();
+    }
+
+    /**
+     * On Linux, a socket at the wildcard would take the unicast queries to the host's responder.
+     */
+    private InetSocketAddress getBindAddress(NetworkInterface device) throws IOException {
+      if (!"Linux".equals(System.getProperty("os.name"))) {
+        return new InetSocketAddress(mdnsPort);
+      }
+      return isIpv4()
+          ? group
+          : new InetSocketAddress(
+              Inet6Address.getByAddress(null, group.getAddress().getAddress(), device.getIndex()),
+              mdnsPort);
+    }
+
+    void withdrawAnnouncement() {
+      try (DatagramChannel closed = channel) {
+        if (closed != null) {
+          sendAnnouncement(closed, 0);
+        }
       } catch (IOException e) {
-        close();
-        throw e;
+        LOGGER.debug("cannot withdraw the announcement of {}", ownAddress, e);
       }
     }
 
-    void sendQuery() {
-      mdns.removeServiceListener(SERVICE_TYPE, this);
-      mdns.addServiceListener(SERVICE_TYPE, this);
+    private void sendAnnouncement(DatagramChannel target, int ttlSeconds) throws IOException {
+      target.send(
+          ByteBuffer.wrap(MdnsMessage.encodeAnnouncement(label, ownAddress, ttlSeconds)), group);
     }
 
-    void close() {
+    /**
+     * Runs until {@code source} is closed. One answer serves all queries of an interval. The node's
+     * own query is among them, and so repeats its first announcement, which Wi-Fi may have lost.
+     */
+    private void receiveMessages(DatagramChannel source) {
+      DatagramPacket packet = new DatagramPacket(new byte[MAX_MESSAGE_BYTES], MAX_MESSAGE_BYTES);
+      long answerNanos = System.nanoTime();
+      boolean isAnswerDue = false;
       try {
-        mdns.close();
+        while (true) {
+          long waitMillis =
+              MIN_ANSWER_INTERVAL_MILLIS - (System.nanoTime() - answerNanos) / 1_000_000;
+          if (isAnswerDue && waitMillis <= 0) {
+            sendAnnouncement(source, TTL_SECONDS);
+            answerNanos = System.nanoTime();
+            isAnswerDue = false;
+          }
+          source.socket().setSoTimeout(isAnswerDue ? (int) waitMillis : 0);
+          isAnswerDue |= receiveMessage(source, packet);
+        }
       } catch (IOException e) {
-        LOGGER.debug("cannot close an mDNS responder", e);
+        LOGGER.trace("the mDNS socket of {} has ended", ownAddress, e);
       }
     }
 
-    @Override
-    public void serviceAdded(ServiceEvent event) {
-      serviceResolved(event);
-    }
-
-    @Override
-    public void serviceRemoved(ServiceEvent event) {}
-
-    @Override
-    public void serviceResolved(ServiceEvent event) {
+    /** Returns whether the next message asks for this node. */
+    private boolean receiveMessage(DatagramChannel source, DatagramPacket packet)
+        throws IOException {
+      try {
+        packet.setLength(MAX_MESSAGE_BYTES);
+        source.socket().receive(packet);
+      } catch (SocketTimeoutException e) {
+        return false;
+      }
+      MdnsMessage message =
+          MdnsMessage.decodeMessage(ByteBuffer.wrap(packet.getData(), 0, packet.getLength()));
+      if (message == null) {
+        return false;
+      }
       if (reportedKeys.size() > MAX_REPORTED_COUNT) {
         reportedKeys.clear();
       }
-      ServiceInfo service = event.getInfo();
-      for (InetAddress host : service.getInetAddresses()) {
-        InetSocketAddress address = new InetSocketAddress(host, service.getPort());
-        if (service.getPort() != 0 && reportedKeys.add(event.getName() + address)) {
-          onFound.accept(address);
-        }
-      }
+      // The source, unlike an address record, has the scope of a link-local address.
+      InetAddress host = packet.getAddress();
+      message
+          .portsByInstance()
+          .forEach(
+              (instance, port) -> {
+                if (port != 0
+                    && !instance.startsWith(label)
+                    && reportedKeys.add(instance + host + port)) {
+                  onFound.accept(new InetSocketAddress(host, port));
+                }
+              });
+      return message.questions().stream()
+          .anyMatch(name -> name.equals(MdnsMessage.SERVICE_NAME) || name.startsWith(label));
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.balticrelay.transport;
 
-import io.balticrelay.transport.recovery.Traffic;
-import io.balticrelay.transport.packet.Chunk;
 import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
@@ -13,6 +11,7 @@ import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.transport.packet.Acknowledgement;
+import io.balticrelay.transport.packet.Chunk;
 import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
@@ -21,6 +20,7 @@ import io.balticrelay.transport.packet.VersionPacket;
 import io.balticrelay.transport.recovery.ReliableReceiver;
 import io.balticrelay.transport.recovery.ReliableSender;
 import io.balticrelay.transport.recovery.RoundTripEstimator;
+import io.balticrelay.transport.recovery.Traffic;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -373,7 +373,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     sender.startPath(roundTripMicros, transport.network.getMtuBytes() - headerBytes, nowMicros);
   }
 
-  private void onDataPacket(DataPacket packet, int byteCount, Network.Socket socket, InetSocketAddress source) {
+  private void onDataPacket(
+      DataPacket packet, int byteCount, Network.Socket socket, InetSocketAddress source) {
     long nowMicros = getTimeMicros();
     boolean isNewest = packet.number >= receiver.getNextNumber();
     long skippedCount = packet.number - receiver.getNextNumber();
@@ -606,7 +607,8 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     @Override
     public DataPacket createPacket(long nowMicros) {
       DataPacket packet = new DataPacket(ConnectionIds.toPeerId(localId), nextNumber++);
-      packet.acknowledgement = receiver.takeAcknowledgement(sender.getBulkQueueMillis(nowMicros), nowMicros);
+      packet.acknowledgement =
+          receiver.takeAcknowledgement(sender.getBulkQueueMillis(nowMicros), nowMicros);
       return packet;
     }
 

@@ -1,6 +1,5 @@
 package io.balticrelay.transport;
 
-import io.balticrelay.transport.packet.EchoPacket;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
@@ -9,6 +8,7 @@ import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.transport.packet.EchoPacket;
 import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.PunchPacket;
@@ -366,7 +366,7 @@ public abstract class PacedTransport implements Transport {
     List<Path> tcpPaths = new ArrayList<>();
     for (PacedConnection connection : connections.getAll()) {
       connection.updateTcpSocket(nowMicros);
- connection.paths.collectTcpPaths(tcpPaths);
+      connection.paths.collectTcpPaths(tcpPaths);
       if (connection.isEstablished()
           ? nowMicros - connection.receivedMicros >= IDLE_TIMEOUT_MICROS
           : connection.isInboundSignaling()

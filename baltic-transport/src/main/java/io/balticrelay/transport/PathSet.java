@@ -1,6 +1,5 @@
 package io.balticrelay.transport;
 
-import java.net.InetAddress;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.transport.packet.Packet;
 import java.net.InetAddress;
@@ -75,7 +74,8 @@ final class PathSet {
   /** Adds the TCP paths that need their sockets. */
   void collectTcpPaths(List<Path> target) {
     for (Path path : paths) {
-      if (path.candidate.isTcp() && (path.equals(current) || current == null || nextProbeMicros != NEVER)) {
+      if (path.candidate.isTcp()
+          && (path.equals(current) || current == null || nextProbeMicros != NEVER)) {
         target.add(path);
       }
     }
@@ -85,7 +85,9 @@ final class PathSet {
   @Nullable InetSocketAddress findTcpAddress() {
     InetAddress host = getCurrent().candidate.address().getAddress();
     for (Path path : paths) {
-      if (path.candidate.isTcp() && !path.isLearned && host.equals(path.candidate.address().getAddress())) {
+      if (path.candidate.isTcp()
+          && !path.isLearned
+          && host.equals(path.candidate.address().getAddress())) {
         return path.candidate.address();
       }
     }
@@ -253,8 +255,7 @@ final class PathSet {
       isProbing = true;
       if (nowMicros >= path.probeStartMicros && isRoutable(path)) {
         if (path.candidate.isTcp() && !path.isLearned) {
-          path.socket =
-              transport.tcpPool.getSharedSocket(path.candidate.address(), nowMicros);
+          path.socket = transport.tcpPool.getSharedSocket(path.candidate.address(), nowMicros);
         }
         needsComparison |= current != null && path.rank >= current.rank;
         prober.accept(path);

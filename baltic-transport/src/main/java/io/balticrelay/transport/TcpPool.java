@@ -83,7 +83,9 @@ final class TcpPool {
       }
     }
     // The path's own connection replaces a shared one that has closed during a long transfer.
-    if (!bulkSockets.containsKey(path) && !sharedSockets.containsKey(address) && path.socket != null) {
+    if (!bulkSockets.containsKey(path)
+        && !sharedSockets.containsKey(address)
+        && path.socket != null) {
       sharedSockets.put(address, path.socket);
     }
     Network.Socket socket = bulkSockets.getOrDefault(path, sharedSockets.get(address));
@@ -139,7 +141,8 @@ final class TcpPool {
     bulkSockets.keySet().retainAll(new HashSet<>(usedPaths));
     for (Map.Entry<Network.Socket, SocketState> entry : new ArrayList<>(states.entrySet())) {
       boolean isUnused = entry.getValue().isOutbound && !usedSockets.contains(entry.getKey());
-      if (nowMicros - entry.getValue().activityMicros > (isUnused ? BULK_IDLE_MICROS : timeoutMicros)) {
+      if (nowMicros - entry.getValue().activityMicros
+          > (isUnused ? BULK_IDLE_MICROS : timeoutMicros)) {
         closeSocket(entry.getKey());
       }
     }

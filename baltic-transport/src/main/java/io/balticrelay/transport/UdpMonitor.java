@@ -1,9 +1,9 @@
 package io.balticrelay.transport;
 
-import io.balticrelay.transport.recovery.Traffic;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.transport.packet.EchoPacket;
 import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.recovery.Traffic;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
@@ -124,11 +124,14 @@ final class UdpMonitor {
       } else if (connection.isEstablished() && connection.usesUplink()) {
         InetAddress host = path.address().getAddress();
         inbound.takeTraffic(
-            connection.inboundTraffic, host, connection.sender.getRoundTrip().getInboundQueueMicros());
+            connection.inboundTraffic,
+            host,
+            connection.sender.getRoundTrip().getInboundQueueMicros());
         outbound.takeTraffic(connection.sender.traffic, host, 0);
       }
     }
-    if (nowMicros < verdictEndMicros && !verdictAddresses.equals(transport.network.getLocalAddresses())) {
+    if (nowMicros < verdictEndMicros
+        && !verdictAddresses.equals(transport.network.getLocalAddresses())) {
       verdictEndMicros = nowMicros;
     }
     isThrottled &= nowMicros < verdictEndMicros && !hasLostTcp(nowMicros);
@@ -138,10 +141,15 @@ final class UdpMonitor {
     }
     boolean isUpload = !inbound.isImpaired(address.getAddress(), elapsedMicros);
     Direction direction = isUpload ? outbound : inbound;
-    impairedCount = direction.isImpaired(address.getAddress(), elapsedMicros) ? impairedCount + 1 : 0;
+    impairedCount =
+        direction.isImpaired(address.getAddress(), elapsedMicros) ? impairedCount + 1 : 0;
     if (impairedCount == REQUIRED_PERIOD_COUNT) {
       impairedCount = 0;
-      startTrial(address, isUpload, Math.max(1, direction.byteCount * 1_000_000 / elapsedMicros), nowMicros);
+      startTrial(
+          address,
+          isUpload,
+          Math.max(1, direction.byteCount * 1_000_000 / elapsedMicros),
+          nowMicros);
     }
   }
 
@@ -155,7 +163,8 @@ final class UdpMonitor {
     return nowMicros - tcpSeenMicros > CONNECT_TIMEOUT_MICROS;
   }
 
-  private void startTrial(InetSocketAddress address, boolean isUpload, long udpRate, long nowMicros) {
+  private void startTrial(
+      InetSocketAddress address, boolean isUpload, long udpRate, long nowMicros) {
     verdictEndMicros = nowMicros + VERDICT_MICROS;
     verdictAddresses = transport.network.getLocalAddresses();
     Network.Socket socket = transport.tcpPool.openSocket(address, nowMicros);
@@ -202,7 +211,8 @@ final class UdpMonitor {
         current.isUpload ? count : 0,
         new EchoPacket(EchoPacket.Step.REQUEST, current.isUpload ? 0 : count));
     long timeoutMicros = 1_000_000L * count * Packet.BASE_BYTES / (2 * current.udpRate);
-    transport.network.scheduleTask(Math.min(timeoutMicros, CONNECT_TIMEOUT_MICROS), () -> endTrial(current));
+    transport.network.scheduleTask(
+        Math.min(timeoutMicros, CONNECT_TIMEOUT_MICROS), () -> endTrial(current));
   }
 
   private void sendPackets(Route route, int paddingCount, EchoPacket last) {

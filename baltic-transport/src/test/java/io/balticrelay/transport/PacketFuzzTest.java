@@ -187,7 +187,8 @@ class PacketFuzzTest {
           new Acknowledgement(
               drawValue(100_000, random),
               (short) random.nextInt(),
-              1 + random.nextInt(Acknowledgement.MAX_SOURCE_COUNT), random.nextInt(300) - 1,
+              1 + random.nextInt(Acknowledgement.MAX_SOURCE_COUNT),
+              random.nextInt(300) - 1,
               ranges);
     }
     for (int count = random.nextInt(4); count > 0; count--) {

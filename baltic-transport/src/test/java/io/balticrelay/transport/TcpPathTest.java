@@ -122,7 +122,8 @@ class TcpPathTest {
       } else {
         contact.transport.openRelay(nonce);
         farEnds.add(
-            peer.openLink(nonce, phone, false, new Candidate(Candidate.Kind.RELAY, contact.address)));
+            peer.openLink(
+                nonce, phone, false, new Candidate(Candidate.Kind.RELAY, contact.address)));
       }
       clock.repeatTask(10_000, () -> own.sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1)));
       clock.runFor(7000);

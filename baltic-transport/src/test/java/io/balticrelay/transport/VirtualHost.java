@@ -1,7 +1,5 @@
 package io.balticrelay.transport;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
@@ -21,7 +19,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -100,10 +100,10 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
   }
 
   void receiveBytes(byte[] bytes, InetSocketAddress source) {
- receiveBytes(bytes, this, source);
- }
+    receiveBytes(bytes, this, source);
+  }
 
- void receiveBytes(byte[] bytes, Socket socket, InetSocketAddress source) {
+  void receiveBytes(byte[] bytes, Socket socket, InetSocketAddress source) {
     Packet packet = codec.decodePacket(Unpooled.wrappedBuffer(bytes));
     if (packet != null) {
       transport.receivePacket(packet, socket, source);
@@ -171,7 +171,7 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
 
   @Override
   public Socket connectTcp(InetSocketAddress target) {
- VirtualHost server = clock.hosts.get(target);
+    VirtualHost server = clock.hosts.get(target);
     return server == null ? null : VirtualTcpSocket.connectHosts(clock, this, server);
   }
 

@@ -44,7 +44,9 @@ final class VirtualTcpSocket implements Network.Socket {
         };
     if (host.tcpSockets.contains(this)) {
       host.tcpUplink.carryPacket(
-          clock, byteCount, () -> peer.host.tcpDownlink.carryPacket(clock, byteCount, arrivalIfOpen));
+          clock,
+          byteCount,
+          () -> peer.host.tcpDownlink.carryPacket(clock, byteCount, arrivalIfOpen));
     }
   }
 

@@ -88,7 +88,8 @@ final class ContactService implements SessionTable.Listener {
     boolean isPrivileged = join.purpose() == Join.Purpose.ENTER && join.refusalCount() > 0;
     if (join.purpose() == Join.Purpose.STANDBY && standbySessions.size() >= MAX_STANDBY_COUNT) {
       refuseJoin(session, self.addJitter(ContactClient.STANDBY_MILLIS));
-    } else if (session.getConnection().getPath().isTcp() && !self.getPorts().transport().hasTcpCapacity()) {
+    } else if (session.getConnection().getPath().isTcp()
+        && !self.getPorts().transport().hasTcpCapacity()) {
       refuseJoin(session, self.addJitter(MAX_RETRY_MILLIS));
     } else if (admittedSessions.size() >= MAX_ADMITTED_COUNT
         || !joinLimiter.tryAcquire(self.getTimeMillis(), isPrivileged)) {

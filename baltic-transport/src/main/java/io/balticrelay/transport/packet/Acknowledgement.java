@@ -22,7 +22,7 @@ public record Acknowledgement(
 
   int getByteCount() {
     int byteCount = CodedOutputStream.computeUInt64SizeNoTag(delayMicros << 1) + Short.BYTES + 1;
- byteCount += queueMillis < 0 ? 0 : CodedOutputStream.computeUInt32SizeNoTag(queueMillis);
+    byteCount += queueMillis < 0 ? 0 : CodedOutputStream.computeUInt32SizeNoTag(queueMillis);
     for (int index = 0; index < ranges.length; index++) {
       byteCount += CodedOutputStream.computeUInt64SizeNoTag(getDifference(index));
     }
@@ -31,9 +31,9 @@ public record Acknowledgement(
 
   void writeTo(CodedOutputStream output) throws IOException {
     output.writeUInt64NoTag(delayMicros << 1 | (queueMillis < 0 ? 0 : 1));
- if (queueMillis >= 0) {
- output.writeUInt32NoTag(queueMillis);
-}
+    if (queueMillis >= 0) {
+      output.writeUInt32NoTag(queueMillis);
+    }
     output.write((byte) (arrivalMillis >> 8));
     output.write((byte) arrivalMillis);
     output.write((byte) ((sourceCount - 1) * MAX_RANGE_COUNT + ranges.length / 2 - 1));
@@ -48,7 +48,7 @@ public record Acknowledgement(
 
   static Acknowledgement readFrom(CodedInputStream input) throws IOException {
     long delayField = input.readUInt64();
- int queueMillis = (delayField & 1) == 0 ? -1 : input.readUInt32();
+    int queueMillis = (delayField & 1) == 0 ? -1 : input.readUInt32();
     short arrivalMillis = (short) ((input.readRawByte() << 8) | (input.readRawByte() & 0xFF));
     int counts = input.readRawByte() & 0xFF;
     long[] ranges = new long[2 * (counts % MAX_RANGE_COUNT + 1)];
@@ -59,6 +59,7 @@ public record Acknowledgement(
         throw new MalformedDataException("an acknowledgement has a negative packet number");
       }
     }
-    return new Acknowledgement(delayField >>> 1, arrivalMillis, counts / MAX_RANGE_COUNT + 1, queueMillis, ranges);
+    return new Acknowledgement(
+        delayField >>> 1, arrivalMillis, counts / MAX_RANGE_COUNT + 1, queueMillis, ranges);
   }
 }

@@ -74,7 +74,9 @@ public final class PacketCodec {
     int length = source.readableBytes();
     if (length >= EchoPacket.HEADER_BYTES && source.getByte(source.readerIndex()) == ECHO_TYPE) {
       int stepIndex = source.skipBytes(1).readUnsignedByte();
-      return stepIndex < ECHO_STEPS.length ? new EchoPacket(ECHO_STEPS[stepIndex], source.readUnsignedShort()) : null;
+      return stepIndex < ECHO_STEPS.length
+          ? new EchoPacket(ECHO_STEPS[stepIndex], source.readUnsignedShort())
+          : null;
     }
     long receiverId = ConnectionIds.readReceiverId(source);
     if (receiverId == ConnectionIds.INVALID || length > Packet.MAX_BYTES) {

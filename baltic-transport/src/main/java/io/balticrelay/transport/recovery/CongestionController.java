@@ -371,8 +371,10 @@ final class CongestionController {
   }
 
   private boolean isExcessive(long roundTripMicros) {
-    long batchMicros = (getAggregationBytes() - MIN_WINDOW_BYTES) * 1_000_000 / Math.max(1, getBandwidth());
-    return roundTripMicros > 2 * minRoundTripMicros + Math.max(EXCESSIVE_QUEUE_MICROS, 2 * batchMicros);
+    long batchMicros =
+        (getAggregationBytes() - MIN_WINDOW_BYTES) * 1_000_000 / Math.max(1, getBandwidth());
+    return roundTripMicros
+        > 2 * minRoundTripMicros + Math.max(EXCESSIVE_QUEUE_MICROS, 2 * batchMicros);
   }
 
   private void respondToLoss(long nowMicros) {

@@ -185,7 +185,8 @@ public final class ReliableReceiver {
     return new Acknowledgement(
         nowMicros - arrivalMicros,
         (short) (arrivalMicros / 1000),
-        downlink.getSourceCount(), queueMillis,
+        downlink.getSourceCount(),
+        queueMillis,
         numbers.reportRanges());
   }
 

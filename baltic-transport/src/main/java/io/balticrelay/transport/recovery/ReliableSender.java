@@ -147,7 +147,9 @@ public final class ReliableSender implements LossDetector.Listener {
 
   /** Returns the standing queue that bulk data has lately met, or -1. */
   public int getBulkQueueMillis(long nowMicros) {
-    return nowMicros - bulkDeliveryMicros < MAX_PROBE_INTERVAL_MICROS ? (int) (roundTrip.getOutboundQueueMicros() / 1000) : -1;
+    return nowMicros - bulkDeliveryMicros < MAX_PROBE_INTERVAL_MICROS
+        ? (int) (roundTrip.getOutboundQueueMicros() / 1000)
+        : -1;
   }
 
   public long getBandwidth() {
@@ -346,8 +348,8 @@ public final class ReliableSender implements LossDetector.Listener {
             nowMicros);
       }
       if (acknowledgement.queueMillis() >= 0) {
- roundTrip.limitInboundQueue(1000L * acknowledgement.queueMillis());
- }
+        roundTrip.limitInboundQueue(1000L * acknowledgement.queueMillis());
+      }
       if (timeoutCount >= OUTAGE_TIMEOUT_COUNT) {
         controller.onOutageEnded(nowMicros);
       }
@@ -376,7 +378,7 @@ public final class ReliableSender implements LossDetector.Listener {
       inFlightBytes[packet.laneIndex] -= packet.byteCount;
       controller.onDelivered(packet, nowMicros);
       newestInFlight = packet;
- bulkDeliveryMicros = packet.laneIndex == Chunk.BULK_LANE ? nowMicros : bulkDeliveryMicros;
+      bulkDeliveryMicros = packet.laneIndex == Chunk.BULK_LANE ? nowMicros : bulkDeliveryMicros;
     }
   }
 

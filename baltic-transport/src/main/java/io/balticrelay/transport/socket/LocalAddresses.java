@@ -1,11 +1,13 @@
 package io.balticrelay.transport.socket;
 
 import java.net.Inet4Address;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.List;
@@ -27,6 +29,7 @@ final class LocalAddresses {
   private final List<InterfaceAddress> prefixes = new ArrayList<>();
   private List<InetSocketAddress> addresses = List.of();
   private long readNanos;
+  private int linkLocalScope;
 
   LocalAddresses(
       InetSocketAddress bound,
@@ -97,33 +100,62 @@ final class LocalAddresses {
         && (address.isLoopbackAddress() || address.isLinkLocalAddress());
   }
 
+  /** Gives a link-local IPv6 address the scope of the interface that uses such addresses. */
+  InetSocketAddress addScope(InetSocketAddress address) {
+    if (linkLocalScope == 0
+        || !(address.getAddress() instanceof Inet6Address host && host.isLinkLocalAddress())) {
+      return address;
+    }
+    try {
+      return new InetSocketAddress(
+          Inet6Address.getByAddress(null, host.getAddress(), linkLocalScope), address.getPort());
+    } catch (UnknownHostException e) {
+      throw new IllegalStateException("the address " + host + " does not have 16 bytes", e);
+    }
+  }
+
   private void readInterfaces() {
     prefixes.clear();
+    linkLocalScope = 0;
     if (bound.getAddress().isLoopbackAddress()) {
       return;
     }
     List<InterfaceAddress> bridgePrefixes = new ArrayList<>();
+    List<InterfaceAddress> linkLocalPrefixes = new ArrayList<>();
     try {
       Enumeration<NetworkInterface> devices = NetworkInterface.getNetworkInterfaces();
       while (devices != null && devices.hasMoreElements()) {
         NetworkInterface device = devices.nextElement();
-        readInterface(device, isBridge(device.getName()) ? bridgePrefixes : prefixes);
+        boolean isBridge = isBridge(device.getName());
+        readInterface(
+            device,
+            isBridge ? bridgePrefixes : prefixes,
+            isBridge ? new ArrayList<>() : linkLocalPrefixes);
       }
     } catch (SocketException e) {
       LoggerFactory.getLogger(LocalAddresses.class).debug("Cannot list all interfaces", e);
     }
+    // Peers name a link-local address without its scope, so only one interface can use them.
+    if (prefixes.isEmpty() && !linkLocalPrefixes.isEmpty()) {
+      prefixes.add(linkLocalPrefixes.get(0));
+      linkLocalScope = ((Inet6Address) linkLocalPrefixes.get(0).getAddress()).getScopeId();
+    }
     prefixes.addAll(bridgePrefixes);
   }
 
-  private void readInterface(NetworkInterface device, List<InterfaceAddress> target)
+  private void readInterface(
+      NetworkInterface device,
+      List<InterfaceAddress> target,
+      List<InterfaceAddress> linkLocalTarget)
       throws SocketException {
     for (InterfaceAddress prefix : device.getInterfaceAddresses()) {
       InetAddress host = prefix.getAddress();
       boolean isIpv4 = host instanceof Inet4Address;
-      // A link-local IPv6 address is of no use without its scope, which differs at the peer.
-      if (!host.isLoopbackAddress() && (isIpv4 || !host.isLinkLocalAddress()) && device.isUp()) {
+      if (!host.isLoopbackAddress() && device.isUp()) {
+        List<InterfaceAddress> list =
+            isIpv4 || !host.isLinkLocalAddress() ? target : linkLocalTarget;
         // IPv4 first: a device often has many IPv6 addresses.
-        target.add(isIpv4 ? 0 : target.size(), prefix);
+        list.add(isIpv4 ? 0 : list.size(), prefix);
       }
     }
   }

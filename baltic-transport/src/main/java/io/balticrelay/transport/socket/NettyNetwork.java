@@ -39,6 +39,7 @@ final class NettyNetwork implements Network {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int ETHERNET_MTU_BYTES = 1500;
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
   /** The minimum of IPv6, which tunnels and mobile networks carry. */
   private static final int SAFE_MTU_BYTES = 1280;
 
@@ -64,7 +65,7 @@ final class NettyNetwork implements Network {
   private final List<Channel> channelsToFlush = new ArrayList<>();
   private final SourceAddressRouter router = new SourceAddressRouter();
   private UdpSocket mainSocket;
-  private LocalAddresses localAddresses;
+  LocalAddresses localAddresses;
   private int extraTcpPort;
   private int inboundTcpCount;
 
@@ -209,7 +210,9 @@ final class NettyNetwork implements Network {
     TcpSocket socket = registerTcpChannel(channel, address, true);
     InetAddress host = settings.address().getAddress();
     channel
-        .connect(address, host.isAnyLocalAddress() ? null : new InetSocketAddress(host, 0))
+        .connect(
+            localAddresses.addScope(address),
+            host.isAnyLocalAddress() ? null : new InetSocketAddress(host, 0))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     return socket;
   }

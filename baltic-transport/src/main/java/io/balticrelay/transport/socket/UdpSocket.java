@@ -94,7 +94,9 @@ final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.So
     if (getChannel().isOpen()) {
       ByteBuf bytes =
           PacketCodec.encodePacket(packet, context.alloc().directBuffer(packet.getByteCount()));
-      context.write(new DatagramPacket(bytes, recipient), context.voidPromise());
+      context.write(
+          new DatagramPacket(bytes, network.localAddresses.addScope(recipient)),
+          context.voidPromise());
       network.requestFlush(getChannel());
     }
   }
