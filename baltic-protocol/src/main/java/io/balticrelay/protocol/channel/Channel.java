@@ -150,6 +150,20 @@ public final class Channel {
     return !context.getLinks().isEmpty() && context.getOverlay().isSettled(id);
   }
 
+  public boolean hasResponsiveLink() {
+    return context.getLinks().stream().anyMatch(link -> !link.getNeighbor().isSuspected());
+  }
+
+  /** Returns whether a peer responds or, in a channel without peers, any neighbor. */
+  public boolean isConnected() {
+    return peers.isEmpty() ? hasResponsiveLink() : countPeers() > 0;
+  }
+
+  /** Returns whether {@code peer} is current, in a history that includes this device's. */
+  public boolean isSeed(ChannelPeer peer) {
+    return peer.isCaughtUp() && peer.getHistoryStartMillis() <= getHistoryStartMillis();
+  }
+
   public List<ChannelPeer> getPeers() {
     return peers;
   }

@@ -139,7 +139,7 @@ public final class AntiEntropy implements ListingQueue.Host {
   }
 
   private void presumeHeads(ChannelPeer peer, List<FeedPosition> heads) {
-    if (peer.isOpen() && listings.isSeed(peer)) {
+    if (peer.isOpen() && channel.isSeed(peer)) {
       listener.presumeHeads(peer, heads);
     }
   }

@@ -54,7 +54,7 @@ final class BacklogEvidence {
   }
 
   /** Returns up to which sequence number the verified {@code head} of {@code peer} is evidence. */
-  static long getVouchedSequence(ChannelPeer peer, FeedPosition head) {
+  static long getEvidenceSequence(ChannelPeer peer, FeedPosition head) {
     StatusFrame status = peer.getStatus();
     return peer.getId().equals(head.author())
         ? Math.min(head.sequence(), status == null ? 0 : status.savedSequence())
@@ -77,7 +77,7 @@ final class BacklogEvidence {
 
   /** Takes the {@code end} of a verified range that {@code sender} has served from its log. */
   void addPosition(ChannelPeer sender, FeedPosition end) {
-    long sequence = getVouchedSequence(sender, end);
+    long sequence = getEvidenceSequence(sender, end);
     FeedPosition position = sequence == end.sequence() ? end : omitHash(end, sequence);
     if (positions.size() == MAX_POSITION_COUNT) {
       positions.removeIf(other -> !isMissing(other));

@@ -15,7 +15,7 @@ import io.balticrelay.protocol.wire.MalformedDataException;
 import java.util.List;
 
 /** Brings one channel's log up to date with the heads that its peers announce. */
-public final class ChannelCatchUp implements SyncStateMachine.Listener {
+public final class ChannelCatchUp {
   /** Without priority, a shorter backlog is not worth the duplicates of a preview. */
   private static final int MIN_PREVIEWED_BACKLOG_COUNT = 10 * PreviewRequestFrame.MESSAGE_COUNT;
 
@@ -75,7 +75,9 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
             channel, missingFeeds, verifier, pushTimeout, this::updateState, filter::onPruned);
     evidence = new BacklogEvidence(channel, missingFeeds, filter);
     preview = new PreviewFetcher(download, scheduler);
-    state = new SyncStateMachine(channel, missingFeeds, evidence, this);
+    state =
+        new SyncStateMachine(
+            channel, missingFeeds, evidence, listener::hasWithheldOffers, this::onSyncStateChanged);
     scheduler.addDownload(download);
     if (!evidence.hasMissingPosition()) {
       preview.recordCompleteLog();
@@ -327,13 +329,7 @@ public final class ChannelCatchUp implements SyncStateMachine.Listener {
     listener.onProgress();
   }
 
-  @Override
-  public boolean hasWithheldOffers() {
-    return listener.hasWithheldOffers();
-  }
-
-  @Override
-  public void onSyncStateChanged(SyncState previous) {
+  private void onSyncStateChanged(SyncState previous) {
     if (channel.isCaughtUp() != (previous == SyncState.CURRENT)) {
       preview.resetPreview();
       preview.recordCompleteLog();

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * compared with the heads that it has offered, and list only where they differ from it.
  */
 final class ListingQueue {
-  /** The round trips of the next peer for which it waits. The lister's own link may be slow. */
+  /**
+   * The round trips of the next peer for which it waits. The listing peer's own link may be slow.
+   */
   private static final int TIMEOUT_ROUND_TRIP_COUNT = 4;
 
   /** Covers the processing, where round trips are short. */
@@ -22,7 +24,7 @@ final class ListingQueue {
   private final Host host;
   private final Alarm timer;
   private final ArrayDeque<ChannelPeer> waitingPeers = new ArrayDeque<>(0);
-  private @Nullable ChannelPeer lister;
+  private @Nullable ChannelPeer listingPeer;
   private long startMillis;
 
   /** The comparisons of the version vector. */
@@ -39,18 +41,13 @@ final class ListingQueue {
     timer = channel.getContext().createAlarm(this::advanceQueue);
   }
 
-  /** Returns whether {@code peer} says that it has everything that this device needs. */
-  boolean isSeed(ChannelPeer peer) {
-    return peer.isCaughtUp() && peer.getHistoryStartMillis() <= channel.getHistoryStartMillis();
-  }
-
   Collection<ChannelPeer> getWaitingPeers() {
     return waitingPeers;
   }
 
   /** Takes a peer whose comparison has been deferred, and may send its hashes at once. */
   void addPeer(ChannelPeer peer) {
-    lister = lister == peer ? null : lister;
+    listingPeer = listingPeer == peer ? null : listingPeer;
     waitingPeers.remove(peer);
     waitingPeers.add(peer);
     advanceQueue();
@@ -67,13 +64,13 @@ final class ListingQueue {
               + (long) TIMEOUT_ROUND_TRIP_COUNT * next.getLink().getNeighbor().getRoundTripMillis();
       if (nowMillis < deadlineMillis
           && isListing()
-          && channel.countPeers(peer -> peer.isCompared() && isSeed(peer)) == 0) {
+          && channel.countPeers(peer -> peer.isCompared() && channel.isSeed(peer)) == 0) {
         timer.scheduleWithin(deadlineMillis - nowMillis);
         return;
       }
       waitingPeers.removeFirst();
       if (next.isOpen()) {
-        lister = next;
+        listingPeer = next;
         startMillis = nowMillis;
         host.sendHashes(next);
       }
@@ -81,10 +78,10 @@ final class ListingQueue {
   }
 
   private boolean isListing() {
-    return lister != null
-        && lister.isOpen()
-        && !lister.getLink().getNeighbor().isSuspected()
-        && (lister.getStatus() == null || isSeed(lister))
-        && host.isRequesting(lister);
+    return listingPeer != null
+        && listingPeer.isOpen()
+        && !listingPeer.getLink().getNeighbor().isSuspected()
+        && (listingPeer.getStatus() == null || channel.isSeed(listingPeer))
+        && host.isRequesting(listingPeer);
   }
 }

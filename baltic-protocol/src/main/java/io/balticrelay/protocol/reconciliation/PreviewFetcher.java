@@ -113,13 +113,14 @@ final class PreviewFetcher {
     }
   }
 
-  /** Requests the head of the feed with the longest backlog that a peer vouches for. */
+  /** Requests the head of the feed with the longest backlog for which a peer has evidence. */
   void requestEvidence() {
     MissingFeed.Offer best = null;
     long bestGap = 0;
     for (MissingFeed feed : download.missingFeeds.getFeeds()) {
       for (MissingFeed.Offer offer : feed.offers) {
-        long gap = BacklogEvidence.getVouchedSequence(offer.peer, offer.head) - feed.storedSequence;
+        long gap =
+            BacklogEvidence.getEvidenceSequence(offer.peer, offer.head) - feed.storedSequence;
         if (gap > bestGap && feed.isDue && !offer.isExpired && canRequest(offer.peer, true)) {
 
           best = offer;

@@ -9,6 +9,9 @@ import io.balticrelay.protocol.message.FeedPosition;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Computes a channel's {@link SyncState} with a fixed barrier, as Raft's ReadIndex does.
@@ -31,14 +34,11 @@ final class SyncStateMachine {
   /** A larger gap is a backlog without waiting for {@link #MAX_LAG_MILLIS}. */
   private static final int MAX_IN_FLIGHT_COUNT = 128;
 
-  /** The wait for the other peers' comparisons after one with a current holder. */
+  /** The wait for further comparisons: at most this with a seed, at least half of it without. */
   private static final int COMPARISON_TIMEOUT_MILLIS = 2_000;
 
-  /** The minimum wait for further carriers if no peer is a current holder. */
-  private static final int SETTLE_MILLIS = 1_000;
-
-  /** The maximum wait for a current holder, unless a peer keeps forwarding a backlog. */
-  private static final int HOLDER_TIMEOUT_MILLIS = 15_000;
+  /** The maximum wait for a seed, unless a peer keeps forwarding a backlog. */
+  private static final int SEED_TIMEOUT_MILLIS = 15_000;
 
   private static final long UNSET = Long.MAX_VALUE;
 
@@ -46,33 +46,23 @@ final class SyncStateMachine {
   private final NodeContext context;
   private final MissingFeeds missingFeeds;
   private final BacklogEvidence evidence;
-  private final Listener listener;
+  private final BooleanSupplier hasWithheldOffers;
+  private final Consumer<SyncState> listener;
   private final ArrayDeque<FeedPosition> barrier = new ArrayDeque<>(0);
 
   /** The peers that have delivered a requested range since the last barrier of CURRENT. */
   private final Set<ChannelPeer> verifiedSources = new HashSet<>();
 
   private Phase phase = Phase.COMPARING;
-  private long epoch;
+  private long syncCount;
   private long resumeCount;
   private long fetchedCount;
   private long historyStartMillis;
   private long confirmedMillis = -1;
   private long lagDeadlineMillis;
-  private long comparisonDeadlineMillis = UNSET;
-  private long settleDeadlineMillis = UNSET;
-  private long holderDeadlineMillis = UNSET;
-
+  private long comparisonStartMillis = UNSET;
+  private long seedDeadlineMillis = UNSET;
   private boolean isSourceLost;
-
-  /** The other parts of the channel. */
-  interface Listener {
-    /** Returns whether announced state has yet to be fetched or to become an offer. */
-    boolean hasWithheldOffers();
-
-    /** Reports a change of the state, or of another field that peers need at once. */
-    void onSyncStateChanged(SyncState previous);
-  }
 
   private enum Phase {
     COMPARING,
@@ -81,12 +71,18 @@ final class SyncStateMachine {
     CURRENT
   }
 
+  /** Takes a {@code listener} that gets the previous state when peers need a new status at once. */
   SyncStateMachine(
-      Channel channel, MissingFeeds missingFeeds, BacklogEvidence evidence, Listener listener) {
+      Channel channel,
+      MissingFeeds missingFeeds,
+      BacklogEvidence evidence,
+      BooleanSupplier hasWithheldOffers,
+      Consumer<SyncState> listener) {
     this.channel = channel;
     this.context = channel.getContext();
     this.missingFeeds = missingFeeds;
     this.evidence = evidence;
+    this.hasWithheldOffers = hasWithheldOffers;
     this.listener = listener;
     resumeCount = context.getOverlay().getResumeCount();
   }
@@ -109,16 +105,21 @@ final class SyncStateMachine {
   /** Requires a new comparison. The caller has voided the earlier ones. */
   void resetState() {
     confirmedMillis = hasResumed() ? -1 : confirmedMillis;
-
+    restartComparison();
     resumeCount = context.getOverlay().getResumeCount();
-    restartTimeouts();
+  }
+
+  /** A peer whose link flaps does not renew the wait for a seed. */
+  private void restartComparison() {
+    phase = Phase.COMPARING;
+    comparisonStartMillis = UNSET;
+    seedDeadlineMillis = hasResumed() || !channel.hasResponsiveLink() ? UNSET : seedDeadlineMillis;
   }
 
   /** Reports a comparison step with {@code messageCount} messages that no peer had offered. */
   void onBacklogRevealed(long messageCount) {
     if (messageCount > (phase == Phase.CURRENT ? MAX_IN_FLIGHT_COUNT : 0)) {
-      comparisonDeadlineMillis = UNSET;
-      setPhase(Phase.COMPARING);
+      restartComparison();
     }
   }
 
@@ -128,23 +129,22 @@ final class SyncStateMachine {
     fetchedCount += incoming.verified().hashes().size();
     if (incoming.origin() == IncomingRange.Origin.CATCH_UP
         && incoming.sender().isExpectingBacklog()) {
-      holderDeadlineMillis = UNSET;
+      seedDeadlineMillis = UNSET;
     }
   }
 
   /** Reports a closed {@code peer} whose offers are still recorded. */
   void removePeer(ChannelPeer peer) {
-    boolean isVerified = verifiedSources.remove(peer);
-    if (phase != Phase.CURRENT && missingFeeds.hasUnexpiredOffers(peer)) {
-      isSourceLost = true;
-      holderDeadlineMillis = isVerified ? UNSET : holderDeadlineMillis;
-    }
+    boolean isLost = phase != Phase.CURRENT && missingFeeds.hasUnexpiredOffers(peer);
+    isSourceLost |= isLost;
+    seedDeadlineMillis = verifiedSources.remove(peer) && isLost ? UNSET : seedDeadlineMillis;
   }
 
   /** Called once a second. */
   void renewBarrier() {
     if (phase == Phase.CURRENT && isBarrierReached()) {
-      setBarrier();
+      barrier.addAll(missingFeeds.getOfferedHeads());
+      lagDeadlineMillis = context.getTimeMillis() + MAX_LAG_MILLIS;
       verifiedSources.clear();
       fetchedCount = 0;
     }
@@ -152,18 +152,16 @@ final class SyncStateMachine {
 
   /** Takes every transition whose condition holds. */
   void updateState() {
-
-    if (hasResumed() || !isConnected() || channel.getHistoryStartMillis() < historyStartMillis) {
-      restartTimeouts();
+    if (hasResumed()
+        || !channel.isConnected()
+        || channel.getHistoryStartMillis() < historyStartMillis) {
+      restartComparison();
     } else {
       // A compared peer announces every change, so its comparison is valid while it responds.
       if (channel.countPeers(ChannelPeer::isCompared) > 0) {
         confirmedMillis = context.getTimeMillis();
       }
-      if (phase == Phase.CURRENT && isClaimRefuted()) {
-        setPhase(Phase.COMPARING);
-      }
-      if (phase != Phase.CURRENT) {
+      if (phase != Phase.CURRENT || isClaimRefuted()) {
         advancePhase();
       }
     }
@@ -172,48 +170,38 @@ final class SyncStateMachine {
 
   private void advancePhase() {
     if (!isComparisonComplete()) {
-      setPhase(Phase.COMPARING);
-    } else if (phase == Phase.COMPARING) {
-      setBarrier();
-      setPhase(Phase.FETCHING);
+      phase = Phase.COMPARING;
+    } else if (phase == Phase.COMPARING || phase == Phase.CURRENT) {
+      barrier.clear();
+      barrier.addAll(missingFeeds.getOfferedHeads());
+      phase = Phase.FETCHING;
     }
     if (phase == Phase.FETCHING && isBarrierReached() && !hasEvidence()) {
-      setPhase(Phase.SYNCING);
-      long syncEpoch = epoch;
-      context
-          .getStore()
-          .syncWrites(channel.getId(), failure -> onSynced(syncEpoch, failure == null));
+      phase = Phase.SYNCING;
+      long syncId = ++syncCount;
+      context.getStore().syncWrites(channel.getId(), failure -> onSynced(syncId, failure == null));
     }
   }
 
-  private void onSynced(long syncEpoch, boolean isDurable) {
-    if (syncEpoch != epoch) {
-      return;
+  private void onSynced(long syncId, boolean isDurable) {
+    if (phase == Phase.SYNCING && syncId == syncCount) {
+      phase = isDurable && !hasEvidence() ? Phase.CURRENT : Phase.FETCHING;
+      if (phase == Phase.CURRENT) {
+        comparisonStartMillis = UNSET;
+        seedDeadlineMillis = UNSET;
+        isSourceLost = false;
+        confirmedMillis = context.getTimeMillis();
+        evidence.clearPositions();
+        renewBarrier();
+        updateState();
+      }
     }
-    if (!isDurable || hasEvidence()) {
-      setPhase(Phase.FETCHING);
-      return;
-    }
-    restartTimeouts();
-    isSourceLost = false;
-
-    setPhase(Phase.CURRENT);
-    confirmedMillis = context.getTimeMillis();
-    evidence.clearPositions();
-    renewBarrier();
-    updateState();
-  }
-
-  private boolean isConnected() {
-    return channel.getPeers().isEmpty()
-        ? context.getLinks().stream().anyMatch(link -> !link.getNeighbor().isSuspected())
-        : channel.countPeers() > 0;
   }
 
   private boolean isClaimRefuted() {
     long dueCount = missingFeeds.getDueCount();
     return hasEvidence()
-        || listener.hasWithheldOffers()
+        || hasWithheldOffers.getAsBoolean()
         || (dueCount > 0 && !channel.isFetchEnabled())
         || Math.min(dueCount, fetchedCount) > MAX_IN_FLIGHT_COUNT
         || (context.getTimeMillis() > lagDeadlineMillis && !isBarrierReached());
@@ -221,58 +209,41 @@ final class SyncStateMachine {
 
   private boolean isComparisonComplete() {
     long nowMillis = context.getTimeMillis();
-    holderDeadlineMillis = Math.min(holderDeadlineMillis, nowMillis + HOLDER_TIMEOUT_MILLIS);
-
+    seedDeadlineMillis = Math.min(seedDeadlineMillis, nowMillis + SEED_TIMEOUT_MILLIS);
     if (!channel.isSettled()
-        || listener.hasWithheldOffers()
-        || channel.countPeers(peer -> isTrusted(peer) && missingFeeds.isComparisonVoid(peer)) > 0) {
+        || hasWithheldOffers.getAsBoolean()
+        || hasUnpenalizedPeer(missingFeeds::isComparisonVoid)) {
       return false;
     }
-    boolean isCompared = channel.countPeers(peer -> isTrusted(peer) && !peer.isCompared()) == 0;
-    if (channel.countPeers(this::isCurrentHolder) > 0) {
-      comparisonDeadlineMillis =
-          Math.min(comparisonDeadlineMillis, nowMillis + COMPARISON_TIMEOUT_MILLIS);
-      return isCompared || nowMillis >= comparisonDeadlineMillis;
+    comparisonStartMillis = Math.min(comparisonStartMillis, nowMillis);
+    boolean isCompared = !hasUnpenalizedPeer(peer -> !peer.isCompared());
+    if (hasUnpenalizedPeer(peer -> peer.isCompared() && channel.isSeed(peer))) {
+      return isCompared || nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS;
     }
-    settleDeadlineMillis = Math.min(settleDeadlineMillis, nowMillis + SETTLE_MILLIS);
-    boolean isTimedOut = nowMillis >= holderDeadlineMillis;
-    if (isTimedOut
-        && (channel.getPeers().isEmpty() || channel.countPeers(ChannelPeer::isCompared) > 0)) {
+    boolean isAlone = channel.getPeers().isEmpty();
+    boolean isTimedOut = nowMillis >= seedDeadlineMillis;
+    if (isTimedOut && (isAlone || channel.countPeers(ChannelPeer::isCompared) > 0)) {
       return true;
     }
     if (isTimedOut
         || isSourceLost
-        || channel.countPeers(peer -> !isTrusted(peer)) > 0
-        || (channel.getPeers().isEmpty()
-            && context.getOverlay().hasUnlinkedCarrier(channel.getId()))) {
+        || channel.countPeers(missingFeeds::isPenalized) > 0
+        || (isAlone && context.getOverlay().hasUnlinkedCarrier(channel.getId()))) {
       context.getOverlay().requestLink(channel.getId());
       return false;
     }
     return isCompared
-        && nowMillis >= settleDeadlineMillis
+        && nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS / 2
         && HolderScopes.isSearchComplete(channel)
         && channel.countPeers(ChannelPeer::isExpectingBacklog) == 0;
   }
 
-  private boolean isTrusted(ChannelPeer peer) {
-    return !missingFeeds.isPenalized(peer);
-  }
-
-  private boolean isCurrentHolder(ChannelPeer peer) {
-    return peer.isCompared()
-        && peer.isCaughtUp()
-        && peer.getHistoryStartMillis() <= channel.getHistoryStartMillis()
-        && isTrusted(peer);
+  private boolean hasUnpenalizedPeer(Predicate<ChannelPeer> condition) {
+    return channel.countPeers(peer -> condition.test(peer) && !missingFeeds.isPenalized(peer)) > 0;
   }
 
   private boolean hasEvidence() {
     return channel.isOwnFeedIncomplete() || evidence.hasMissingPosition();
-  }
-
-  private void setBarrier() {
-    barrier.clear();
-    barrier.addAll(missingFeeds.getOfferedHeads());
-    lagDeadlineMillis = context.getTimeMillis() + MAX_LAG_MILLIS;
   }
 
   private boolean isBarrierReached() {
@@ -282,39 +253,24 @@ final class SyncStateMachine {
     return barrier.isEmpty();
   }
 
-  private void restartTimeouts() {
-    comparisonDeadlineMillis = UNSET;
-    settleDeadlineMillis = UNSET;
-    holderDeadlineMillis = UNSET;
-    setPhase(Phase.COMPARING);
-  }
-
-  private void setPhase(Phase newPhase) {
-    epoch++;
-    phase = newPhase;
-  }
-
   private void publishState() {
     SyncState previous = channel.getSyncState();
-    SyncState state = SyncState.CURRENT;
-    boolean isExpectingBacklog = false;
-    if (phase != Phase.CURRENT) {
-      boolean isVerified =
-          hasEvidence()
-              || (isFetching()
-                  && missingFeeds.getDueCount() > 0
-                  && verifiedSources.stream().anyMatch(missingFeeds::hasUnexpiredOffers));
-      state = isVerified ? SyncState.BEHIND : SyncState.UNKNOWN;
-      isExpectingBacklog =
-          channel.isFetchEnabled()
-              && (missingFeeds.getDueCount() > 0 || !HolderScopes.isSearchComplete(channel));
+    boolean isDue = isFetching() && missingFeeds.getDueCount() > 0;
+    SyncState state = phase == Phase.CURRENT ? SyncState.CURRENT : SyncState.UNKNOWN;
+    if (hasEvidence()
+        || (isDue && verifiedSources.stream().anyMatch(missingFeeds::hasUnexpiredOffers))) {
+      state = SyncState.BEHIND;
     }
+    boolean isExpectingBacklog =
+        isFetching()
+            && channel.isFetchEnabled()
+            && (isDue || !HolderScopes.isSearchComplete(channel));
     if (state != previous
         || isExpectingBacklog != channel.isExpectingBacklog()
         || historyStartMillis != channel.getHistoryStartMillis()) {
       historyStartMillis = channel.getHistoryStartMillis();
       channel.setSyncState(state, isExpectingBacklog);
-      listener.onSyncStateChanged(previous);
+      listener.accept(previous);
     }
   }
 }

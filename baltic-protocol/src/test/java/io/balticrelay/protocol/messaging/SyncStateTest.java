@@ -298,6 +298,19 @@ class SyncStateTest {
   }
 
   @Test
+  void becomesCurrentAlthoughTheLinkToItsOnlyPeerFlaps() {
+    phone.hasUnlinkedCarrier = true;
+    fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
+
+    for (int round = 0; !phone.getStatus().isCaughtUp(); round++) {
+      assertThat(round).isLessThan(5);
+      fleet.linkDevices(phone, laptops.get(0));
+      phone.findLink(laptops.get(0)).close();
+      fleet.advanceTime(6_000);
+    }
+  }
+
+  @Test
   void becomesCurrentAsSoleFollower() {
     fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
     fleet.advanceTime(3_000);
