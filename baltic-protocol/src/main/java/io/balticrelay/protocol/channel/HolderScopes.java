@@ -27,17 +27,19 @@ public final class HolderScopes {
 
   /** The carriers whose history starts no later than a given time. */
   private enum Level {
-    NEW_MESSAGES(Channel.NO_HISTORY - 1),
-    ALL_MESSAGES(0);
+    NEW_MESSAGES(0, Channel.NO_HISTORY - 1),
+    ALL_MESSAGES(1, 0);
 
+    final int scopeIndex;
     final long maxStartMillis;
 
-    Level(long maxStartMillis) {
+    Level(int scopeIndex, long maxStartMillis) {
+      this.scopeIndex = scopeIndex;
       this.maxStartMillis = maxStartMillis;
     }
 
     ChannelId getScope(Channel channel) {
-      return channel.getId().deriveScope(ordinal());
+      return channel.getId().deriveScope(scopeIndex);
     }
 
     /** A follower with {@code since} joins the level of all messages until it is current. */

@@ -586,7 +586,9 @@ final class PartitionRepair {
             }
           });
     }
+    // A route may be stale until its refresh. In a scope of holders, no post waits for that.
     return discovery.failureCounts.getOrDefault(member, 0) < MAX_FAILURE_COUNT
+            || entry.channel().isDerivedScope()
         ? Outcome.PENDING
         : Outcome.UNREACHABLE;
   }

@@ -330,6 +330,7 @@ public final class AntiEntropy implements ListingQueue.Host {
       if (!(isMatched && isCompared)
           && context.getTimeMillis() >= dueMillis
           && !peer.getLink().isLiveLaneFull()
+          && !(isCompared && channel.isExpectingBacklog())
           && !(hasAllItems && isDifferenceExpected())) {
         repeatComparison();
       }

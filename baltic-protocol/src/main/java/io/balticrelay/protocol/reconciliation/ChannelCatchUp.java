@@ -84,9 +84,11 @@ public final class ChannelCatchUp {
     }
   }
 
-  /** Returns {@link Channel#getSyncState}, after checking the clocks for a suspension. */
+  /** Returns {@link Channel#getSyncState}, unless the next update will withdraw it. */
   public SyncState getSyncState() {
-    return channel.isCaughtUp() && state.hasResumed() ? SyncState.UNKNOWN : channel.getSyncState();
+    return channel.isCaughtUp() && (state.hasResumed() || state.hasLargeGap())
+        ? SyncState.UNKNOWN
+        : channel.getSyncState();
   }
 
   /** Returns the age of the last comparison, or -1 if none has finished since a start or resume. */
@@ -144,8 +146,11 @@ public final class ChannelCatchUp {
     boolean isComplete =
         missingFeeds.addOffers(
             peer, heads, isFromComparison, pushTimeout.getOfferMillis(peer, isFromComparison));
-    if (isFromComparison) {
-      state.onBacklogRevealed(missingFeeds.getMissingCount() - previousCount);
+    if (isFromComparison && missingFeeds.getMissingCount() > previousCount) {
+      state.onBacklogRevealed();
+    }
+    if (channel.isCaughtUp() && state.hasLargeGap()) {
+      state.updateState();
     }
     if (channel.isCaughtUp() && !missingFeeds.isEmpty()) {
       listener.onProgress();
@@ -174,7 +179,9 @@ public final class ChannelCatchUp {
   public void addAdmittedOffer(ChannelPeer peer, FeedPosition head) {
     long previousCount = missingFeeds.getMissingCount();
     missingFeeds.addAdmittedOffer(peer, head);
-    state.onBacklogRevealed(missingFeeds.getMissingCount() - previousCount);
+    if (missingFeeds.getMissingCount() > previousCount) {
+      state.onBacklogRevealed();
+    }
   }
 
   public void onFloorAdded(MemberId author) {

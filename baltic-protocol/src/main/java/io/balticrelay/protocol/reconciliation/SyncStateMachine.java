@@ -56,7 +56,10 @@ final class SyncStateMachine {
   private Phase phase = Phase.COMPARING;
   private long syncCount;
   private long resumeCount;
-  private long fetchedCount;
+
+  /** Since when each barrier has been reached with a large gap behind it. */
+  private long trailingStartMillis = UNSET;
+
   private long historyStartMillis;
   private long confirmedMillis = -1;
   private long lagDeadlineMillis;
@@ -116,9 +119,22 @@ final class SyncStateMachine {
     seedDeadlineMillis = hasResumed() || !channel.hasResponsiveLink() ? UNSET : seedDeadlineMillis;
   }
 
-  /** Reports a comparison step with {@code messageCount} messages that no peer had offered. */
-  void onBacklogRevealed(long messageCount) {
-    if (messageCount > (phase == Phase.CURRENT ? MAX_IN_FLIGHT_COUNT : 0)) {
+  /** Returns false also for a device that has long trailed a fast channel by a steady gap. */
+  boolean hasLargeGap() {
+    return missingFeeds.getMissingCount() > MAX_IN_FLIGHT_COUNT
+        && context.getTimeMillis() - trailingStartMillis < 2 * MAX_LAG_MILLIS;
+  }
+
+  private void recordGap() {
+    trailingStartMillis =
+        missingFeeds.getMissingCount() > MAX_IN_FLIGHT_COUNT
+            ? Math.min(trailingStartMillis, context.getTimeMillis())
+            : UNSET;
+  }
+
+  /** Reports a comparison step with messages that no peer had offered. */
+  void onBacklogRevealed() {
+    if (phase != Phase.CURRENT) {
       restartComparison();
     }
   }
@@ -126,7 +142,7 @@ final class SyncStateMachine {
   /** Reports a requested range that has been verified and appended. */
   void onFetched(IncomingRange incoming) {
     verifiedSources.add(incoming.sender());
-    fetchedCount += incoming.verified().hashes().size();
+
     if (incoming.origin() == IncomingRange.Origin.CATCH_UP
         && incoming.sender().isExpectingBacklog()) {
       seedDeadlineMillis = UNSET;
@@ -146,7 +162,7 @@ final class SyncStateMachine {
       barrier.addAll(missingFeeds.getOfferedHeads());
       lagDeadlineMillis = context.getTimeMillis() + MAX_LAG_MILLIS;
       verifiedSources.clear();
-      fetchedCount = 0;
+      recordGap();
     }
   }
 
@@ -185,7 +201,8 @@ final class SyncStateMachine {
 
   private void onSynced(long syncId, boolean isDurable) {
     if (phase == Phase.SYNCING && syncId == syncCount) {
-      phase = isDurable && !hasEvidence() ? Phase.CURRENT : Phase.FETCHING;
+      recordGap();
+      phase = isDurable && !hasEvidence() && !hasLargeGap() ? Phase.CURRENT : Phase.COMPARING;
       if (phase == Phase.CURRENT) {
         comparisonStartMillis = UNSET;
         seedDeadlineMillis = UNSET;
@@ -199,11 +216,10 @@ final class SyncStateMachine {
   }
 
   private boolean isClaimRefuted() {
-    long dueCount = missingFeeds.getDueCount();
     return hasEvidence()
         || hasWithheldOffers.getAsBoolean()
-        || (dueCount > 0 && !channel.isFetchEnabled())
-        || Math.min(dueCount, fetchedCount) > MAX_IN_FLIGHT_COUNT
+        || (missingFeeds.getDueCount() > 0 && !channel.isFetchEnabled())
+        || hasLargeGap()
         || (context.getTimeMillis() > lagDeadlineMillis && !isBarrierReached());
   }
 

@@ -91,7 +91,7 @@ class SyncStateInvariantTest {
       case 5 -> fleet.linkDevices(phone, holders.get(random.nextInt(holders.size())));
       default ->
           phone.service.setPriority(
-              CHANNEL, FetchPriority.values()[random.nextInt(FetchPriority.values().length)]);
+              CHANNEL, List.of(FetchPriority.values()).get(random.nextInt(3)));
     }
   }
 
@@ -126,6 +126,9 @@ class SyncStateInvariantTest {
     boolean hasOwedHeads = owedHeads.stream().allMatch(phone.getLog()::contains);
     if (state == SyncState.CURRENT && !owedHeads.isEmpty()) {
       assertThat(hasOwedHeads).as("current without the heads of its first holder").isTrue();
+    }
+    if (state == SyncState.CURRENT) {
+      assertThat(phone.getStatus().missingCount()).isLessThanOrEqualTo(128);
     }
     if (state == SyncState.BEHIND) {
       assertThat(holders)

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.messaging;
 import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -11,7 +12,10 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import io.balticrelay.protocol.wire.Frame;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -308,6 +312,30 @@ class SyncStateTest {
       phone.findLink(laptops.get(0)).close();
       fleet.advanceTime(6_000);
     }
+  }
+
+  @Test
+  void isCurrentWhileItTrailsFastChannelByTwoSeconds() {
+    fleet.linkDevices(phone, laptops.get(0));
+    fleet.advanceTime(3_000);
+    FakeLink link = laptops.get(0).findLink(phone);
+    Set<Frame> delayedFrames = Collections.newSetFromMap(new IdentityHashMap<>());
+    link.reverse.delayMillis = 2_000;
+    link.filter =
+        frame -> {
+          if (frame instanceof GossipFrame gossip && delayedFrames.add(frame)) {
+            fleet.scheduler.schedule(2_000, () -> link.sendFrame(frame));
+            return new IHaveFrame(CHANNEL, List.of(gossip.end()), 0, false);
+          }
+          return frame;
+        };
+
+    for (int step = 0; step < 2_500; step++) {
+      laptops.get(0).postMessage();
+      fleet.advanceTime(10);
+      assertThat(phone.getStatus().isCaughtUp() || step < 2_000).isTrue();
+    }
+    assertThat(phone.getStatus().missingCount()).isGreaterThan(128);
   }
 
   @Test

@@ -72,6 +72,7 @@ class HolderSearchTest {
     "4, SINCE, NONE",
     "5, PAUSED, PAUSED",
     "6, SINCE, SINCE",
+    "17, SINCE, SINCE",
   })
   void readerIsCurrentOnlyWithTheMessagesOfTheOnlyHolder(
       long seed, Exclusion followerExclusion, Exclusion holderExclusion) {
