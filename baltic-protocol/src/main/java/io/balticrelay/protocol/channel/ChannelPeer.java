@@ -66,9 +66,12 @@ public final class ChannelPeer {
     return status.isFetchEnabled() ? status.sinceMillis() : Channel.NO_HISTORY;
   }
 
-  /** Returns false for a peer that is paused, full or an archive, or follows with {@code since}. */
+  /**
+   * Returns false before the first status, and for a peer that is paused, full or an archive, or
+   * follows with {@code since}.
+   */
   public boolean isHolder() {
-    return getHistoryStartMillis() == 0;
+    return status != null && getHistoryStartMillis() == 0;
   }
 
   /** Returns whether every head that the peer has and this device lacks has been announced. */
