@@ -46,8 +46,9 @@ final class ActiveSegment implements Closeable {
         unindexedRecords.isEmpty()
             ? indexedBytes
             : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
-    records = new AppendFile(context, directory.getSegmentPath(startPosition), size, indexedBytes);
-    index = new AppendFile(context, directory.getIndexPath(startPosition), indexFileBytes, 0);
+    records =
+        new AppendFile(context, directory.getSegmentPath(startPosition), size, indexedBytes, false);
+    index = new AppendFile(context, directory.getIndexPath(startPosition), indexFileBytes, 0, true);
     headerBytes = indexFileBytes;
     for (IndexEntry entry : unindexedRecords) {
       headerBytes += entry.block().length;

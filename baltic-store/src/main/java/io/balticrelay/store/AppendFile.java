@@ -7,6 +7,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class AppendFile implements Closeable {
   private final StoreContext context;
   private final Path path;
+
+  /** Whether a recovery rebuilds the file, so that an append need not check for a truncation. */
+  private final boolean isDerived;
+
   private long size;
 
   /** Whether the file may have bytes beyond {@link #size}, from a crash or a failed write. */
@@ -35,7 +40,8 @@ final class AppendFile implements Closeable {
   /**
    * Continues a file after its first {@code size} bytes, of which {@code syncedSize} are durable.
    */
-  AppendFile(StoreContext context, Path path, long size, long syncedSize) {
+  AppendFile(StoreContext context, Path path, long size, long syncedSize, boolean isDerived) {
+    this.isDerived = isDerived;
     this.context = context;
     this.path = path;
     this.size = size;
@@ -63,7 +69,7 @@ final class AppendFile implements Closeable {
       Files.createFile(path);
     }
     try (FileCache.OpenFile file = openFile()) {
-      if (file.channel.size() < size) {
+      if (!isDerived && file.channel.size() < size) {
         throw new NoSuchFileException(path.toString(), null, "another program has truncated it");
       }
       if (hasStaleTail) {
@@ -88,9 +94,12 @@ final class AppendFile implements Closeable {
     requireUsableFile();
     try (FileCache.OpenFile file = openFile()) {
       file.channel.force(false);
-      if (!Objects.equals(fileKey, Disk.readFileKey(path))) {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      // Windows has no file keys, but an earlier copy of the file lacks the last write.
+      if (!Objects.equals(fileKey, attributes.fileKey()) || attributes.size() < targetSize) {
         throw new NoSuchFileException(path.toString(), null, "another program has replaced it");
       }
+      context.lock().recordIntactFile();
       for (Path directory = Disk.getParent(path);
           !areDirectoriesSynced;
           directory = Disk.getParent(directory)) {

@@ -249,7 +249,7 @@ final class CompactingLog implements Syncable, Closeable {
   }
 
   private AppendFile createFile(long size, long syncedSize) {
-    return new AppendFile(context, path, size, syncedSize);
+    return new AppendFile(context, path, size, syncedSize, false);
   }
 
   /** Replaces the file with a snapshot. Until the rename, a failure leaves the old file in use. */

@@ -91,10 +91,12 @@ final class GroupCommitter {
     modifiedFiles.clear();
     Supplier<Runnable> round =
         () -> {
+          long intactFileCount = lock.getIntactFileCount();
           for (FileSync sync : syncs) {
+            intactFileCount = lock.getIntactFileCount();
             sync.syncFile();
           }
-          StoreException storeLoss = checkStore();
+          StoreException storeLoss = checkStore(intactFileCount);
           return () -> finishRound(syncs, requestCount, storeLoss);
         };
     if (syncs.isEmpty()) {
@@ -107,9 +109,9 @@ final class GroupCommitter {
   /**
    * A round without writes needs this too, since an acknowledgement of older messages follows it.
    */
-  private @Nullable StoreException checkStore() {
+  private @Nullable StoreException checkStore(long previousIntactFileCount) {
     try {
-      lock.requireIntactStore();
+      lock.requireIntactStoreSince(previousIntactFileCount);
       return null;
     } catch (IOException e) {
       return Disk.createFailure("sync", lock.getDirectory(), e);

@@ -29,12 +29,11 @@ final class Memtable implements RowSource {
 
   private final NavigableSet<long[]> rows = new TreeSet<>(RowCursor::compareRows);
 
-  // The extents whose rows of one kind are not yet in the set; in the maps, by author.
-  private final Queue<Entry> offsetQueue = new ArrayDeque<>();
+  // The extents whose rows of one kind are not yet in the set, by author.
   private final Map<Long, Queue<Entry>> feedQueues = new HashMap<>();
   private final Map<Long, Queue<Entry>> postQueues = new HashMap<>();
 
-  /** All extents, oldest first. Their ORDER rows never enter the set. */
+  /** All extents, oldest first. Their OFFSET and ORDER rows never enter the set. */
   private final List<Entry> entries = new ArrayList<>();
 
   private long weight;
@@ -62,7 +61,6 @@ final class Memtable implements RowSource {
 
   synchronized void addExtent(Extent byFeed, Extent byOffset, RecordHeader header) {
     Entry entry = new Entry(byFeed, byOffset, header);
-    offsetQueue.add(entry);
     getQueue(feedQueues, byFeed.getAuthor()).add(entry);
     getQueue(postQueues, byFeed.getAuthor()).add(entry);
     entries.add(entry);
@@ -76,6 +74,9 @@ final class Memtable implements RowSource {
    */
   @Override
   public RowCursor seekRow(long... key) {
+    if (key[0] == Rows.OFFSET) {
+      return seekOffsetRow(key);
+    }
     while (insertNextEntry(key)) {
       // An append can take the lock between two entries.
     }
@@ -93,6 +94,31 @@ final class Memtable implements RowSource {
     };
   }
 
+  /** OFFSET rows are appended in their sort order, and most readers seek the last. */
+  private synchronized RowCursor seekOffsetRow(long[] key) {
+    int low = 0;
+    int high = entries.size();
+    for (int probe = high - 2; low < high; probe = (low + high) >>> 1) {
+      int index = Math.max(low, probe);
+      if (RowCursor.compareRows(entries.get(index).offsetRow, key) < 0) {
+        low = index + 1;
+      } else {
+        high = index;
+      }
+    }
+    int firstIndex = low;
+    return new RowCursor() {
+      private int index = firstIndex;
+
+      @Override
+      public long @Nullable [] readRow() {
+        synchronized (Memtable.this) {
+          return index < entries.size() ? entries.get(index++).offsetRow : null;
+        }
+      }
+    };
+  }
+
   /** Offers the ORDER rows to {@code newest}, and builds only those that it may accept. */
   synchronized void findNewest(NewestRows newest) {
     for (int index = entries.size() - 1; index >= 0; index--) {
@@ -103,7 +129,7 @@ final class Memtable implements RowSource {
   /** Returns cursors that together have all rows. */
   synchronized List<RowCursor> scanRows() {
     Queue<Supplier<RowCursor>> groups = new ArrayDeque<>();
-    addGroups(groups, Rows.OFFSET, Map.of(0L, offsetQueue));
+    addGroups(groups, Rows.OFFSET, Map.of(0L, entries));
     addGroups(groups, Rows.FEED, feedQueues);
     addGroups(groups, Rows.POST, postQueues);
     addGroups(groups, Rows.ORDER, Map.of(0L, entries));
@@ -128,10 +154,8 @@ final class Memtable implements RowSource {
   /** Returns false if the set has all rows that a search for {@code key} needs. */
   private synchronized boolean insertNextEntry(long[] key) {
     long kind = key[0];
-    Queue<Entry> queue = kind == Rows.OFFSET ? offsetQueue : null;
-    if (kind == Rows.FEED || kind == Rows.POST) {
-      queue = (kind == Rows.FEED ? feedQueues : postQueues).get(key[1]);
-    }
+    Queue<Entry> queue =
+        kind == Rows.REPAIR ? null : (kind == Rows.FEED ? feedQueues : postQueues).get(key[1]);
     Entry entry = queue == null ? null : queue.poll();
     if (entry != null) {
       entry.emitRows(kind, rows);
@@ -168,7 +192,7 @@ final class Memtable implements RowSource {
     private static final int FIELD_COUNT = 4;
 
     final Extent extent;
-    private final long[] offsetRow;
+    final long[] offsetRow;
     private final long[] fields;
 
     Entry(Extent extent, Extent byOffset, RecordHeader header) {

@@ -5,12 +5,15 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store's last records of single messages. Readers that follow live traffic get them without a
- * read. One thread adds records, while any may search.
+ * A store's last short records. Readers that follow live traffic get them without a read. One
+ * thread adds records, while any may search.
  */
 final class RecentRecords {
   /** Small, because a payload can keep a whole frame in memory. */
   private static final int CAPACITY = 16;
+
+  /** Longer ranges are of a catch-up, and would only survive collections here. */
+  private static final int MAX_MESSAGE_COUNT = 4;
 
   private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(CAPACITY);
   private int nextIndex;
@@ -19,7 +22,7 @@ final class RecentRecords {
 
   /** Takes the range whose body is at {@code position} of {@code log}. */
   void addRange(SegmentDirectory log, long position, VerifiedRange range) {
-    if (range.hashes().size() == 1) {
+    if (range.hashes().size() <= MAX_MESSAGE_COUNT) {
       entries.set(nextIndex, new Entry(log, position, RecordBody.fromRange(range)));
       nextIndex = (nextIndex + 1) % CAPACITY;
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Exclusive use of a store directory whose format version this code can read. */
@@ -34,6 +35,7 @@ final class StoreLock implements Closeable {
   private @Nullable Object lockFileKey;
   private volatile boolean isReleased;
   private volatile boolean isStoreLost;
+  private final AtomicLong intactFileCount = new AtomicLong();
   private boolean isMigrating;
 
   private StoreLock(Path directory) {
@@ -85,6 +87,22 @@ final class StoreLock implements Closeable {
     }
     isStoreLost = true;
     throw new IOException(directory + " was deleted or replaced while in use; restart the node");
+  }
+
+  /** Reports that an open file is still at its path, which shows that the directory is too. */
+  void recordIntactFile() {
+    intactFileCount.incrementAndGet();
+  }
+
+  long getIntactFileCount() {
+    return intactFileCount.get();
+  }
+
+  /** Like {@link #requireIntactStore}, but trusts a file that was found intact after that count. */
+  void requireIntactStoreSince(long previousIntactFileCount) throws IOException {
+    if (isReleased || isStoreLost || intactFileCount.get() == previousIntactFileCount) {
+      requireIntactStore();
+    }
   }
 
   boolean isMigrating() {

@@ -107,6 +107,18 @@ class FaultIsolationTest {
   }
 
   @Test
+  void failsSyncOfSegmentThatHasLostItsLastWriteUnderSameFileKey() throws IOException {
+    store.appendSingly(feed.subList(0, 1));
+    Path segment = store.listSegments().getSegmentPath(0);
+    byte[] earlierCopy = Files.readAllBytes(segment);
+    store.appendChain(feed.subList(1, 2));
+
+    Files.write(segment, earlierCopy);
+
+    assertThat(store.syncStore()).isNotNull();
+  }
+
+  @Test
   void keepsUpdatesThatArriveDuringRewriteOfOutbox() throws IOException {
     store.store.getOutbox().addPost(CHANNEL, feed.get(0).post());
     store.store.getOutbox().markSaved(CHANNEL, 1, List.of(BOB));
