@@ -116,6 +116,13 @@ final class FeedWriter {
     return drafts.isEmpty() && channel.isCaughtUp() && host.getMissingOwnSequence() == 0;
   }
 
+  /** Returns whether the feed has, or may turn out to have, a message with {@code postId}. */
+  boolean mayBeInFeed(long postId) {
+    return !channel.isCaughtUp()
+        || host.getMissingOwnSequence() > 0
+        || channel.getLog().findOwnPost(postId) != null;
+  }
+
   /** Returns the dependencies by which a post in another channel follows all posts in this one. */
   List<Dependency> getFrontier() {
     if (drafts.isEmpty()) {

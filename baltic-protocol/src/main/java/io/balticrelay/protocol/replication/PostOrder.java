@@ -98,12 +98,18 @@ final class PostOrder {
     return dependencies.subList(Math.max(0, count - MAX_DEPENDENCY_COUNT), count);
   }
 
-  /** Records a post with the dependencies of {@link #getDependencies}. */
-  void recordPost(ChannelId channel, List<Dependency> frontier) {
-    entries.remove(channel);
+  /**
+   * Records a post with the dependencies of {@link #getDependencies}.
+   *
+   * @param mayBeRetry whether the post may be dropped for its original, so that the next post must
+   *     repeat its dependencies
+   */
+  void recordPost(ChannelId channel, List<Dependency> frontier, boolean mayBeRetry) {
+    Entry previous = entries.remove(channel);
+    long previousIndex = previous == null ? 0 : previous.postIndex();
     storedValue.markDirty();
     lastIndex++;
-    entries.put(channel, new Entry(frontier, lastIndex, lastIndex));
+    entries.put(channel, new Entry(frontier, lastIndex, mayBeRetry ? previousIndex : lastIndex));
   }
 
   /** Records what the log and the outbox have. A post keeps its tag when it is sequenced. */

@@ -91,10 +91,11 @@ public final class Publisher {
                 dependencies.stream().anyMatch(this::mayBeUnsaved)
                     ? HeaderExtension.encodeUnsavedDependencies(dependencies)
                     : ByteString.EMPTY));
+    boolean mayBeRetry = writer.mayBeInFeed(post.id());
     order.markUnrecorded(channel);
     context.getStore().getOutbox().addPost(channel, draft);
     writer.addDraft(draft);
-    order.recordPost(channel, writer.getFrontier());
+    order.recordPost(channel, writer.getFrontier(), mayBeRetry);
     auditor.addDependencies(channel, List.of(draft));
   }
 

@@ -279,4 +279,25 @@ class PostOrderTest {
     Dependency retry = readHeader(CHAT, chatId).dependencies().get(0);
     assertThat(jobHolders.get(0).service.findRelease(author.id, retry)).isEqualTo(1);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postRepeatsTheDependenciesOfADroppedRetry(boolean isRecovered) {
+    linkToAllHolders();
+    Post original = fleet.createPost(10);
+    author.service.postMessage(JOBS, original, failure -> {});
+    fleet.advanceTime(1_000);
+    author.restartWithEmptyDisk();
+    followChannels();
+    if (isRecovered) {
+      linkToAllHolders();
+    }
+
+    long chatId = postMessage(CHAT);
+    author.service.postMessage(JOBS, original, failure -> {});
+    long jobId = postMessage(JOBS);
+    linkToAllHolders();
+
+    assertThat(readHeader(JOBS, jobId).dependencies()).contains(getDependency(CHAT, chatId));
+  }
 }
