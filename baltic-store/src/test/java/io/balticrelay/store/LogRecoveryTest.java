@@ -176,7 +176,9 @@ class LogRecoveryTest {
   }
 
   @Test
-  void doesNotTreatDescriptorLimitAsDamage() {
+  void doesNotTreatDescriptorLimitAsDamage() throws IOException {
+    store.restartStore(); // Recent records need no descriptor.
+    store.getLog();
     store.disk.isOpenFailing = true;
     assertThat(store.getLog().readRange(alice.get(3).getPosition(), 1, 4, 1000)).isNull();
     assertThatThrownBy(store::readMessages).hasMessageContaining("Too many open files");
