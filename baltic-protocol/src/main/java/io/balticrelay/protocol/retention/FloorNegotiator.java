@@ -15,7 +15,6 @@ import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,10 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Decides where a log starts a feed whose beginning it will not fetch, because peers have pruned it
  * or because it is older than the application needs.
  *
- * <p>It withholds such a head from catch-up, polls several peers, and takes the second highest
- * floor that they report, so no single peer can raise it. The lowest would not do: each new device
- * would inherit the oldest copy and hold it for another period. A floor that only one peer can
- * report is provisional, and is lowered if a later peer has more. Adding a floor deletes nothing.
+ * <p>It withholds such a head from catch-up and polls several peers, whose votes go to the {@link
+ * FloorSelector}. A provisional floor is lowered if a later peer has more.
  */
 public final class FloorNegotiator implements OfferFilter {
   private static final int MAX_POLLED_PEER_COUNT = 4;
@@ -52,14 +49,12 @@ public final class FloorNegotiator implements OfferFilter {
   private final Host host;
   private final StatementSet statements;
   private final ProvisionalFloors provisionalFloors;
+  private final FloorSelector selector;
   private final FloorServer server;
   private final HoldingTimes holdingTimes;
   private final Alarm alarm;
-  private final Map<FeedPosition, Query> queries = new LinkedHashMap<>();
+  private final Map<FeedPosition, FloorQuery> queries = new LinkedHashMap<>();
   private final Set<FeedPosition> ownPositions = new HashSet<>();
-
-  /** The first sequence number to fetch, for each owed head that is not above the log's floors. */
-  private final Map<FeedPosition, Long> startSequences = new HashMap<>();
 
   /** The peers that have been asked about the provisional floors. */
   private final Set<ChannelPeer> consultedPeers = new HashSet<>();
@@ -72,11 +67,6 @@ public final class FloorNegotiator implements OfferFilter {
 
   /** The peers that have announced a head and then not answered that they hold it. */
   private final Set<ChannelPeer> unreliablePeers = new HashSet<>();
-
-  private long sinceMillis;
-
-  /** Whether the authority allows pruning, or has in the past. */
-  private boolean hasRetentionPolicy;
 
   private boolean isOwnFloorPolled;
   private @Nullable FloorPoll poll;
@@ -102,25 +92,6 @@ public final class FloorNegotiator implements OfferFilter {
 
   private record AwaitedMessage(long sequence, @Nullable ChannelPeer askedPeer) {}
 
-  /** A position whose floor is to be decided. */
-  private static final class Query {
-    final List<ChannelPeer> announcers = new ArrayList<>(1);
-
-    /** The announcers that have refused a request for it as pruned. */
-    final List<ChannelPeer> refusers = new ArrayList<>(0);
-
-    /** Not null if the position is itself a floor of the log. */
-    ProvisionalFloors.@Nullable Entry entry;
-
-    /** Whether only a dependency names the position, whose hash is then unknown. */
-    boolean isDependency;
-
-    /** Whether the position is the own feed's end, which peers may have pruned beyond. */
-    boolean isOwnEnd;
-
-    long startMillis;
-  }
-
   public FloorNegotiator(
       Channel channel, StatementSet statements, HoldingTimes holdingTimes, Host host) {
     this.channel = channel;
@@ -129,12 +100,11 @@ public final class FloorNegotiator implements OfferFilter {
     this.host = host;
     this.statements = statements;
     this.provisionalFloors = new ProvisionalFloors(channel);
+    this.selector =
+        new FloorSelector(channel, statements, provisionalFloors, host, stalePeers::addAll);
     this.server = new FloorServer(channel, provisionalFloors, holdingTimes);
     this.holdingTimes = holdingTimes;
     this.alarm = context.createAlarm(this::advancePoll);
-    hasRetentionPolicy = RetentionPolicy.findPolicy(statements) != null;
-    statements.addListener(
-        statement -> hasRetentionPolicy |= RetentionPolicy.fromStatement(statement) != null);
   }
 
   /**
@@ -142,9 +112,9 @@ public final class FloorNegotiator implements OfferFilter {
    * extends the history.
    */
   public boolean setSinceMillis(long newSinceMillis) {
-    boolean isExtended = newSinceMillis < sinceMillis;
-    if (newSinceMillis != sinceMillis) {
-      sinceMillis = newSinceMillis;
+    boolean isExtended = newSinceMillis < selector.getSinceMillis();
+    if (newSinceMillis != selector.getSinceMillis()) {
+      selector.setSinceMillis(newSinceMillis);
       consultedPeers.clear();
       poll = null;
       alarm.scheduleWithin(0);
@@ -161,13 +131,15 @@ public final class FloorNegotiator implements OfferFilter {
   @Override
   public boolean admitOffer(ChannelPeer peer, FeedPosition head) {
     if (log.isBelowFloor(head)) {
-      if (!startSequences.containsKey(head) && !channel.isFloor(head)) {
+      if (getStartSequence(head) == 0 && !channel.isFloor(head)) {
         addQuery(peer, head);
       }
-      return startSequences.containsKey(head);
+      return getStartSequence(head) > 0;
     }
     boolean mayHaveFloor =
-        hasRetentionPolicy || getSinceMillis(head) > 0 || hasOtherStatements(peer);
+        selector.hasRetentionPolicy()
+            || selector.getSinceMillis(head) > 0
+            || hasOtherStatements(peer);
     if (mayHaveFloor && log.getCredential(head.author()) == null) {
       addQuery(peer, head);
       return false;
@@ -185,7 +157,7 @@ public final class FloorNegotiator implements OfferFilter {
 
   @Override
   public long getStartSequence(FeedPosition head) {
-    return startSequences.getOrDefault(head, 0L);
+    return selector.getStartSequence(head);
   }
 
   @Override
@@ -201,12 +173,12 @@ public final class FloorNegotiator implements OfferFilter {
     if (queries.isEmpty() && stalePeers.isEmpty()) {
       return false;
     }
-    boolean hasWitness =
+    boolean hasCurrentPeer =
         channel.countPeers(peer -> peer.isCaughtUp() && peer.isCompared() && isReliable(peer)) > 0;
-    Predicate<ChannelPeer> isAwaited = peer -> !hasWitness || isReliable(peer);
+    Predicate<ChannelPeer> isAwaited = peer -> !hasCurrentPeer || isReliable(peer);
     long startLimitMillis =
         context.getTimeMillis() - (channel.isCaughtUp() ? ANSWER_TIMEOUT_MILLIS : 0);
-    for (Query query : queries.values()) {
+    for (FloorQuery query : queries.values()) {
       if (!query.isDependency
           && !query.isOwnEnd
           && query.startMillis <= startLimitMillis
@@ -236,7 +208,7 @@ public final class FloorNegotiator implements OfferFilter {
    * policy polls the peers: they offer no head of a feed that they have wholly pruned.
    */
   public boolean checkOwnFloor() {
-    if (isOwnFloorPolled || !hasRetentionPolicy || channel.getPeers().isEmpty()) {
+    if (isOwnFloorPolled || !selector.hasRetentionPolicy() || channel.getPeers().isEmpty()) {
       return true;
     }
     MemberId self = context.getSelf();
@@ -290,11 +262,11 @@ public final class FloorNegotiator implements OfferFilter {
   /** Asks each new peer for the history below those provisional floors that may be too high. */
   public void runMaintenance() {
     holdingTimes.recordPosition(log.getAppendPosition());
-    startSequences.keySet().removeIf(log::contains);
+    selector.removeFetchedHeads();
     awaitedMessages
         .entrySet()
         .removeIf(entry -> entry.getValue().sequence() <= channel.getFeedEnd(entry.getKey()));
-    if (hasRetentionPolicy && !channel.getPeers().isEmpty()) {
+    if (selector.hasRetentionPolicy() && !channel.getPeers().isEmpty()) {
       awaitedMessages.replaceAll(this::askNewestPeer);
     }
     consultedPeers.removeIf(peer -> !peer.isOpen());
@@ -317,19 +289,14 @@ public final class FloorNegotiator implements OfferFilter {
   private void consultPeer(ChannelPeer peer, ProvisionalFloors.Entry entry) {
     if (!channel.isFloor(entry.position())) {
       context.tryStoreOperation(() -> provisionalFloors.removeEntry(entry.position()));
-    } else if (entry.sinceMillis() > sinceMillis
+    } else if (entry.sinceMillis() > selector.getSinceMillis()
         || (entry.soleWitness() != null && !peer.getId().equals(entry.soleWitness()))) {
       addQuery(peer, entry.position()).entry = entry;
     }
   }
 
-  /** The own feed is never excluded: idempotent posts and acknowledgements need all of it. */
-  private long getSinceMillis(FeedPosition position) {
-    return position.author().equals(context.getSelf()) ? 0 : sinceMillis;
-  }
-
-  private Query addQuery(ChannelPeer peer, FeedPosition position) {
-    Query query = queries.getOrDefault(position, new Query());
+  private FloorQuery addQuery(ChannelPeer peer, FeedPosition position) {
+    FloorQuery query = queries.getOrDefault(position, new FloorQuery());
     if (query.announcers.isEmpty()) {
       query.startMillis = context.getTimeMillis();
     }
@@ -387,7 +354,7 @@ public final class FloorNegotiator implements OfferFilter {
     if (queries.isEmpty()) {
       return;
     }
-    Map.Entry<FeedPosition, Query> oldest =
+    Map.Entry<FeedPosition, FloorQuery> oldest =
         Collections.min(
             queries.entrySet(),
             Comparator.comparing(
@@ -402,12 +369,12 @@ public final class FloorNegotiator implements OfferFilter {
     for (int index = 0; index < others.size() && peers.size() < MAX_POLLED_PEER_COUNT; index++) {
       peers.add(others.get(index));
     }
-    long pollSinceMillis = getSinceMillis(oldest.getKey());
+    long pollSinceMillis = selector.getSinceMillis(oldest.getKey());
     List<FeedPosition> positions = new ArrayList<>();
     queries.forEach(
         (position, query) -> {
           if (positions.size() < FloorRequest.MAX_POSITION_COUNT
-              && getSinceMillis(position) == pollSinceMillis
+              && selector.getSinceMillis(position) == pollSinceMillis
               && !Collections.disjoint(peers, query.announcers)) {
             positions.add(position);
           }
@@ -430,9 +397,12 @@ public final class FloorNegotiator implements OfferFilter {
 
   private void finishQuery(FloorPoll finished, int index) {
     FeedPosition position = finished.getRequest().positions().get(index);
-    Query query = Objects.requireNonNull(queries.remove(position));
+    FloorQuery query = Objects.requireNonNull(queries.remove(position));
     if (query.isOwnEnd) {
-      isOwnFloorPolled = context.tryStoreOperation(() -> raiseOwnFloor(finished.getVotes(index)));
+      // If all polled peers have left, the next ones are asked.
+      isOwnFloorPolled =
+          !finished.isAbandoned()
+              && context.tryStoreOperation(() -> selector.raiseOwnFloor(finished.getVotes(index)));
       return;
     }
     for (ChannelPeer peer : query.announcers) {
@@ -457,123 +427,20 @@ public final class FloorNegotiator implements OfferFilter {
       return; // An old message, as opposed to a new branch that reuses its sequence number.
     }
     List<FloorPoll.Vote> votes = finished.getVotes(index);
-    votes.removeIf(vote -> !isCredible(vote, query, position));
+    votes.removeIf(vote -> !selector.isValidVote(vote, query, position));
     if (votes.isEmpty()) {
       // Peers that announced the position after the poll had begun may know more.
       query.announcers.removeIf(peer -> finished.hasAnswered(peer) || finished.isAwaited(peer));
       if (!query.announcers.isEmpty()) {
         queries.put(position, query);
       }
-    } else if (!context.tryStoreOperation(() -> applyVotes(position, query, votes))) {
+    } else if (!context.tryStoreOperation(() -> selector.applyVotes(position, query, votes))) {
       queries.put(position, query);
     } else if (query.entry != null) {
       query.announcers.stream()
           .filter(peer -> !finished.hasAnswered(peer))
           .forEach(consultedPeers::remove);
     }
-  }
-
-  private void raiseOwnFloor(List<FloorPoll.Vote> votes) {
-    FeedFloor floor = votes.isEmpty() ? null : selectVote(votes).floor();
-    if (floor != null
-        && floor.sequence() > channel.getFeedEnd(context.getSelf())
-        && context.getAuthenticator().isTrusted(floor.credential())) {
-      addFloor(floor, votes.size() > 1 ? null : votes.get(0).peer().getId());
-    }
-  }
-
-  /** Returns the second highest of {@code votes}, or the only one. */
-  private static FloorPoll.Vote selectVote(List<FloorPoll.Vote> votes) {
-    return votes.get(Math.min(1, votes.size() - 1));
-  }
-
-  private void addFloor(FeedFloor floor, @Nullable MemberId soleWitness) {
-    FeedPosition position = floor.getPosition();
-    long feedSinceMillis = getSinceMillis(position);
-    provisionalFloors.putEntry(new ProvisionalFloors.Entry(position, feedSinceMillis, soleWitness));
-    long feedEnd = channel.getFeedEnd(position.author());
-    boolean isUnreadPruned =
-        feedEnd > 0 || (floor.timestampMillis() >= feedSinceMillis && hasHadMessages());
-    log.addFloor(floor, hasRetentionPolicy && floor.sequence() > feedEnd && isUnreadPruned);
-    host.onFloorAdded(position.author());
-  }
-
-  /** Floors that precede a log's first message are the start of its history, and no gaps. */
-  private boolean hasHadMessages() {
-    return log.getMessageCount() > 0 || log.getNewestHeader() != null;
-  }
-
-  private boolean isCredible(FloorPoll.Vote vote, Query query, FeedPosition position) {
-    if (query.refusers.contains(vote.peer()) && isAttachable(vote.floor())) {
-      return false;
-    }
-    return vote.floor() == null || hasRetentionPolicy || getSinceMillis(position) > 0;
-  }
-
-  private boolean isAttachable(@Nullable FeedFloor floor) {
-    return floor == null
-        || log.contains(floor.getPosition())
-        || channel.isFloor(floor.getPosition());
-  }
-
-  private void applyVotes(FeedPosition position, Query query, List<FloorPoll.Vote> votes) {
-    if (!votes.stream().allMatch(vote -> host.isPenalized(vote.peer()))) {
-      votes.removeIf(vote -> host.isPenalized(vote.peer()));
-    }
-    FloorPoll.Vote chosen = selectVote(votes);
-    MemberId witness = chosen.peer().getId();
-    ProvisionalFloors.Entry entry = query.entry;
-    boolean isConfirmed = votes.size() > 1 || witness.equals(position.author());
-    if (entry != null && chosen.getSequence() >= position.sequence()) {
-      isConfirmed |= entry.sinceMillis() <= sinceMillis && !witness.equals(entry.soleWitness());
-      provisionalFloors.putEntry(
-          new ProvisionalFloors.Entry(
-              position, getSinceMillis(position), isConfirmed ? null : witness));
-      return;
-    }
-    FeedFloor floor = chosen.floor();
-    if (floor != null && isFloorNeeded(position, floor, query, votes)) {
-      if (!context.getAuthenticator().isTrusted(floor.credential())) {
-        context.rejectPeer(
-            chosen.peer().getLink(), "forged credential of author " + position.author());
-        stalePeers.addAll(query.announcers);
-        return;
-      }
-      addFloor(floor, isConfirmed ? null : witness);
-      if (query.isDependency) {
-        // The floor has voided any offers of a shorter branch.
-        stalePeers.addAll(query.announcers);
-      }
-    }
-    if (chosen.getSequence() >= position.sequence()) {
-      return;
-    }
-    if (log.isBelowFloor(position)
-        || position.sequence() <= channel.getFeedLength(position.author())) {
-      startSequences.put(position, chosen.getSequence() + 1);
-    }
-    Set<ChannelPeer> sources = new LinkedHashSet<>(entry == null ? query.announcers : List.of());
-    sources.removeAll(query.refusers);
-    for (FloorPoll.Vote vote : votes) {
-      if (vote.isHeld() && vote.getSequence() <= chosen.getSequence()) {
-        sources.add(vote.peer());
-      } else if (getSinceMillis(position) == 0) {
-        sources.remove(vote.peer());
-      }
-    }
-    sources.forEach(peer -> host.addAdmittedOffer(peer, position));
-  }
-
-  /** A floor within the log's length is needed only for another branch, or for older history. */
-  private boolean isFloorNeeded(
-      FeedPosition position, FeedFloor floor, Query query, List<FloorPoll.Vote> votes) {
-    long length = channel.getFeedLength(position.author());
-    return !isAttachable(floor)
-        && (floor.sequence() > length
-            || position.sequence() <= length
-            || votes.stream()
-                .anyMatch(
-                    vote -> vote.getSequence() <= length && query.refusers.contains(vote.peer())));
   }
 
   public void close() {

@@ -54,6 +54,11 @@ final class FloorPoll {
     return awaitedPeers.isEmpty();
   }
 
+  /** Returns whether every polled peer has left without an answer. */
+  boolean isAbandoned() {
+    return awaitedPeers.isEmpty() && answers.isEmpty();
+  }
+
   boolean isAwaited(ChannelPeer peer) {
     return awaitedPeers.contains(peer);
   }

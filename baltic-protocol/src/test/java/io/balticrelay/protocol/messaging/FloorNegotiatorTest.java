@@ -408,6 +408,24 @@ class FloorNegotiatorTest extends RetentionFleet {
   }
 
   @Test
+  void pollsForOwnFloorAgainAfterLosingAllPolledPeers() {
+    setRetention(1, 7);
+    author.links.forEach(
+        link -> link.filter = frame -> frame instanceof FloorRequest ? null : frame);
+    long postId = author.postMessage();
+    fleet.advanceTime(100);
+    author.disconnect();
+    fleet.advanceTime(6_000);
+
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(3_000);
+
+    assertThat(author.findLink(laptops.get(1)).sentFrames)
+        .hasAtLeastOneElementOfType(FloorRequest.class);
+    assertThat(author.getHolders(postId)).hasSize(3);
+  }
+
+  @Test
   void onePeerCannotRaiseOwnFloor() {
     setRetention(1, 7);
     postMessages(3);
