@@ -101,8 +101,8 @@ final class FloorSelector {
     long feedSinceMillis = getSinceMillis(position);
     provisionalFloors.putEntry(new ProvisionalFloors.Entry(position, feedSinceMillis, soleWitness));
     long feedEnd = channel.getFeedEnd(position.author());
-    boolean isUnreadPruned =
-        feedEnd > 0 || (floor.timestampMillis() >= feedSinceMillis && hasHadMessages());
+    boolean isExcluded = floor.timestampMillis() > 0 && floor.timestampMillis() < feedSinceMillis;
+    boolean isUnreadPruned = feedEnd > 0 || (!isExcluded && hasHadMessages());
     log.addFloor(floor, hasRetentionPolicy && floor.sequence() > feedEnd && isUnreadPruned);
     host.onFloorAdded(position.author());
   }

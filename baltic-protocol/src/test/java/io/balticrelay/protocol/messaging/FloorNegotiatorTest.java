@@ -426,6 +426,24 @@ class FloorNegotiatorTest extends RetentionFleet {
   }
 
   @Test
+  void marksPrunedMessagesWithoutTimestampAsGapDespiteSince() {
+    setRetention(1, 7);
+    FakeAuthenticator oldAuthor = FakeAuthenticator.createForIndex(99, fleet.scheduler);
+    List<VerifiedRange> untimed = fleet.extendFeed(oldAuthor, null, 3, 10);
+    FakeFleet.storeRanges(laptops, untimed);
+    skipDays(1);
+    skipDays(8);
+    FakeDevice phone = addLinkedPhone();
+    phone.service.setSince(CHANNEL, getWallTimeMillis());
+    postMessages(1);
+
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(oldAuthor, untimed.get(0), 1, 10));
+    fleet.advanceTime(30_000);
+
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+  }
+
+  @Test
   void onePeerCannotRaiseOwnFloor() {
     setRetention(1, 7);
     postMessages(3);
