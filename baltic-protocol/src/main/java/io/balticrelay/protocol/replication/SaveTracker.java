@@ -289,9 +289,10 @@ final class SaveTracker {
       return false;
     }
     FeedFloor floor = channel.findHighestFloor(context.getSelf());
-    return floor == null || floor.sequence() < batch.getKey().sequence()
-        ? channel.getLog().getHeads(context.getSelf()).size() == 1
-        : floor.sequence() <= sequence && isOlderThan(batch.getValue(), floor);
+    if (floor == null || floor.sequence() < batch.getKey().sequence()) {
+      return channel.getLog().getHeads(context.getSelf()).size() == 1;
+    }
+    return floor.sequence() <= sequence && isOlderThan(batch.getValue(), floor);
   }
 
   private static boolean isOlderThan(Batch batch, FeedFloor floor) {
