@@ -64,8 +64,8 @@ line, and some may hide behind the first violation of their kind, which is the o
 | One clock steps forward, and its device posts within a second. | All members follow that clock, and correct authors' posts change order. |
 | An author retries a post that it has recovered. | Its next post loses a dependency on another channel. |
 
-Only the first two were in d823aec for certain. Most of the others were in the fixes of the known faults, and were found within
-minutes of landing.
+The first, second and fourth also fail on d823aec. The third, fifth, sixth and tenth were in the fixes of known faults. I did not
+try the others on d823aec.
 
 ## Where the model was wrong
 
