@@ -5,18 +5,15 @@ final class DeliveryRate {
   /** The rate to assume before the first sample: 1 Mbit/s. */
   private static final int DEFAULT_BYTES_PER_MILLI = 125;
 
-  /** The average covers this many request latencies. */
-  private static final int PERIOD_LATENCY_COUNT = 3;
-
   private double recentBytes;
   private double recentMillis;
   private double bytesPerMilli = DEFAULT_BYTES_PER_MILLI;
   private long lastSampleMillis;
 
-  /** Adds {@code byteCount} bytes, none of which could arrive before {@code earliestMillis}. */
-  void addSample(long byteCount, long earliestMillis, long nowMillis, double latencyMillis) {
+  /** Adds {@code byteCount} bytes, none of which could arrive before {@code earliestMillis}. The average covers {@code latencyCount} times {@code latencyMillis}. */
+  void addSample(long byteCount, long earliestMillis, long nowMillis, double latencyMillis, int latencyCount) {
     long elapsedMillis = Math.max(0, nowMillis - Math.max(lastSampleMillis, earliestMillis));
-    double decay = StrictMath.exp(-elapsedMillis / (PERIOD_LATENCY_COUNT * latencyMillis));
+    double decay = StrictMath.exp(-elapsedMillis / (latencyCount * latencyMillis));
     recentBytes = recentBytes * decay + byteCount;
     recentMillis = recentMillis * decay + elapsedMillis;
     // The first burst says little about the sustained rate.

@@ -41,6 +41,9 @@ final class DownlinkWindow {
    */
   private static final int SMOOTHING_COUNT = 8;
 
+  /** One sample may include a retransmission, as on a path over TCP. */
+  private static final int MIN_ROUND_SAMPLE_COUNT = 4;
+
   /** A smaller increase of the rate is noise. */
   static final double MIN_RATE_GAIN = 1.1;
 
@@ -61,6 +64,7 @@ final class DownlinkWindow {
   private double meanDelayMillis;
   private long roundStartMillis;
   private double roundStartBytesPerMilli;
+  private int roundSampleCount;
   private int roundDelayMillis = Integer.MAX_VALUE;
 
   DownlinkWindow(StallMonitor stalls) {
@@ -85,7 +89,8 @@ final class DownlinkWindow {
         (Math.max(MIN_ROUND_TRIP_MILLIS, pathMillis) - roundTripMillis) / SMOOTHING_COUNT;
     meanDelayMillis += (delayMillis - meanDelayMillis) / SMOOTHING_COUNT;
     roundDelayMillis = Math.min(roundDelayMillis, delayMillis);
-    if (nowMillis - roundStartMillis >= roundTripMillis) {
+    double roundCount = (nowMillis - roundStartMillis) / roundTripMillis;
+    if (++roundSampleCount >= MIN_ROUND_SAMPLE_COUNT && roundCount >= 1) {
       double error = Math.max(-2, 1 - roundDelayMillis / getTargetDelayMillis());
       // While the rate rises the window grows with it, and its queue is yet to show.
       if (rate.getBytesPerMilli() > MIN_RATE_GAIN * roundStartBytesPerMilli) {
@@ -95,11 +100,12 @@ final class DownlinkWindow {
           Math.min(
               MAX_QUEUE_TIME_MILLIS + MAX_QUEUE_TIME_ROUND_COUNT * roundTripMillis,
               REMAINING_FRACTION * rate.estimateMillis(dueBytes));
-      queueTimeMillis *= StrictMath.exp(error / SMOOTHING_COUNT);
+      queueTimeMillis *= StrictMath.exp(error * Math.min(roundCount, 2) / SMOOTHING_COUNT);
       queueTimeMillis = Math.max(roundTripMillis, Math.min(queueTimeMillis, maxMillis));
       roundStartMillis = nowMillis;
       roundStartBytesPerMilli = rate.getBytesPerMilli();
       roundDelayMillis = Integer.MAX_VALUE;
+      roundSampleCount = 0;
     }
   }
 
@@ -116,7 +122,8 @@ final class DownlinkWindow {
     long byteCount = deliveredBytes + pendingBytes - arrivedBytes;
     if (byteCount > 0) {
       arrivedBytes += byteCount;
-      rate.addSample(byteCount, busySinceMillis, nowMillis, getLatencyMillis());
+      // Until there is a queue the rate may be rising, and a long average would hold it back.
+      rate.addSample(byteCount, busySinceMillis, nowMillis, getLatencyMillis(), isFull() ? 3 : 1);
     }
     if (dueBytes == 0) {
       queueTimeMillis = INITIAL_QUEUE_TIME_MILLIS;
@@ -135,8 +142,9 @@ final class DownlinkWindow {
     return meanDelayMillis >= 0.75 * getTargetDelayMillis();
   }
 
-  int getMeanDelayMillis() {
-    return (int) meanDelayMillis;
+  /** Returns the round trip without the queue, of a link that has just measured {@code millis}. */
+  int estimatePathMillis(int millis) {
+    return (int) Math.max(Math.min(millis, roundTripMillis), millis - meanDelayMillis);
   }
 
   double getRoundTripMillis() {
@@ -146,6 +154,11 @@ final class DownlinkWindow {
   /** Returns the time that a request is meant to take. */
   double getLatencyMillis() {
     return roundTripMillis + queueTimeMillis + stalls.getStallMillis();
+  }
+
+  /** Returns how long the downlink needs for the bytes that are on their way. */
+  double getDrainMillis() {
+    return rate.estimateMillis(inFlightBytes);
   }
 
   long getDueBytes() {

@@ -61,7 +61,7 @@ public final class FetchScheduler {
   /** Runs the tasks of each second. */
   public void runMaintenance() {
     // On a slow downlink, the device's other requests delay a correct peer's response.
-    long drainMillis = (long) window.rate.estimateMillis(2 * window.requestedBytes);
+    long drainMillis = (long) (2 * window.getDrainMillis());
     long timeoutMillis =
         Announcer.PROGRESS_TIMEOUT_MILLIS * (isCongested() ? CONGESTED_TIMEOUT_FACTOR : 1L)
             + Math.min(Announcer.PROGRESS_TIMEOUT_MILLIS, window.rate.isKnown() ? drainMillis : 0);

@@ -14,7 +14,7 @@ final class MissingFeed {
   /** A further span is this many times as long as the overrun, to keep their overlap small. */
   private static final int SPLIT_OVERRUN_FACTOR = 8;
 
-  private static final int MIN_SPLIT_SPAN_COUNT = 32;
+  private static final int MIN_SPLIT_SPAN_COUNT = 16;
 
   final MemberId author;
   final List<Offer> offers = new ArrayList<>(4);

@@ -25,6 +25,9 @@ final class RequestPipeline {
 
   private static final int SILENCE_LATENCY_COUNT = 2;
 
+  /** A late request may block its whole feed, and so cannot always wait for the end. */
+  private static final int MAX_END_GAME_DELAY_MILLIS = 5_000;
+
   /** An unanswered request is forgotten after this many timeouts, and can then be sent again. */
   private static final int ABANDON_TIMEOUT_COUNT = 3;
 
@@ -62,8 +65,7 @@ final class RequestPipeline {
     this.isBulk = isBulk;
     this.window = window;
     this.stalls = stalls;
-    int minMillis = neighbor.getPathStatistics().minRoundTripMillis();
-    baseRoundTripMillis = Math.max(minMillis / 4, minMillis - window.getMeanDelayMillis());
+    baseRoundTripMillis = window.estimatePathMillis(neighbor.getPathStatistics().minRoundTripMillis());
   }
 
   boolean isEmpty() {
@@ -169,7 +171,7 @@ final class RequestPipeline {
       int queueMillis = path.inboundQueueMillis() + path.minRoundTripMillis() - pathMillis;
       window.recordFrame(byteCount, pathMillis, queueMillis, nowMillis);
       long earliestMillis = request.sentMillis + path.minRoundTripMillis();
-      rate.addSample(byteCount, earliestMillis, nowMillis, window.getLatencyMillis());
+      rate.addSample(byteCount, earliestMillis, nowMillis, window.getLatencyMillis(), 2);
       compressionRatio = compressedBytes == 0 ? 1 : (double) byteCount / compressedBytes;
     }
   }
@@ -195,6 +197,11 @@ final class RequestPipeline {
    * downlink.
    */
   void releaseLateRequests(Download download, ChannelPeer peer, RequestPipeline idle) {
+    // While much else is due, a duplicate would only displace it.
+    double otherMillis =
+        Math.max(
+            window.getDrainMillis(),
+            isBulk ? Math.min(MAX_END_GAME_DELAY_MILLIS, window.rate.estimateMillis(window.getDueBytes()) / 2) : 0);
     for (RangeRequest request : requests) {
       if (request.download != download || request.isReleased || request.isAnswered()) {
         continue;
@@ -207,7 +214,7 @@ final class RequestPipeline {
               : silenceMillis - neighbor.getRoundTripMillis();
       double duplicateMillis =
           idle.neighbor.getRoundTripMillis() + idle.rate.estimateMillis(request.estimatedBytes);
-      if (remainingMillis > 2 * duplicateMillis + window.rate.estimateMillis(window.requestedBytes)
+      if (remainingMillis > 2 * duplicateMillis + otherMillis
           && request.canBeServedBy(peer)) {
         releaseRequest(request);
       }
