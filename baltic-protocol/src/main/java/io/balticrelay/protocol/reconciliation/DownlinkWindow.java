@@ -93,14 +93,14 @@ final class DownlinkWindow {
     if (++roundSampleCount >= MIN_ROUND_SAMPLE_COUNT && roundCount >= 1) {
       double error = Math.max(-2, 1 - roundDelayMillis / getTargetDelayMillis());
       // While the rate rises the window grows with it, and its queue is yet to show.
-      if (rate.getBytesPerMilli() > MIN_RATE_GAIN * roundStartBytesPerMilli) {
+      if (rate.getBytesPerMilli() > StrictMath.pow(MIN_RATE_GAIN, roundCount) * roundStartBytesPerMilli) {
         error = Math.min(0, error);
       }
       double maxMillis =
           Math.min(
               MAX_QUEUE_TIME_MILLIS + MAX_QUEUE_TIME_ROUND_COUNT * roundTripMillis,
               REMAINING_FRACTION * rate.estimateMillis(dueBytes));
-      queueTimeMillis *= StrictMath.exp(error * Math.min(roundCount, 2) / SMOOTHING_COUNT);
+      queueTimeMillis *= StrictMath.exp(error * Math.min(roundCount, error > 0 ? SMOOTHING_COUNT : 2) / SMOOTHING_COUNT);
       queueTimeMillis = Math.max(roundTripMillis, Math.min(queueTimeMillis, maxMillis));
       roundStartMillis = nowMillis;
       roundStartBytesPerMilli = rate.getBytesPerMilli();

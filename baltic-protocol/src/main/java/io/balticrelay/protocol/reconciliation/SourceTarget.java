@@ -11,6 +11,9 @@ final class SourceTarget {
   /** With this many direct sources, relayed ones are not worth the relays' uplinks. */
   private static final int MIN_DIRECT_COUNT = 3;
 
+  /** Relays add connections, as a lossy link needs. Above this rate they would displace others. */
+  private static final int MAX_RELAYED_BYTES_PER_MILLI = 750;
+
   private static final int MAX_SOURCE_COUNT = 16;
 
   /** A smaller backlog is worth neither a further link nor a relay's uplink. */
@@ -107,7 +110,7 @@ final class SourceTarget {
           && bytesPerMilli * window.getRoundTripMillis() > MIN_BYTES_PER_ROUND_TRIP * linkCount
           && (isLong || !wasFull)) {
         addedCount = 1 + (wasFull ? 0 : presentCount / 2);
-        needsRelays |= maxBytesPerMilli > 0;
+        needsRelays = maxBytesPerMilli > 0 && bytesPerMilli < MAX_RELAYED_BYTES_PER_MILLI;
       }
       maxBytesPerMilli = Math.max(maxBytesPerMilli, bytesPerMilli);
     }
