@@ -76,6 +76,7 @@ final class DownlinkWindow {
     inFlightBytes += byteCount;
     if (requestedBytes == 0) {
       busySinceMillis = nowMillis + pathMillis;
+      roundStartMillis = busySinceMillis;
       roundTripMillis = Math.max(MIN_ROUND_TRIP_MILLIS, pathMillis);
     }
   }
@@ -128,6 +129,7 @@ final class DownlinkWindow {
     if (dueBytes == 0) {
       queueTimeMillis = INITIAL_QUEUE_TIME_MILLIS;
       meanDelayMillis = 0;
+      roundStartBytesPerMilli = 0;
       hasFrame = false;
       rate.reset();
     }
@@ -140,6 +142,11 @@ final class DownlinkWindow {
   /** Returns whether the responses pass a queue, which may also be at all of their sources. */
   boolean isFull() {
     return meanDelayMillis >= 0.75 * getTargetDelayMillis();
+  }
+
+  /** Returns whether the downlink has had no queue for so long that the queue time has grown. */
+  boolean isUnderused() {
+    return queueTimeMillis > 2 * Math.max(INITIAL_QUEUE_TIME_MILLIS, roundTripMillis) && meanDelayMillis < getTargetDelayMillis() / 4;
   }
 
   /** Returns the round trip without the queue, of a link that has just measured {@code millis}. */

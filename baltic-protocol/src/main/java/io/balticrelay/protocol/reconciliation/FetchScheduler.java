@@ -173,7 +173,7 @@ public final class FetchScheduler {
 
   private void addCandidates(Download download, List<Candidate> candidates) {
     MissingFeeds missingFeeds = download.missingFeeds;
-    if (missingFeeds.isEmpty() || (missingFeeds.hasBacklog() && window.getExcessBytes() >= 0)) {
+    if (missingFeeds.isEmpty() || (missingFeeds.hasBacklog() && window.getExcessBytes() >= 0 && !window.isUnderused())) {
       return;
     }
     long dueBytes = download.getDueBytes();
@@ -224,7 +224,9 @@ public final class FetchScheduler {
       return pipeline.hasCapacity()
           && (!isCongested() || window.requestedBytes + countRepairBytes() < REPAIR_REQUEST_BYTES);
     }
-    return window.getExcessBytes() < 0 && pipeline.hasCapacity();
+    // Requests that wait at slow sources must not keep another source idle.
+    return (window.getExcessBytes() < 0 || (pipeline.isEmpty() && window.isUnderused()))
+        && pipeline.hasCapacity();
   }
 
   /**
