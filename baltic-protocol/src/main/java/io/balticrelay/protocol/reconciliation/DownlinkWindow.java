@@ -24,14 +24,14 @@ final class DownlinkWindow {
 
   private static final int REQUESTS_PER_WINDOW = 6;
   private static final int MIN_ROUND_TRIP_MILLIS = 20;
-  private static final int INITIAL_QUEUE_TIME_MILLIS = 120;
+  private static final int INITIAL_QUEUE_TIME_MILLIS = 100;
 
   // The limit on the queue time is the sum of these: for busy sources, and for retransmissions.
   private static final int MAX_QUEUE_TIME_MILLIS = 400;
   private static final int MAX_QUEUE_TIME_ROUND_COUNT = 4;
 
   /** The target queueing delay as a part of the round trip. */
-  private static final double TARGET_DELAY_FRACTION = 0.4;
+  private static final double TARGET_DELAY_FRACTION = 0.3;
 
   /** The queue time is at most this part of the remaining time, so all pipelines end together. */
   private static final double REMAINING_FRACTION = 0.25;
@@ -59,6 +59,8 @@ final class DownlinkWindow {
   private long arrivedBytes;
   private boolean hasFrame;
   private long busySinceMillis;
+
+  /** The shortest path of the sources. The others may have been measured behind the queue. */
   private double roundTripMillis = MIN_ROUND_TRIP_MILLIS;
   private double queueTimeMillis = INITIAL_QUEUE_TIME_MILLIS;
   private double meanDelayMillis;
@@ -86,8 +88,7 @@ final class DownlinkWindow {
     deliveredBytes += byteCount;
     hasFrame = true;
     int delayMillis = Math.max(0, queueMillis - stalls.getStallMillis());
-    roundTripMillis +=
-        (Math.max(MIN_ROUND_TRIP_MILLIS, pathMillis) - roundTripMillis) / SMOOTHING_COUNT;
+    roundTripMillis = Math.min(roundTripMillis, Math.max(MIN_ROUND_TRIP_MILLIS, pathMillis));
     meanDelayMillis += (delayMillis - meanDelayMillis) / SMOOTHING_COUNT;
     roundDelayMillis = Math.min(roundDelayMillis, delayMillis);
     double roundCount = (nowMillis - roundStartMillis) / roundTripMillis;
@@ -102,7 +103,7 @@ final class DownlinkWindow {
               MAX_QUEUE_TIME_MILLIS + MAX_QUEUE_TIME_ROUND_COUNT * roundTripMillis,
               REMAINING_FRACTION * rate.estimateMillis(dueBytes));
       queueTimeMillis *= StrictMath.exp(error * Math.min(roundCount, error > 0 ? SMOOTHING_COUNT : 2) / SMOOTHING_COUNT);
-      queueTimeMillis = Math.max(roundTripMillis, Math.min(queueTimeMillis, maxMillis));
+      queueTimeMillis = Math.max(0.75 * roundTripMillis, Math.min(queueTimeMillis, maxMillis));
       roundStartMillis = nowMillis;
       roundStartBytesPerMilli = rate.getBytesPerMilli();
       roundDelayMillis = Integer.MAX_VALUE;
