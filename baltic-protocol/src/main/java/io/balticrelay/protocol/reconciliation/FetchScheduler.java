@@ -206,6 +206,8 @@ public final class FetchScheduler {
     if (candidate.rank() == 2) {
       double requestedShare = candidate.download().requestedBytes / (window.requestedBytes + 1.0);
       penalty += Math.min(3, requestedShare * window.getDueBytes() / candidate.dueBytes());
+      // A source that other channels could do without serves the channel that depends on it.
+      penalty -= 1.0 / candidate.download().channel.getPeers().size();
     }
     return candidate.pipeline().getDrainMillis() + 1.5 * penalty * window.getRoundTripMillis();
   }
