@@ -10,8 +10,12 @@ final class DeliveryRate {
   private double bytesPerMilli = DEFAULT_BYTES_PER_MILLI;
   private long lastSampleMillis;
 
-  /** Adds {@code byteCount} bytes, none of which could arrive before {@code earliestMillis}. The average covers {@code latencyCount} times {@code latencyMillis}. */
-  void addSample(long byteCount, long earliestMillis, long nowMillis, double latencyMillis, int latencyCount) {
+  /**
+   * Adds {@code byteCount} bytes, none of which could arrive before {@code earliestMillis}. The
+   * average covers {@code latencyCount} times {@code latencyMillis}.
+   */
+  void addSample(
+      long byteCount, long earliestMillis, long nowMillis, double latencyMillis, int latencyCount) {
     long elapsedMillis = Math.max(0, nowMillis - Math.max(lastSampleMillis, earliestMillis));
     double decay = StrictMath.exp(-elapsedMillis / (latencyCount * latencyMillis));
     recentBytes = recentBytes * decay + byteCount;

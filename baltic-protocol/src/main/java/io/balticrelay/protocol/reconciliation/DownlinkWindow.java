@@ -14,7 +14,7 @@ import io.balticrelay.protocol.link.StallMonitor;
 final class DownlinkWindow {
   static final int MIN_REQUEST_BYTES = 16 * 1024;
 
-  private static final int INITIAL_BYTES = 512 * 1024;
+  private static final int INITIAL_BYTES = 448 * 1024;
 
   /** Longer paths are mostly slow, and get half the initial window. */
   private static final int LONG_ROUND_TRIP_MILLIS = 150;
@@ -31,7 +31,7 @@ final class DownlinkWindow {
   private static final int MAX_QUEUE_TIME_ROUND_COUNT = 4;
 
   /** The target queueing delay as a part of the round trip. */
-  private static final double TARGET_DELAY_FRACTION = 0.3;
+  private static final double TARGET_DELAY_FRACTION = 0.33;
 
   /** The queue time is at most this part of the remaining time, so all pipelines end together. */
   private static final double REMAINING_FRACTION = 0.25;
@@ -62,6 +62,7 @@ final class DownlinkWindow {
 
   /** The shortest path of the sources. The others may have been measured behind the queue. */
   private double roundTripMillis = MIN_ROUND_TRIP_MILLIS;
+
   private double queueTimeMillis = INITIAL_QUEUE_TIME_MILLIS;
   private double meanDelayMillis;
   private long roundStartMillis;
@@ -95,14 +96,19 @@ final class DownlinkWindow {
     if (++roundSampleCount >= MIN_ROUND_SAMPLE_COUNT && roundCount >= 1) {
       double error = Math.max(-2, 1 - roundDelayMillis / getTargetDelayMillis());
       // While the rate rises the window grows with it, and its queue is yet to show.
-      if (rate.getBytesPerMilli() > StrictMath.pow(MIN_RATE_GAIN, roundCount) * roundStartBytesPerMilli) {
+      if (rate.getBytesPerMilli()
+          > StrictMath.pow(MIN_RATE_GAIN, roundCount) * roundStartBytesPerMilli) {
         error = Math.min(0, error);
       }
+      // The least delay lags, so the growth slows down as soon as the mean shows a queue.
+      error = Math.min(error, Math.max(0.2, 1 - meanDelayMillis / getTargetDelayMillis()));
       double maxMillis =
           Math.min(
               MAX_QUEUE_TIME_MILLIS + MAX_QUEUE_TIME_ROUND_COUNT * roundTripMillis,
               REMAINING_FRACTION * rate.estimateMillis(dueBytes));
-      queueTimeMillis *= StrictMath.exp(error * Math.min(roundCount, error > 0 ? SMOOTHING_COUNT : 2) / SMOOTHING_COUNT);
+      queueTimeMillis *=
+          StrictMath.exp(
+              error * Math.min(roundCount, error > 0 ? SMOOTHING_COUNT : 2) / SMOOTHING_COUNT);
       queueTimeMillis = Math.max(0.75 * roundTripMillis, Math.min(queueTimeMillis, maxMillis));
       roundStartMillis = nowMillis;
       roundStartBytesPerMilli = rate.getBytesPerMilli();
@@ -147,12 +153,14 @@ final class DownlinkWindow {
 
   /** Returns whether the downlink has had no queue for so long that the queue time has grown. */
   boolean isUnderused() {
-    return queueTimeMillis > 2 * Math.max(INITIAL_QUEUE_TIME_MILLIS, roundTripMillis) && meanDelayMillis < getTargetDelayMillis() / 4;
+    return queueTimeMillis > 2 * Math.max(INITIAL_QUEUE_TIME_MILLIS, roundTripMillis)
+        && meanDelayMillis < getTargetDelayMillis() / 4;
   }
 
   /** Returns the round trip without the queue, of a link that has just measured {@code millis}. */
   int estimatePathMillis(int millis) {
-    return (int) Math.max(Math.min(millis, roundTripMillis), millis - meanDelayMillis);
+    double maxQueueMillis = hasFrame ? Math.max(0, getDrainMillis() - roundTripMillis) : 0;
+    return (int) Math.max(Math.min(millis, roundTripMillis), millis - maxQueueMillis);
   }
 
   double getRoundTripMillis() {

@@ -173,7 +173,8 @@ public final class FetchScheduler {
 
   private void addCandidates(Download download, List<Candidate> candidates) {
     MissingFeeds missingFeeds = download.missingFeeds;
-    if (missingFeeds.isEmpty() || (missingFeeds.hasBacklog() && window.getExcessBytes() >= 0 && !window.isUnderused())) {
+    if (missingFeeds.isEmpty()
+        || (missingFeeds.hasBacklog() && window.getExcessBytes() >= 0 && !window.isUnderused())) {
       return;
     }
     long dueBytes = download.getDueBytes();

@@ -65,7 +65,8 @@ final class RequestPipeline {
     this.isBulk = isBulk;
     this.window = window;
     this.stalls = stalls;
-    baseRoundTripMillis = window.estimatePathMillis(neighbor.getPathStatistics().minRoundTripMillis());
+    baseRoundTripMillis =
+        window.estimatePathMillis(neighbor.getPathStatistics().minRoundTripMillis());
   }
 
   boolean isEmpty() {
@@ -201,7 +202,10 @@ final class RequestPipeline {
     double otherMillis =
         Math.max(
             window.getDrainMillis(),
-            isBulk ? Math.min(MAX_END_GAME_DELAY_MILLIS, window.rate.estimateMillis(window.getDueBytes()) / 2) : 0);
+            isBulk
+                ? Math.min(
+                    MAX_END_GAME_DELAY_MILLIS, window.rate.estimateMillis(window.getDueBytes()) / 2)
+                : 0);
     for (RangeRequest request : requests) {
       if (request.download != download || request.isReleased || request.isAnswered()) {
         continue;
@@ -214,8 +218,7 @@ final class RequestPipeline {
               : silenceMillis - neighbor.getRoundTripMillis();
       double duplicateMillis =
           idle.neighbor.getRoundTripMillis() + idle.rate.estimateMillis(request.estimatedBytes);
-      if (remainingMillis > 2 * duplicateMillis + otherMillis
-          && request.canBeServedBy(peer)) {
+      if (remainingMillis > 2 * duplicateMillis + otherMillis && request.canBeServedBy(peer)) {
         releaseRequest(request);
       }
     }
