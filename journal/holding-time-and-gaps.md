@@ -52,3 +52,13 @@ cursor after any pruning, which changed the cursors of a released fixture; now o
 The excluded predecessor held the dependency. Carrying dependencies in floors would take them from unsigned answers. But every
 later message of the author depends on the one above the floor, so delivering that one last among the deliverable is
 exact, once the other channels are complete. Timestamps decide only between two feeds that both start above floors.
+
+## What random histories found afterwards
+
+| Fault | Fix |
+| --- | --- |
+| Holders that had pruned an unsaved post never acknowledged it. | They acknowledge their floor, which covers the earlier posts. My first rule also covered a post on a branch that a floor had superseded, which nobody held. |
+| A restored author names a draft by a sequence bound below its floor, so readers took it for pruned. | The header's extension carries that draft's timestamp. Making the post wait for the other channel would have delayed saving. |
+| A replay added a gap for pruned messages that had been delivered out of offset order. | It counts them, and decides at its end. |
+| A peer that joined a query during its poll was never asked. | A query without votes is repeated with such peers. |
+| A cursor of a lost store that is below the new store's floor gets `pruned`, and its reader may see a post again. | None: checking it needs a hash for every pruned offset. |
