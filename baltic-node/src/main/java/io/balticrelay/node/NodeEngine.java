@@ -135,6 +135,10 @@ final class NodeEngine {
     settings.channels.forEach(
         (name, options) -> channelNames.add(followedChannels.resolveName(name, options)));
     channelNames.forEach(this::checkChannelName);
+    settings
+        .channels
+        .values()
+        .forEach(options -> options.checkSince(scheduler.getWallTimeMillis()));
     runtime.getDiskExecutor().execute(() -> preloadLogs(channelNames));
     MembershipConfig membershipConfig =
         new MembershipConfig(

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +43,32 @@ class HistoryFloorTest {
       assertThat(decodePayloads(readMessages(stream, 2))).containsExactly("old1", "old2");
       saveMessages(author, "new3");
       assertThat(decodePayloads(readMessages(stream, 1))).containsExactly("new3");
+    }
+  }
+
+  @Test
+  void refusesSinceInMicrosecondsAndIgnoresStoredOne() throws IOException {
+    try (TestDeployment deployment = new TestDeployment(directory)) {
+      BalticNode node = deployment.startNode(deployment.createBuilder("node").addChannel(CHANNEL));
+      long micros = System.currentTimeMillis() * 1_000;
+
+      assertThatThrownBy(
+              () -> node.followChannel(CHANNEL, ChannelOptions.DEFAULT.withSince(micros)))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("at most a day after");
+      node.close();
+      assertThatThrownBy(
+              () ->
+                  deployment.startNode(
+                      deployment
+                          .createBuilder("node")
+                          .addChannel(CHANNEL, ChannelOptions.DEFAULT.withSince(micros))))
+          .hasMessageContaining("at most a day after");
+      new NodeConfiguration(deployment.getDataDirectory("node"))
+          .writeSinceMillis(Map.of(CHANNEL, micros));
+
+      BalticNode restarted = deployment.startNode(deployment.createBuilder("node"));
+      assertThat(awaitResult(restarted.getHistoryFloor(CHANNEL)).sinceMillis()).isZero();
     }
   }
 

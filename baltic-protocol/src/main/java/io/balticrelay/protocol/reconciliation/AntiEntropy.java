@@ -330,10 +330,15 @@ public final class AntiEntropy implements ListingQueue.Host {
       if (!(isMatched && isCompared)
           && context.getTimeMillis() >= dueMillis
           && !peer.getLink().isLiveLaneFull()
-          && !(isCompared && channel.isExpectingBacklog())
+          && !(isCompared && isCatchUpRunning())
           && !(hasAllItems && isDifferenceExpected())) {
         repeatComparison();
       }
+    }
+
+    /** An end that fetches a feed finds any fork in it, and then announces both branches. */
+    private boolean isCatchUpRunning() {
+      return channel.isExpectingBacklog() || peer.isExpectingBacklog();
     }
 
     /** A member that lags differs from all its peers, and comparisons would delay it further. */

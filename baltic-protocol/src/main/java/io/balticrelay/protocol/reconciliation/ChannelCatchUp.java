@@ -146,8 +146,8 @@ public final class ChannelCatchUp {
     boolean isComplete =
         missingFeeds.addOffers(
             peer, heads, isFromComparison, pushTimeout.getOfferMillis(peer, isFromComparison));
-    if (isFromComparison && missingFeeds.getMissingCount() > previousCount) {
-      state.onBacklogRevealed();
+    if (isFromComparison) {
+      state.onBacklogRevealed(missingFeeds.getMissingCount() - previousCount);
     }
     if (channel.isCaughtUp() && state.hasLargeGap()) {
       state.updateState();
@@ -179,9 +179,7 @@ public final class ChannelCatchUp {
   public void addAdmittedOffer(ChannelPeer peer, FeedPosition head) {
     long previousCount = missingFeeds.getMissingCount();
     missingFeeds.addAdmittedOffer(peer, head);
-    if (missingFeeds.getMissingCount() > previousCount) {
-      state.onBacklogRevealed();
-    }
+    state.onBacklogRevealed(missingFeeds.getMissingCount() - previousCount);
   }
 
   public void onFloorAdded(MemberId author) {
@@ -273,8 +271,9 @@ public final class ChannelCatchUp {
   public void removePeer(ChannelPeer peer) {
     scheduler.removePeer(peer);
     preview.removePeer(peer);
-    state.removePeer(peer);
+    long previousCount = missingFeeds.getMissingCount();
     missingFeeds.removePeer(peer);
+    state.removePeer(peer, previousCount - missingFeeds.getMissingCount());
   }
 
   /** Voids all comparisons, after a suspension or the loss of all peers or of messages. */

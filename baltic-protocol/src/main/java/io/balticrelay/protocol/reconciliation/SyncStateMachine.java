@@ -37,7 +37,7 @@ final class SyncStateMachine {
   /** The wait for further comparisons: at most this with a seed, at least half of it without. */
   private static final int COMPARISON_TIMEOUT_MILLIS = 2_000;
 
-  /** The maximum wait for a seed, unless a peer keeps forwarding a backlog. */
+  /** The maximum wait for a seed or a lost source, unless a peer keeps forwarding a backlog. */
   private static final int SEED_TIMEOUT_MILLIS = 15_000;
 
   private static final long UNSET = Long.MAX_VALUE;
@@ -65,7 +65,7 @@ final class SyncStateMachine {
   private long lagDeadlineMillis;
   private long comparisonStartMillis = UNSET;
   private long seedDeadlineMillis = UNSET;
-  private boolean isSourceLost;
+  private long lostCount;
 
   private enum Phase {
     COMPARING,
@@ -132,9 +132,10 @@ final class SyncStateMachine {
             : UNSET;
   }
 
-  /** Reports a comparison step with messages that no peer had offered. */
-  void onBacklogRevealed() {
-    if (phase != Phase.CURRENT) {
+  /** Reports a comparison step with {@code messageCount} messages that no peer had offered. */
+  void onBacklogRevealed(long messageCount) {
+    if (phase != Phase.CURRENT && messageCount > 0) {
+      lostCount = Math.max(0, lostCount - messageCount);
       restartComparison();
     }
   }
@@ -149,11 +150,13 @@ final class SyncStateMachine {
     }
   }
 
-  /** Reports a closed {@code peer} whose offers are still recorded. */
-  void removePeer(ChannelPeer peer) {
-    boolean isLost = phase != Phase.CURRENT && missingFeeds.hasUnexpiredOffers(peer);
-    isSourceLost |= isLost;
-    seedDeadlineMillis = verifiedSources.remove(peer) && isLost ? UNSET : seedDeadlineMillis;
+  /** Reports a closed {@code peer}, which alone had offered {@code messageCount} messages. */
+  void removePeer(ChannelPeer peer, long messageCount) {
+    boolean isVerified = verifiedSources.remove(peer);
+    if (phase != Phase.CURRENT && messageCount > 0) {
+      lostCount += isVerified ? messageCount : 1;
+      seedDeadlineMillis = isVerified ? UNSET : seedDeadlineMillis;
+    }
   }
 
   /** Called once a second. */
@@ -206,7 +209,7 @@ final class SyncStateMachine {
       if (phase == Phase.CURRENT) {
         comparisonStartMillis = UNSET;
         seedDeadlineMillis = UNSET;
-        isSourceLost = false;
+        lostCount = 0;
         confirmedMillis = context.getTimeMillis();
         evidence.clearPositions();
         renewBarrier();
@@ -233,7 +236,8 @@ final class SyncStateMachine {
     }
     comparisonStartMillis = Math.min(comparisonStartMillis, nowMillis);
     boolean isCompared = !hasUnpenalizedPeer(peer -> !peer.isCompared());
-    if (hasUnpenalizedPeer(peer -> peer.isCompared() && channel.isSeed(peer))) {
+    if (lostCount <= MAX_IN_FLIGHT_COUNT
+        && hasUnpenalizedPeer(peer -> peer.isCompared() && channel.isSeed(peer))) {
       return isCompared || nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS;
     }
     boolean isAlone = channel.getPeers().isEmpty();
@@ -242,7 +246,7 @@ final class SyncStateMachine {
       return true;
     }
     if (isTimedOut
-        || isSourceLost
+        || lostCount > 0
         || channel.countPeers(missingFeeds::isPenalized) > 0
         || (isAlone && context.getOverlay().hasUnlinkedCarrier(channel.getId()))) {
       context.getOverlay().requestLink(channel.getId());

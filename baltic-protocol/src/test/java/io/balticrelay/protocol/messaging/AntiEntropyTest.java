@@ -3,6 +3,7 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
@@ -116,6 +117,24 @@ class AntiEntropyTest {
     assertThat(phone.getLog().getMessageCount()).isEqualTo(700);
     assertThat(phone.getCounter("fetched_messages"))
         .isBetween(700 - storedCount, 710 - storedCount);
+  }
+
+  @Test
+  void repeatsNoComparisonDuringLongCatchUpAndStillSpreadsShorterBranch() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    FakeDevice phone = addOutdatedPhone(laptops, 200);
+    FakeAuthenticator author = FakeAuthenticator.createForIndex(77, fleet.scheduler);
+    FakeFleet.storeRanges(List.of(phone), fleet.extendFeed(author, null, 5, 100));
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(author, null, 10, 100));
+    fleet.linkToAll(phone, laptops);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 30);
+
+    fleet.advanceTime(25_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+    assertThat(phone.getCounter("digest_heads_sent")).isLessThan(10);
+
+    fleet.advanceTime(30_000);
+    assertThat(fleet.devices).allMatch(device -> device.getLog().getMessageCount() == 4_015);
   }
 
   @Test

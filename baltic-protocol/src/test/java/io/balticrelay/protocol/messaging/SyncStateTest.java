@@ -338,6 +338,25 @@ class SyncStateTest {
     assertThat(phone.getStatus().missingCount()).isGreaterThan(128);
   }
 
+  /** A feed of one message yields no evidence. */
+  @Test
+  void waitsForLostSourceOfManyShortFeeds() {
+    for (int index = 0; index < 500; index++) {
+      FakeFleet.storeRanges(laptops, fleet.createFeed(1, 10_000));
+    }
+    fleet.linkDevices(phone, fleet.addFollower(DeviceClass.PHONE));
+    fleet.linkDevices(phone, laptops.get(0));
+    laptops.get(0).findLink(phone).bulkBytesPerMilli = 100;
+    fleet.advanceTime(20_000);
+
+    laptops.get(0).findLink(phone).close();
+    assertCurrentOnlyWith(500, phone, 10_000);
+    fleet.linkDevices(phone, laptops.get(0));
+
+    assertCurrentOnlyWith(500, phone, 10_000);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
   @Test
   void becomesCurrentAsSoleFollower() {
     fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
