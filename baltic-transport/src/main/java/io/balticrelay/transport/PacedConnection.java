@@ -179,6 +179,11 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   }
 
   @Override
+  public void setBulkWeight(int weight) {
+    bulkWeight = weight;
+  }
+
+  @Override
   public boolean isWritable() {
     boolean isWritable = isOpen() && sender.isWritable();
     isWriterBlocked |= !isWritable;

@@ -53,9 +53,6 @@ final class UplinkEstimator {
   private long queueMicros;
   private UplinkStatus status = UplinkStatus.IDLE;
 
-  /** The part of the queue that sending less did not remove. */
-  private long foreignQueueMicros;
-
   private long drainStartMicros;
   private long drainStartQueueMicros;
   private long drainStartCapacity;
@@ -118,23 +115,22 @@ final class UplinkEstimator {
     if (isLoaded && sample.minQueueMicros >= SATURATED_QUEUE_MICROS) {
       pingIdleConnections(sample, scheduler);
     }
-    if (!isLoaded || connectionCount == 0) {
+    if (!isLoaded || (connectionCount == 0 && sample.inFlightBytes == 0)) {
       queueMicros = 0;
     } else {
       queueMicros =
           isConclusive ? sample.minQueueMicros : Math.min(queueMicros, sample.minQueueMicros);
     }
-    updateForeignQueue(nowMicros);
-    long ownQueueMicros = queueMicros - foreignQueueMicros;
+    rebaseForeignDelay(nowMicros);
     boolean isPoliced = isLoaded && isConclusive && 2 * sample.lossyCount > sample.measuredCount;
-    saturatedCount = ownQueueMicros >= SATURATED_QUEUE_MICROS || isPoliced ? saturatedCount + 1 : 0;
+    saturatedCount = queueMicros >= SATURATED_QUEUE_MICROS || isPoliced ? saturatedCount + 1 : 0;
     boolean isSaturated = saturatedCount >= (rateLimit > 0 ? 1 : 2);
-    updateLimit(isSaturated, ownQueueMicros, nowMicros);
+    updateLimit(isSaturated, nowMicros);
 
     long waitMicros =
         rateLimit == 0
             ? 0
-            : ownQueueMicros + sample.urgentBytes * 1_000_000 / Math.max(capacity, MIN_RATE_LIMIT);
+            : queueMicros + sample.urgentBytes * 1_000_000 / Math.max(capacity, MIN_RATE_LIMIT);
     status =
         new UplinkStatus(
             capacity,
@@ -190,33 +186,41 @@ final class UplinkEstimator {
     }
   }
 
-  /** Keeps a longer path, or another program's upload, from lowering the limit without end. */
-  private void updateForeignQueue(long nowMicros) {
-    foreignQueueMicros = Math.min(foreignQueueMicros, queueMicros);
-    boolean isDraining = rateLimit > 0 && queueMicros - foreignQueueMicros > TARGET_QUEUE_MICROS;
+  /**
+   * A delay that sending less has not removed is a longer path or another program's upload. It must
+   * not lower the limit without end, nor count as a queue on any connection.
+   */
+  private void rebaseForeignDelay(long nowMicros) {
+    boolean isDraining = rateLimit > 0 && queueMicros > TARGET_QUEUE_MICROS;
     if (isDraining && nowMicros - drainStartMicros < DRAIN_CHECK_MICROS + 2 * queueMicros) {
       return;
     }
     if (isDraining
         && queueMicros > drainStartQueueMicros * 9 / 10
         && capacity < drainStartCapacity * 9 / 10) {
-      foreignQueueMicros = queueMicros;
-    }
-    if (!isDraining || queueMicros <= drainStartQueueMicros * 9 / 10) {
+      for (PacedConnection connection : connections) {
+        if (connection.isEstablished() && connection.usesUplink()) {
+          connection.sender.getRoundTrip().lengthenPath(queueMicros, nowMicros);
+        }
+      }
+      queueMicros = 0;
+      capacity = 0;
+      rateLimit = 0;
+    } else if (!isDraining || queueMicros <= drainStartQueueMicros * 9 / 10) {
       drainStartCapacity = capacity;
     }
     drainStartMicros = nowMicros;
     drainStartQueueMicros = queueMicros;
   }
 
-  private void updateLimit(boolean isSaturated, long ownQueueMicros, long nowMicros) {
+  private void updateLimit(boolean isSaturated, long nowMicros) {
     if (isSaturated) {
       saturatedMicros = nowMicros;
       limitedCount = rateLimit == 0 ? 1 : Math.min(limitedCount + 1, RATE_SAMPLE_COUNT);
       capacity = getAverageRate(limitedCount);
       drainStartCapacity = Math.max(drainStartCapacity, capacity);
       double gain =
-          Math.max(MIN_GAIN, 1 + (double) (TARGET_QUEUE_MICROS - ownQueueMicros) / DRAIN_MICROS);
+          Math.max(MIN_GAIN, 1 + (double) (TARGET_QUEUE_MICROS - queueMicros) / DRAIN_MICROS);
       rateLimit = Math.max(MIN_RATE_LIMIT, (long) (gain * (double) capacity));
       return;
     }

@@ -8,9 +8,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Decides which connection or relayed link sends next: control, then live, then bulk, and round
- * robin within a lane. While the uplink is saturated it also limits their total rate, so that the
- * queue forms here, where urgent packets can pass it, and not in the modem.
+ * Decides which connection or relayed link sends next: control, then live, then bulk. Urgent lanes
+ * use round robin, and the bulk lane weighted fair queueing. While the uplink is saturated it also
+ * limits their total rate, so that the queue forms here, where urgent packets can pass it, and not
+ * in the modem.
  */
 final class UplinkScheduler {
   private static final int IP_UDP_HEADER_BYTES = 28;
@@ -30,6 +31,11 @@ final class UplinkScheduler {
 
     /** One bit for each queue that holds the flow. */
     private int queueMask;
+
+    /** The virtual time at which the flow's last bulk burst ends. */
+    private long finishTag;
+
+    int bulkWeight = 1;
 
     /** Returns the most urgent lane that could send now, or {@link ReliableSender#NO_LANE}. */
     abstract int getReadyLane(long nowMicros);
@@ -68,6 +74,11 @@ final class UplinkScheduler {
   /** When the rate limit has paid for the packets that have been sent. */
   private long busyUntilMicros;
 
+  private long chargedBytes;
+
+  /** The start tag of the last bulk burst. */
+  private long virtualTime;
+
   UplinkScheduler(Network network, UplinkEstimator estimator) {
     this.network = network;
     this.estimator = estimator;
@@ -103,6 +114,7 @@ final class UplinkScheduler {
   /** Counts a packet against the rate limit. {@code isTracked} if its delivery will be known. */
   void chargePacket(int byteCount, boolean isTracked) {
     estimator.addUntrackedBytes(IP_UDP_HEADER_BYTES + (isTracked ? 0 : byteCount));
+    chargedBytes += byteCount;
     long limit = estimator.getRateLimit();
     if (limit > 0) {
       busyUntilMicros =
@@ -176,21 +188,38 @@ final class UplinkScheduler {
         startTimer(Math.max(readyMicros, nowMicros + 1), nowMicros);
         return;
       }
-      Flow flow = queues.get(queueIndex).remove();
+      Flow flow = removeNextFlow(queueIndex);
       flow.queueMask &= ~(1 << queueIndex);
       addToTurn(flow);
       int laneIndex = flow.getReadyLane(nowMicros);
       if (laneIndex != ReliableSender.NO_LANE && getQueueIndex(flow, laneIndex) <= queueIndex) {
+        long startBytes = chargedBytes;
         try {
           flow.sendBurst(laneIndex, flow.usesUplink() ? burstBytes : MAX_BURST_BYTES, nowMicros);
         } catch (RuntimeException e) {
           flow.onException(e);
+        }
+        if (queueIndex == Chunk.BULK_LANE) {
+          virtualTime = Math.max(virtualTime, flow.finishTag);
+          flow.finishTag = virtualTime + (chargedBytes - startBytes) / flow.bulkWeight;
         }
         nowMicros = network.getTimeMicros();
       }
       enqueueFlow(flow, nowMicros);
       queueIndex = 0;
     }
+  }
+
+  private Flow removeNextFlow(int queueIndex) {
+    ArrayDeque<Flow> queue = queues.get(queueIndex);
+    Flow next = queue.element();
+    if (queueIndex == Chunk.BULK_LANE) {
+      for (Flow flow : queue) {
+        next = flow.finishTag < next.finishTag ? flow : next;
+      }
+    }
+    queue.remove(next);
+    return next;
   }
 
   private void startTimer(long deadlineMicros, long nowMicros) {

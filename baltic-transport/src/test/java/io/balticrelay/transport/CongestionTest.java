@@ -245,4 +245,21 @@ class CongestionTest {
     assertThat(reverse.getPathStatistics().inboundQueueMillis()).isGreaterThan(50);
     assertThat(reverse.getPathStatistics().outboundQueueMillis()).isLessThan(5);
   }
+
+  @Test
+  void sharesSaturatedUplinkByWeight() {
+    Transfer transfer = startTransfer(1, 5, 20);
+    transfer.connections.get(0).setBulkWeight(4);
+    transfer.clock.runFor(5000);
+    VirtualLink favored = transfer.receivers.get(0).downlink;
+    long favoredBytes = favored.offeredBytes;
+    long totalBytes = transfer.getUplink().offeredBytes;
+
+    transfer.clock.runFor(10_000);
+
+    assertThat(
+            (double) (favored.offeredBytes - favoredBytes)
+                / (double) (transfer.getUplink().offeredBytes - totalBytes))
+        .isBetween(0.35, 0.55);
+  }
 }

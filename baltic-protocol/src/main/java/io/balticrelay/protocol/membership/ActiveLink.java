@@ -81,6 +81,11 @@ final class ActiveLink implements Neighbor {
   }
 
   @Override
+  public void setBulkWeight(int weight) {
+    session.getConnection().setBulkWeight(weight);
+  }
+
+  @Override
   public boolean isWritable() {
     return session.getConnection().isWritable();
   }

@@ -34,6 +34,9 @@ public interface Neighbor {
     return true;
   }
 
+  /** Sets the positive weight, by default 1, of the bulk lane on a saturated uplink. */
+  default void setBulkWeight(int weight) {}
+
   /** Returns whether the peer has missed heartbeats, or says that its access link is overloaded. */
   boolean isCongested();
 

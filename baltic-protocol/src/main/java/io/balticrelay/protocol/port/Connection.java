@@ -51,6 +51,9 @@ public interface Connection {
     return true;
   }
 
+  /** Sets the positive weight, by default 1, of the bulk lane on a saturated uplink. */
+  default void setBulkWeight(int weight) {}
+
   /** Returns the path in use; during an attempt, the first candidate. */
   default Candidate getPath() {
     return Candidate.createDirect(getRemoteAddress());

@@ -42,6 +42,12 @@ public final class FetchScheduler {
               candidate -> candidate.peer().getLink().getNeighbor().getRoundTripMillis());
   private long lastRequestId;
 
+  /** The payload bytes of the responses since the last maintenance. */
+  private long receivedBytes;
+
+  /** The limit on open repairs while the access link is congested. It follows their throughput. */
+  private long congestedLimitBytes = REPAIR_REQUEST_BYTES;
+
   /** A peer that may get a request for one channel. The lowest {@code rank} is served first. */
   private record Candidate(
       Download download, ChannelPeer peer, RequestPipeline pipeline, long dueBytes, int rank) {}
@@ -60,6 +66,8 @@ public final class FetchScheduler {
 
   /** Runs the tasks of each second. */
   public void runMaintenance() {
+    congestedLimitBytes = Math.max(REPAIR_REQUEST_BYTES, receivedBytes * 3 / 2);
+    receivedBytes = 0;
     // On a slow downlink, the device's other requests delay a correct peer's response.
     long drainMillis = (long) (2 * window.getDrainMillis());
     long timeoutMillis =
@@ -106,6 +114,7 @@ public final class FetchScheduler {
 
   /** Takes an uncompressed {@code response}, whose block had {@code compressedBytes} or else 0. */
   void onResponse(ChannelPeer peer, ResponseFrame response, int compressedBytes) {
+    receivedBytes += response.getPayloadBytes();
     // A refusal arrives on the live lane, whatever the lane of its request.
     for (RequestPipeline pipeline : List.of(getPipeline(peer, true), getPipeline(peer, false))) {
       RangeRequest request = pipeline.findRequest(peer, response.requestId());
@@ -225,7 +234,7 @@ public final class FetchScheduler {
     if (!pipeline.isBulk) {
       // Repairs bypass the window, unless the access link could not carry the responses.
       return pipeline.hasCapacity()
-          && (!isCongested() || window.requestedBytes + countRepairBytes() < REPAIR_REQUEST_BYTES);
+          && (!isCongested() || window.requestedBytes + countRepairBytes() < congestedLimitBytes);
     }
     // Requests that wait at slow sources must not keep another source idle.
     return (window.getExcessBytes() < 0 || (pipeline.isEmpty() && window.isUnderused()))

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.uplink.SendScheduler;
 import io.balticrelay.protocol.wire.Lane;
@@ -19,7 +20,7 @@ import java.util.Map;
 /**
  * Answers requests from the logs. Each client's requests of one lane are served in order, and read
  * only as fast as the link drains, so the log is the only buffer. The transport shares the uplink
- * equally among the clients of the bulk lane, and the {@link SendScheduler} admits repairs.
+ * by weight among the clients of the bulk lane, and the {@link SendScheduler} admits repairs.
  */
 public final class RangeServer {
   private static final int MIN_READ_BYTES = 16 * 1024;
@@ -27,6 +28,9 @@ public final class RangeServer {
 
   /** A client of a saturated uplink gets a frame this often, and so does not time out. */
   private static final int FRAME_INTERVAL_MILLIS = 1_000;
+
+  /** A member behind a symmetric NAT has about a quarter of the direct links of others. */
+  private static final int SYMMETRIC_WEIGHT = 4;
 
   private static final int RETRY_MILLIS = 400;
   private static final int POLL_MILLIS = 20;
@@ -87,7 +91,10 @@ public final class RangeServer {
       return;
     }
     if (job.isBulk) {
-      context.getOverlay().retainLink(link.getNeighbor());
+      Neighbor neighbor = link.getNeighbor();
+      context.getOverlay().retainLink(neighbor);
+      neighbor.setBulkWeight(
+          neighbor.getDescriptor().isSymmetric() && !neighbor.isRelayed() ? SYMMETRIC_WEIGHT : 1);
     }
     client.jobs.add(job);
     serveClient(client);

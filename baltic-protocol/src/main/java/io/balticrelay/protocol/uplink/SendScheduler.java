@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.port.UplinkStatus;
+import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,7 +60,7 @@ public final class SendScheduler {
   private static final int INITIAL_REPAIR_BYTES_PER_SECOND = 400_000;
 
   /** A longer queue in the transport is discarded, since its receivers have other sources. */
-  private static final int MAX_TRANSPORT_QUEUE_MILLIS = 2_000;
+  private static final int MAX_TRANSPORT_QUEUE_MILLIS = 500;
 
   private final NodeContext context;
   private final Alarm pollTimer;
@@ -218,7 +219,8 @@ public final class SendScheduler {
     if (maxDelayMillis + getUplink().queueMillis() > TARGET_DELAY_MILLIS) {
       shedChildren();
     }
-    if (!queues.isEmpty()) {
+    closeShedLinks();
+    if (!queues.isEmpty() || !shedLinks.isEmpty()) {
       pollTimer.scheduleWithin(POLL_MILLIS);
     }
   }
@@ -241,8 +243,11 @@ public final class SendScheduler {
         shedLinks.add(child.getLink());
       }
     }
-    // Only closing a link discards what the transport has accepted.
-    shedLinks.removeIf(link -> !context.getLinks().contains(link) || link.isLiveLaneWritable());
+  }
+
+  /** Only closing a link discards what the transport has accepted. */
+  private void closeShedLinks() {
+    shedLinks.removeIf(link -> link.getNeighbor().getQueuedBytes(Lane.LIVE) == 0);
     if (getUplink().queueMillis() > MAX_TRANSPORT_QUEUE_MILLIS) {
       shedLinks.forEach(link -> context.getOverlay().closeLink(link.getNeighbor()));
       shedLinks.clear();
@@ -272,7 +277,7 @@ public final class SendScheduler {
     double nowMillis = (double) context.getTimeMillis();
     // A debt must not outlast the estimate of the rate from which it was computed.
     return Math.min(
-        nowMillis + MAX_TRANSPORT_QUEUE_MILLIS,
+        nowMillis + 2 * TIMEOUT_MILLIS,
         Math.max(paidMillis, nowMillis) + 1_000.0 * byteCount / bytesPerSecond);
   }
 

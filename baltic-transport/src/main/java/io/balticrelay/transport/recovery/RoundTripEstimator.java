@@ -108,6 +108,17 @@ public final class RoundTripEstimator {
     inboundQueue.minMicros = Math.min(inboundQueue.minMicros, peerMeasuredMicros);
   }
 
+  /** Assumes {@code oneWayMicros} more in each direction, until a lower sample refutes that. */
+  public void lengthenPath(long oneWayMicros, long nowMicros) {
+    clockOffsetMillis = (short) (clockOffsetMillis + oneWayMicros / 1000);
+    minMicros += 2 * oneWayMicros;
+    periodMinMicros = minMicros;
+    periodStartMicros = nowMicros;
+    untakenOutboundMicros = Long.MAX_VALUE;
+    outboundQueue.addSample(0, nowMicros);
+    inboundQueue.addSample(0, nowMicros);
+  }
+
   public long getSmoothedMicros() {
     return smoothedMicros;
   }
