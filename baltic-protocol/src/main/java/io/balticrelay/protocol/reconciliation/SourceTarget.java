@@ -24,6 +24,8 @@ final class SourceTarget {
   /** A new source needs about this many round trips to deliver. */
   private static final int PERIOD_ROUND_COUNT = 8;
 
+  private static final int RETRY_PERIOD_COUNT = 3;
+
   /** A delay does not locate its queue: so many sources may all have saturated uplinks. */
   private static final int MAX_SATURATED_COUNT = 7;
 
@@ -33,11 +35,12 @@ final class SourceTarget {
   /**
    * Links that each deliver less in a round trip overflow the downlink with their least windows.
    */
-  private static final int MIN_BYTES_PER_ROUND_TRIP = 9 * 1024;
+  private static final int MIN_BYTES_PER_ROUND_TRIP = 6 * 1024;
 
   private final Download download;
   private final DownlinkWindow window;
   private int sourceCount;
+  private int periodCount;
   private boolean needsRelays;
   private boolean usesRelays;
   private boolean wasFull;
@@ -106,7 +109,10 @@ final class SourceTarget {
       }
       double bytesPerMilli = (double) (window.getArrivedBytes() - periodStartBytes) / elapsedMillis;
       boolean isLong = window.getDueBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
-      if (bytesPerMilli >= DownlinkWindow.MIN_RATE_GAIN * maxBytesPerMilli
+      // On a lossy link one period's rate is noisy, and may hide the gain of a source.
+      boolean isRetry =
+          ++periodCount % RETRY_PERIOD_COUNT == 0 && bytesPerMilli < MAX_RELAYED_BYTES_PER_MILLI;
+      if ((isRetry || bytesPerMilli >= DownlinkWindow.MIN_RATE_GAIN * maxBytesPerMilli)
           && bytesPerMilli * window.getRoundTripMillis() > MIN_BYTES_PER_ROUND_TRIP * linkCount
           && (isLong || !wasFull)) {
         addedCount = 1 + (wasFull ? 0 : presentCount / 2);
