@@ -33,11 +33,14 @@ class UpgradeCheck:
         self._cleanup = cleanup
         self._generator = random.Random(options.seed)
         self._contacts = [find_free_address(), find_free_address()]
+        self._channels = list(CHANNELS)
         self._posts: list[Post] = []
         self._upgraded_nodes: list[LoopbackNode] = []
 
     def run_check(self) -> None:
         nodes = [self._add_node(index, self._options.old_launcher) for index in range(2 * HALF_SIZE)]
+        # A release after 0.1.0 has normalized the names.
+        self._channels = list(nodes[0].get_json("/v1/status")["channels"])
         self._save_posts(nodes, "before the upgrade")
         # Each half has one of the two contacts.
         for half, phase in ((nodes[0::2], "half upgraded"), (nodes[1::2], "upgraded")):
@@ -60,7 +63,7 @@ class UpgradeCheck:
         node = LoopbackNode(launcher, self._options.out / f"node{index}", arguments)
         self._cleanup.callback(node.stop_process)
         node.start_process(launcher)
-        for channel in CHANNELS:
+        for channel in self._channels:
             node.call_api("PUT", get_channel_path(channel) + follow_query)
         return node
 
@@ -75,15 +78,15 @@ class UpgradeCheck:
         start_time = time.monotonic()
         for _ in range(self._options.posts):
             for node in nodes:
-                self._post_message(node, self._generator.choice(CHANNELS), "saved")
+                self._post_message(node, self._generator.choice(self._channels), "saved")
         print(f"{phase}: each node saved {self._options.posts} posts, in {time.monotonic() - start_time:.1f} s")
 
     def _upgrade_node(self, node: LoopbackNode) -> None:
         """Stops or kills the node with unsaved posts. Offline, the new release must have all that the old one had."""
         node.call_api("POST", "/v1/disconnect")
-        for channel in CHANNELS:
+        for channel in self._channels:
             self._post_message(node, channel, "stored")
-        paths = [f"{get_channel_path(channel)}/messages" for channel in CHANNELS]
+        paths = [f"{get_channel_path(channel)}/messages" for channel in self._channels]
         old_streams = {path: node.read_stream(path) for path in paths}
         node.stop_process(is_graceful=len(self._upgraded_nodes) % 2 == 0)
         node.start_process(self._options.new_launcher, "--offline")
