@@ -32,6 +32,9 @@ final class FloorSelector {
   /** The first sequence number to fetch, for each owed head that is not above the log's floors. */
   private final Map<FeedPosition, Long> startSequences = new HashMap<>();
 
+  /** Pruned messages without a header leave no other trace than the log's position. */
+  private final boolean hadRecords;
+
   private long sinceMillis;
 
   /** Whether the authority allows pruning, or has in the past. */
@@ -48,6 +51,7 @@ final class FloorSelector {
     this.context = channel.getContext();
     this.log = channel.getLog();
     this.host = host;
+    this.hadRecords = log.getAppendPosition() > 0;
     this.provisionalFloors = provisionalFloors;
     this.staleListener = staleListener;
     hasRetentionPolicy = RetentionPolicy.findPolicy(statements) != null;
@@ -109,7 +113,7 @@ final class FloorSelector {
 
   /** Floors that precede a log's first message are the start of its history, and no gaps. */
   private boolean hasHadMessages() {
-    return log.getMessageCount() > 0 || log.getNewestHeader() != null;
+    return hadRecords || log.getMessageCount() > 0 || log.getNewestHeader() != null;
   }
 
   /**

@@ -444,6 +444,20 @@ class FloorNegotiatorTest extends RetentionFleet {
   }
 
   @Test
+  void marksGapInLogWhoseOnlyMessagesHadNoHeaderAndArePruned() {
+    FakeDevice phone = fleet.addDevice(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(1, 10));
+    phone.getLog().pruneBefore(phone.getLog().getAppendPosition());
+    createPrunedHistory();
+
+    phone.service.followChannel(CHANNEL);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(5_000);
+
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+  }
+
+  @Test
   void onePeerCannotRaiseOwnFloor() {
     setRetention(1, 7);
     postMessages(3);
