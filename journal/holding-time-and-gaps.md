@@ -62,3 +62,4 @@ exact, once the other channels are complete. Timestamps decide only between two 
 | A replay added a gap for pruned messages that had been delivered out of offset order. | It counts them, and decides at its end. |
 | A peer that joined a query during its poll was never asked. | A query without votes is repeated with such peers. |
 | A cursor of a lost store that is below the new store's floor gets `pruned`, and its reader may see a post again. | None: checking it needs a hash for every pruned offset. |
+| A fast author's clock is below its timestamp, so an adopted floor did not cover its pruned draft, and its messages were held for ever. | A floor keeps a bound on all timestamps below it. I had assumed that a clock is never below its timestamp. |

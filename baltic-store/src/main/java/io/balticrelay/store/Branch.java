@@ -165,6 +165,7 @@ final class Branch {
 
   void raiseFloor(long sequence, Hash hash, long clock) {
     floorSequence = sequence;
+    maxTimestamp = sequence < firstSequence ? Math.max(maxTimestamp, clock) : maxTimestamp;
     originHash = sequence < firstSequence ? hash : originHash;
     floorHash = sequence == lastSequence && sequence >= firstSequence ? lastHash : hash;
     floorClock = Math.max(floorClock, clock);

@@ -115,10 +115,16 @@ final class RangeReader {
     Message message = isAnyExcluded ? readMessage(sequence) : null;
     if (message != null) {
       MessageHeader header = message.getPost().header();
+      // A reader needs a bound on all excluded timestamps, also if the author's clock went back.
+      long boundMillis = sinceMillis == Long.MAX_VALUE ? 0 : getExtent(sequence).getMaxTimestamp();
       return header == null
           ? new FeedFloor(credential, sequence, message.getHash(), 0)
           : new FeedFloor(
-              credential, sequence, message.getHash(), header.clock(), header.timestampMillis());
+              credential,
+              sequence,
+              message.getHash(),
+              header.clock(),
+              Math.max(boundMillis, header.timestampMillis()));
     }
     FeedFloor floor = chain.floor();
     if (floor == null || floor.sequence() == chain.getFirstSequence() - 1) {
@@ -129,7 +135,11 @@ final class RangeReader {
     return first == null
         ? null
         : new FeedFloor(
-            credential, chain.getFirstSequence() - 1, first.body().getHash(first.index() - 1), 0);
+            credential,
+            chain.getFirstSequence() - 1,
+            first.body().getHash(first.index() - 1),
+            0,
+            floor.timestampMillis());
   }
 
   /** Messages of format 1 have none, and are the first of their feed. */

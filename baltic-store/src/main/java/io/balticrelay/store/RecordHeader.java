@@ -24,6 +24,7 @@ import java.util.Objects;
  * @param previousBranch the branch of the first message's predecessor
  * @param placements each message's {@link Placement}
  * @param lastHash the hash of the last message, or of the floor
+ * @param floorClock an upper bound on the clocks and timestamps up to a floor
  * @param bodyBytes the size of the record's second block
  * @param syncedBytes the part of the segment that was durable when the record was written
  */
@@ -102,7 +103,7 @@ record RecordHeader(
             WireWriter.encodeValue(floor.credential()::writeTo),
             0,
             floor.hash(),
-            floor.clock());
+            Math.max(floor.clock(), floor.timestampMillis()));
     return isGap ? header.withGap() : header;
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
@@ -152,6 +153,36 @@ class FloorTest {
     store.runTasks();
 
     assertThat(floors).map(floor -> floor == null ? 0 : floor.sequence()).containsExactly(5L, 0L);
+  }
+
+  @Test
+  void keepsTimestampBoundOfFloorWhoseAuthorHadFastClock() throws IOException {
+    FeedFloor floor = new FeedFloor(TestMessage.CREDENTIAL, 10, feed.get(9).hash(), 10, 5_000);
+    Dependency draft = new Dependency(CHANNEL, 1, 0, 4_000);
+    store.getLog().addFloor(floor, false);
+    store.restartStore();
+    assertThat(store.getLog().getFloors(CAROL)).singleElement().matches(draft::isBelow);
+
+    store.appendSingly(feed.subList(10, 12));
+    store.pruneBefore(store.getLog().getAppendPosition());
+    store.rebuildIndex();
+
+    assertThat(store.getLog().getFloors(CAROL))
+        .singleElement()
+        .matches(pruned -> pruned.sequence() == 12 && draft.isBelow(pruned));
+  }
+
+  @Test
+  void findsFloorThatBoundsTimestampsOfClockThatWentBack() {
+    TestMessage first = TestMessage.createAt(CAROL, null, 1, 90);
+    TestMessage second = TestMessage.createAt(CAROL, first, 2, 20);
+    store.appendSingly(List.of(first, second));
+
+    List<FeedFloor> floors = new ArrayList<>();
+    store.getLog().findFloor(second.getPosition(), 99, Long.MAX_VALUE, floors::add);
+    store.runTasks();
+
+    assertThat(floors).singleElement().matches(floor -> floor.timestampMillis() == 90);
   }
 
   @Test

@@ -11,7 +11,7 @@ import io.balticrelay.protocol.identity.Credential;
  */
 public record FeedFloor(
     Credential credential, long sequence, Hash hash, long clock, long timestampMillis) {
-  /** Creates a floor whose timestamp is known only to be at most its clock. */
+  /** Creates a floor whose {@code clock} is a bound on its timestamp too. */
   public FeedFloor(Credential credential, long sequence, Hash hash, long clock) {
     this(credential, sequence, hash, clock, clock);
   }
