@@ -104,8 +104,8 @@ final class DependencyAuditor {
   }
 
   /**
-   * Records that a retry after the loss of the outbox has turned out to be the message at {@code
-   * sequence}. Later posts may already name the draft, whose timestamp and tag differ.
+   * Records that a retry after the loss of the outbox has turned out to be in the feed, which then
+   * ended at {@code sequence}. Later posts may already name the draft, and must follow that end.
    */
   void recordReplacedDraft(Post draft, long sequence) {
     replacingSequences.put(draft.getTag(), sequence);

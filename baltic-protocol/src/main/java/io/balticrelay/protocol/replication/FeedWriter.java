@@ -250,9 +250,7 @@ final class FeedWriter {
       } else if (isKnown && newPosts.isEmpty()) {
         knownPosts.put(position, List.of(draft));
         if (Objects.requireNonNull(stored).getTag() != draft.getTag()) {
-          publisher
-              .getAuditor()
-              .recordReplacedDraft(draft, Objects.requireNonNull(position).sequence());
+          publisher.getAuditor().recordReplacedDraft(draft, ownFeed.getLength());
         }
       } else if (!isKnown
           && knownPosts.isEmpty()

@@ -300,4 +300,24 @@ class PostOrderTest {
 
     assertThat(readHeader(JOBS, jobId).dependencies()).contains(getDependency(CHAT, chatId));
   }
+
+  @Test
+  void postAfterADroppedRetryFollowsThePostsBeforeThatRetry() {
+    linkToAllHolders();
+    Post original = fleet.createPost(10);
+    author.service.postMessage(JOBS, original, failure -> {});
+    fleet.advanceTime(1_000);
+    author.restartWithEmptyDisk();
+    followChannels();
+
+    long jobId = postMessage(JOBS);
+    author.service.postMessage(JOBS, original, failure -> {});
+    long chatId = postMessage(CHAT);
+    linkToAllHolders();
+    fleet.advanceTime(3_000);
+
+    Dependency retry = readHeader(CHAT, chatId).dependencies().get(0);
+    assertThat(jobHolders.get(0).service.findRelease(author.id, retry))
+        .isEqualTo(getDependency(JOBS, jobId).sequence());
+  }
 }
