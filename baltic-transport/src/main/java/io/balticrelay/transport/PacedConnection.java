@@ -58,6 +58,9 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   final Traffic inboundTraffic = new Traffic();
 
+  /** When the last bulk data arrived or left. */
+  long bulkMicros = Long.MIN_VALUE / 2;
+
   /** When the last authentic packet arrived. */
   long receivedMicros;
 
@@ -83,7 +86,6 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   private Scheduler.@Nullable Timer timer;
   private long timerMicros = NEVER;
-  private long bulkMicros = Long.MIN_VALUE / 2;
 
   /** With {@code expectedPeer} null, any member of the deployment is accepted. */
   PacedConnection(
@@ -198,11 +200,13 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   @Override
   public PathStatistics getPathStatistics() {
     RoundTripEstimator roundTrip = sender.getRoundTrip();
+    // TCP's retransmissions delay packets as a queue would, and TCP controls the real queue.
+    boolean isTcp = getPath().isTcp();
     return new PathStatistics(
         getRoundTripMillis(),
-        toMillis(roundTrip.getMinMicros()),
-        (int) (roundTrip.getOutboundQueueMicros() / 1000),
-        (int) (roundTrip.getInboundQueueMicros() / 1000),
+        toMillis(isTcp ? roundTrip.getSmoothedMicros() : roundTrip.getMinMicros()),
+        isTcp ? 0 : (int) (roundTrip.getOutboundQueueMicros() / 1000),
+        isTcp ? 0 : (int) (roundTrip.getInboundQueueMicros() / 1000),
         sender.getBandwidth(),
         receiver.getPendingBulkBytes());
   }
@@ -586,7 +590,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
         tombstone.setClosePacket(sealed, path.candidate.address());
       }
     } finally {
-      sender.discardFrames(nowMicros);
+      sender.discardFrames();
       ownedSockets.forEach(Network.Socket::close);
       transport.onTerminated(this, closeReason);
       if (isKnownToListener) {

@@ -25,6 +25,7 @@ final class UdpMonitor {
   private static final long PERIOD_MICROS = 2_000_000;
   private static final int REQUIRED_PERIOD_COUNT = 2;
   private static final long VERDICT_MICROS = 600_000_000;
+  private static final long PEAK_HALF_LIFE_MICROS = 5_000_000;
   private static final int MIN_BUSY_BYTES = 4 * Packet.BASE_BYTES;
   private static final int MIN_LOSS_PERCENT = 10;
 
@@ -46,10 +47,11 @@ final class UdpMonitor {
     boolean isLossy = true;
     boolean isQueued = true;
 
-    void takeTraffic(Traffic traffic, InetAddress host, long queueMicros) {
+    void takeTraffic(Traffic traffic, InetAddress host, boolean hasBacklog, long queueMicros) {
       byteCount += traffic.deliveredBytes;
       long totalBytes = traffic.deliveredBytes + traffic.lostBytes;
-      if (totalBytes >= MIN_BUSY_BYTES) {
+      // Without a backlog, the rate says nothing about the path.
+      if (hasBacklog && totalBytes >= MIN_BUSY_BYTES) {
         hosts.add(host);
         isLossy &= 100 * traffic.lostBytes > MIN_LOSS_PERCENT * totalBytes;
         isQueued &= queueMicros > LONG_QUEUE_MICROS;
@@ -84,6 +86,7 @@ final class UdpMonitor {
   private @Nullable InetSocketAddress tcpAddress;
   private long periodStartMicros;
   private int impairedCount;
+  private long peakRate;
   private @Nullable Trial trial;
   private long verdictEndMicros = Long.MIN_VALUE;
   private List<InetSocketAddress> verdictAddresses = List.of();
@@ -123,11 +126,10 @@ final class UdpMonitor {
         tcpSeenMicros = Math.max(tcpSeenMicros, connection.receivedMicros);
       } else if (connection.isEstablished() && connection.usesUplink()) {
         InetAddress host = path.address().getAddress();
-        inbound.takeTraffic(
-            connection.inboundTraffic,
-            host,
-            connection.sender.getRoundTrip().getInboundQueueMicros());
-        outbound.takeTraffic(connection.sender.traffic, host, 0);
+        long queueMicros = connection.sender.getRoundTrip().getInboundQueueMicros();
+        boolean hasBulkData = nowMicros - connection.bulkMicros < PERIOD_MICROS / 2;
+        inbound.takeTraffic(connection.inboundTraffic, host, hasBulkData, queueMicros);
+        outbound.takeTraffic(connection.sender.traffic, host, !connection.sender.isWritable(), 0);
       }
     }
     if (nowMicros < verdictEndMicros
@@ -135,6 +137,13 @@ final class UdpMonitor {
       verdictEndMicros = nowMicros;
     }
     isThrottled &= nowMicros < verdictEndMicros && !hasLostTcp(nowMicros);
+    long rate = Math.max(inbound.byteCount, outbound.byteCount) * 1_000_000 / elapsedMicros;
+    peakRate =
+        Math.max(
+            rate,
+            (long)
+                ((double) peakRate
+                    * Math.pow(0.5, (double) elapsedMicros / PEAK_HALF_LIFE_MICROS)));
     InetSocketAddress address = tcpAddress;
     if (address == null || nowMicros < verdictEndMicros) {
       return;
@@ -145,11 +154,10 @@ final class UdpMonitor {
         direction.isImpaired(address.getAddress(), elapsedMicros) ? impairedCount + 1 : 0;
     if (impairedCount == REQUIRED_PERIOD_COUNT) {
       impairedCount = 0;
-      startTrial(
-          address,
-          isUpload,
-          Math.max(1, direction.byteCount * 1_000_000 / elapsedMicros),
-          nowMicros);
+      // The end of a fast transfer is slow, too.
+      if (peakRate < MAX_LOSSY_RATE) {
+        startTrial(address, isUpload, Math.max(1, peakRate), nowMicros);
+      }
     }
   }
 

@@ -199,6 +199,23 @@ class CongestionTest {
   }
 
   @Test
+  void liveStreamKeepsUpWhenPathGetsLongerAndLossy() {
+    Transfer transfer = new Transfer(1, 1, 1, 20);
+    transfer.getDownlink().mbitPerSecond = 20;
+    transfer.connectHosts();
+    Connection connection = transfer.connections.get(0);
+    transfer.clock.repeatTask(
+        20, () -> connection.sendFrame(TestFrame.createRandom(Lane.LIVE, 5000, 1)));
+    transfer.clock.runFor(5000);
+    transfer.getDownlink().delayMicros = 200_000;
+    transfer.receivers.get(0).uplink.delayMicros = 200_000;
+    transfer.setLossPercent(5);
+    transfer.clock.runFor(12_000);
+
+    assertThat(connection.getQueuedBytes(Lane.LIVE)).isLessThan(50_000);
+  }
+
+  @Test
   void recoversAfterOutage() {
     Transfer transfer = startTransfer(1, 1, 10);
     transfer.clock.runFor(2000);

@@ -85,23 +85,39 @@ class ConnectionTest {
   }
 
   @Test
-  void periodicFramesCauseNoOtherPacketsAndAreStillReliable() {
+  void redundantFramesOnBusyConnectionCauseNoOtherPackets() {
+    sendFrames(Lane.LIVE, 1, 1);
+    clock.runFor(500);
     long previousCount = sender.sentPacketCount + receiver.sentPacketCount;
     for (int index = 0; index < 10; index++) {
-      sendFrames(Lane.CONTROL, 1, 0);
-      clock.runFor(3000);
-      receiver.connected.get(0).sendFrame(sentFrames.get(0));
-      clock.runFor(2000);
+      sendFrames(Lane.LIVE, 1, 0);
+      receiver.connected.get(0).sendFrame(sentFrames.get(1));
+      clock.runFor(500);
     }
-    assertThat(sender.sentPacketCount + receiver.sentPacketCount).isEqualTo(previousCount + 20);
-    assertThat(connection.getRoundTripMillis()).isEqualTo(21);
 
+    assertThat(sender.sentPacketCount + receiver.sentPacketCount)
+        .isBetween(previousCount + 20, previousCount + 21);
+    assertThat(connection.getRoundTripMillis()).isEqualTo(21);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 31", "0, 1531"})
+  void repeatsLostRedundantFrameAfterNextFrameOrTimeout(int laterCount, int timeoutMillis) {
+    sendFrames(Lane.LIVE, 1, 1);
+    clock.runFor(500);
     sender.uplink.lossPercent = 100;
-    sendFrames(Lane.CONTROL, 1, 0);
-    clock.runFor(1000);
+    sendFrames(Lane.LIVE, 1, 0);
+    clock.runFor(50);
     sender.uplink.lossPercent = 0;
-    sendFrames(Lane.CONTROL, 1, 0);
-    assertDeliveredWithin(31);
+    sendFrames(Lane.LIVE, laterCount, 0);
+    assertDeliveredWithin(timeoutMillis);
+
+    // After a loss, each frame is acknowledged at once again.
+    clock.runFor(100);
+    long previousCount = receiver.sentPacketCount;
+    sendFrames(Lane.LIVE, 1, 0);
+    clock.runFor(100);
+    assertThat(receiver.sentPacketCount).isEqualTo(previousCount + 1);
   }
 
   @ParameterizedTest

@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PathTest {
-  private static final long NONCE = 1L << 40;
+  private static final long NONCE = 0x1234_5678_9ABCL;
 
   private final VirtualClock clock = new VirtualClock(1);
   private final VirtualHost dialer = new VirtualHost(clock);
@@ -153,6 +153,25 @@ class PathTest {
 
     assertThat(ends.get(1).getRemoteAddress()).isEqualTo(dialer.address);
     assertThat(bystander.downlink.offeredBytes).isLessThan(1500);
+  }
+
+  @Test
+  void moveFromRelayRepeatsNoDataThatIsStillUnderWay() {
+    relay.uplink.delayMicros = 25_000;
+    openRelayedLink();
+    clock.runFor(500);
+    long previousBytes = dialer.uplink.offeredBytes;
+    for (int index = 0; index < 7; index++) {
+      ends.get(0).sendFrame(TestFrame.createRandom(Lane.BULK, 10_000, index));
+    }
+
+    setDirectPathBlocked(false);
+    ends.get(0).addCandidates(List.of(Candidate.createDirect(acceptor.address)));
+    clock.runFor(1000);
+
+    assertThat(ends.get(0).getPath().isRelayed()).isFalse();
+    assertThat(acceptor.frames).filteredOn(frame -> frame.getLane() == Lane.BULK).hasSize(7);
+    assertThat(dialer.uplink.offeredBytes - previousBytes).isLessThan(90_000);
   }
 
   @Test

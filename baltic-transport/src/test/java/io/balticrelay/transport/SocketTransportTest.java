@@ -17,9 +17,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.net.BindException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
@@ -46,8 +50,29 @@ class SocketTransportTest {
       createEndpoint(new SocketSettings(ANY_PORT, ANY_PORT, () -> null, () -> null, null));
 
   private TestEndpoint createEndpoint(SocketSettings settings) {
+    // Another process may hold the TCP port with the number that the system selects for UDP.
+    if (settings.address().getPort() == 0) {
+      return createEndpoint(
+          new SocketSettings(
+              findFreeAddress(settings.address().getAddress()),
+              settings.extraTcpAddress(),
+              () -> null,
+              () -> null,
+              null));
+    }
     endpoints.add(new TestEndpoint(group.next(), TestEndpoint.createKeys(1), settings));
     return endpoints.get(endpoints.size() - 1);
+  }
+
+  private static InetSocketAddress findFreeAddress(InetAddress host) {
+    try (ServerSocket tcp = new ServerSocket(0, 1, host);
+        DatagramSocket udp = new DatagramSocket(tcp.getLocalPort(), host)) {
+      return new InetSocketAddress(host, udp.getLocalPort());
+    } catch (BindException e) {
+      return findFreeAddress(host);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @AfterEach

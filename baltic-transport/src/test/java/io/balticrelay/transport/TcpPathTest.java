@@ -96,6 +96,18 @@ class TcpPathTest {
   }
 
   @Test
+  void comparesNothingWhileLossyUdpCarriesAllThatIsOffered() {
+    dialContact();
+    phone.downlink.lossPercent = 20;
+    Connection connection = contact.connected.get(0);
+    clock.repeatTask(50, () -> connection.sendFrame(TestFrame.createRandom(Lane.LIVE, 1000, 1)));
+
+    clock.runFor(30_000);
+
+    assertThat(phone.tcpUplink.offeredBytes).isZero();
+  }
+
+  @Test
   void usesUdpAgainOnceNoTcpConnectionIsLeft() {
     dialContact();
     throttleLink(phone.downlink, 0.256, 8000);
@@ -108,6 +120,19 @@ class TcpPathTest {
     clock.runFor(13_000);
 
     assertThat(phone.connected).contains(overUdp);
+  }
+
+  @Test
+  void reportsNoQueueForDelaysOfTcp() {
+    Connection connection =
+        phone.transport.dialContact(List.of(new Candidate(Candidate.Kind.TCP, contact.address)));
+    clock.runFor(1000);
+    phone.tcpDownlink.delayMicros = 300_000;
+    clock.repeatTask(100, () -> connection.sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1)));
+    clock.runFor(3000);
+
+    assertThat(connection.getPathStatistics().minRoundTripMillis()).isGreaterThan(250);
+    assertThat(connection.getPathStatistics().inboundQueueMillis()).isZero();
   }
 
   @ParameterizedTest

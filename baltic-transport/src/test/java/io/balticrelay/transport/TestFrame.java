@@ -32,9 +32,9 @@ record TestFrame(Lane lane, ByteBuffer payload) implements Frame {
     return lane;
   }
 
-  /** An empty frame is a heartbeat. */
+  /** An empty frame stands for a broadcast. */
   @Override
-  public boolean isPeriodic() {
+  public boolean isRedundant() {
     return !payload.hasRemaining();
   }
 

@@ -34,6 +34,11 @@ public record GossipFrame(ChannelId channel, MessageRange range, FeedPosition en
   }
 
   @Override
+  public boolean isRedundant() {
+    return true;
+  }
+
+  @Override
   public int getType() {
     return FrameTypes.GOSSIP;
   }

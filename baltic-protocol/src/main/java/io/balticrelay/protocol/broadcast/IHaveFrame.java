@@ -34,6 +34,11 @@ public record IHaveFrame(
   }
 
   @Override
+  public boolean isRedundant() {
+    return true;
+  }
+
+  @Override
   public int getType() {
     return FrameTypes.IHAVE;
   }

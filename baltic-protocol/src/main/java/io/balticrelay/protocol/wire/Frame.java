@@ -14,11 +14,12 @@ public interface Frame {
   void writeTo(WireWriter writer);
 
   /**
-   * Returns true for a frame, such as a heartbeat, that its successor makes up for. On an otherwise
-   * idle connection it causes no acknowledgement packet, and if it is lost it arrives one round
-   * trip after the next frame is sent.
+   * Returns true for a frame that other peers make up for, such as a broadcast. On a busy
+   * connection that has lately lost nothing, it causes no acknowledgement packet. If it is lost
+   * nevertheless, it arrives one round trip after the next frame is sent, and within about two
+   * seconds.
    */
-  default boolean isPeriodic() {
+  default boolean isRedundant() {
     return false;
   }
 

@@ -3,6 +3,7 @@ package io.balticrelay.transport.packet;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.transport.ConnectionIds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("EnumOrdinal") // The order of AckMode is part of the format.
 public final class DataPacket implements Packet {
   /** The type byte, the receiver's id and the low bits of the packet number. */
-  public static final int HEADER_BYTES = 12;
+  public static final int HEADER_BYTES = 8;
 
   public static final int TAG_BYTES = 16;
 
-  private static final long NUMBER_WINDOW = 1 << 24;
+  private static final long NUMBER_WINDOW = 1 << 16;
   private static final AckMode[] ACK_MODES = AckMode.values();
   private static final int ACK_MODE_MASK = 3;
   private static final int HAS_ACKNOWLEDGEMENT = 4;
@@ -95,17 +96,16 @@ public final class DataPacket implements Packet {
   /** Writes the header, which is authenticated but not encrypted. */
   public void encodeHeader(byte[] target) {
     target[0] = isBulk() ? PacketCodec.BULK_TYPE : PacketCodec.DATA_TYPE;
-    for (int index = 1; index <= Long.BYTES; index++) {
-      target[index] = (byte) (receiverId >> (Long.SIZE - Byte.SIZE * index));
+    long fields =
+        ConnectionIds.compressId(receiverId) << Short.SIZE | (number & (NUMBER_WINDOW - 1));
+    for (int index = 1; index < HEADER_BYTES; index++) {
+      target[index] = (byte) (fields >> (Byte.SIZE * (HEADER_BYTES - 1 - index)));
     }
-    target[9] = (byte) (number >> 16);
-    target[10] = (byte) (number >> 8);
-    target[11] = (byte) number;
   }
 
   /** Returns the number in {@code header} that is nearest to the expected (RFC 9000, A.3). */
   public static long decodeNumber(byte[] header, long expectedNumber) {
-    int truncated = ((header[9] & 0xFF) << 16) | ((header[10] & 0xFF) << 8) | (header[11] & 0xFF);
+    int truncated = ((header[HEADER_BYTES - 2] & 0xFF) << 8) | (header[HEADER_BYTES - 1] & 0xFF);
     long lowest = Math.max(0, expectedNumber - NUMBER_WINDOW / 2);
     return lowest + ((truncated - lowest) & (NUMBER_WINDOW - 1));
   }

@@ -16,6 +16,7 @@ public final class PacketCodec {
   static final int LONG_HEADER_BYTES = 23;
 
   private static final byte PUNCH_TYPE = 0x02;
+  private static final int PUNCH_PADDING_BITS = 24;
   private static final byte ECHO_TYPE = 0x03;
   private static final int LONG_HEADER_TYPE = 0xC0;
 
@@ -34,7 +35,9 @@ public final class PacketCodec {
     if (packet instanceof SealedPacket sealed) {
       return target.writeBytes(sealed.bytes(), 0, sealed.length());
     } else if (packet instanceof PunchPacket) {
-      return target.writeByte(PUNCH_TYPE).writeLong(packet.receiverId());
+      return target
+          .writeByte(PUNCH_TYPE)
+          .writeLong(ConnectionIds.compressId(packet.receiverId()) << PUNCH_PADDING_BITS);
     } else if (packet instanceof EchoPacket echo) {
       return target
           .writeByte(ECHO_TYPE)

@@ -10,6 +10,9 @@ final class CongestionController {
   /** Deviation: a post of 60 KB, and from eight sources a phone's downlink, take one round trip. */
   private static final int INITIAL_WINDOW_BYTES = 64 * Packet.BASE_BYTES;
 
+  /** Each burst costs a wake-up at both ends, and queues for its duration at the bottleneck. */
+  static final long BURST_MICROS = 8000;
+
   private static final int RESTART_WINDOW_BYTES = 10 * Packet.BASE_BYTES;
   private static final int MIN_WINDOW_BYTES = 4 * Packet.BASE_BYTES;
   private static final int MAX_WINDOW_BYTES = 8 << 20;
@@ -138,6 +141,11 @@ final class CongestionController {
     return fairShare.isActive() || isPoliced();
   }
 
+  /** A short queue or a policer drops the end of a long burst. */
+  long getBurstMicros() {
+    return isCongested() ? BURST_MICROS / 4 : BURST_MICROS;
+  }
+
   private boolean isPoliced() {
     return busyMicros - policedMicros < PROBE_WAIT_MICROS;
   }
@@ -162,10 +170,12 @@ final class CongestionController {
   /** The wait behind this flow's own burst, which has at least two packets, is no queue. */
   private boolean isQueue(long delayMicros) {
     long linkRate = Math.max(1, model.getMaxRate() * sourceCount);
-    return delayMicros
+    // The estimator remembers a shorter path for a minute, and PROBE_RTT only for seconds.
+    long growthMicros = minRoundTripMicros - roundTrip.getMinMicros();
+    return delayMicros - (growthMicros > DEEP_QUEUE_MICROS ? growthMicros : 0)
         > EMPTY_QUEUE_MICROS
             + Math.max(
-                isCongested() ? 0 : ReliableSender.BURST_MICROS / Math.max(1, sourceCount / 3),
+                isCongested() ? 0 : BURST_MICROS / Math.max(1, sourceCount / 3),
                 2_000_000L * Packet.MAX_BYTES / linkRate);
   }
 
@@ -515,13 +525,17 @@ final class CongestionController {
     if (probeEndMicros == 0 && model.inFlightBytes <= windowBytes) {
       // Only now does a sample lie wholly after the change.
       model.limitMaxRate(hasPathChanged ? model.sampleRate : NO_LIMIT);
-      hasPathChanged = false;
       probeEndMicros = nowMicros + PROBE_RTT_MICROS;
       enterState(State.PROBE_RTT);
     } else if (probeEndMicros != 0 && stateRoundCount > 0 && nowMicros > probeEndMicros) {
       minRoundTripTimeMicros = nowMicros;
       windowBytes = Math.max(windowBytes, priorWindowBytes);
       resetShortTermModel();
+      if (hasPathChanged && minRoundTripMicros > 2 * roundTrip.getMinMicros()) {
+        fairShare.removeLimit(); // The losses that set it met a longer path, and no queue.
+        isPipeFull = false;
+      }
+      hasPathChanged = false;
       if (isPipeFull) {
         startProbeDown(nowMicros);
         state = State.CRUISE;
@@ -544,7 +558,7 @@ final class CongestionController {
         (long) (0.01 * lossGain * (double) (getPathBytes() * state.windowPercent))
             + getAggregationBytes()
             + (state == State.PROBE_UP ? 2 * Packet.MAX_BYTES : 0);
-    targetBytes = Math.max(targetBytes, getBandwidth() * ReliableSender.BURST_MICROS / 1_000_000);
+    targetBytes = Math.max(targetBytes, getBandwidth() * BURST_MICROS / 1_000_000);
     if (isPipeFull) {
       windowBytes = Math.min(windowBytes + model.newlyDeliveredBytes, targetBytes);
     } else if (windowBytes < targetBytes && roundTrip.getLatestMicros() < getStartupLimitMicros()) {

@@ -22,8 +22,8 @@ final class LaneSender {
   private long sentOffset;
   private long endOffset;
 
-  /** From this offset on, every frame is periodic. */
-  private long periodicOffset;
+  /** From this offset on, every frame is redundant. */
+  private long redundantOffset;
 
   LaneSender(int laneIndex) {
     this.laneIndex = laneIndex;
@@ -33,8 +33,8 @@ final class LaneSender {
     QueuedFrame queued = new QueuedFrame(frame, frameBytes, endOffset);
     unsentFrames.add(queued);
     endOffset = queued.endOffset;
-    if (!frame.isPeriodic()) {
-      periodicOffset = endOffset;
+    if (!frame.isRedundant()) {
+      redundantOffset = endOffset;
     }
   }
 
@@ -50,8 +50,8 @@ final class LaneSender {
     return sentOffset < endOffset || !lostChunks.isEmpty();
   }
 
-  boolean hasOnlyPeriodicFrames() {
-    return sentOffset >= periodicOffset && lostChunks.isEmpty();
+  boolean hasOnlyRedundantFrames() {
+    return sentOffset >= redundantOffset && lostChunks.isEmpty();
   }
 
   /** Adds chunks, the lost ones first, until {@code packet} has {@code packetBytes}. */

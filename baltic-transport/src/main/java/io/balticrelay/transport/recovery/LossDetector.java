@@ -42,6 +42,10 @@ final class LossDetector {
     return packets.size() + overtakenPackets.size();
   }
 
+  boolean hasUnacknowledgedChunks() {
+    return !packets.isEmpty() && !packets.getLast().chunks.isEmpty();
+  }
+
   /** Returns the oldest packet of the most urgent lane that still has content, or null. */
   @Nullable SentPacket findPacketToRepeat() {
     SentPacket best = null;
@@ -87,7 +91,7 @@ final class LossDetector {
     return isDelivered;
   }
 
-  private static boolean containsNumber(long[] ranges, long number) {
+  static boolean containsNumber(long[] ranges, long number) {
     for (int index = 0; index < ranges.length && number <= ranges[index]; index += 2) {
       if (number >= ranges[index + 1]) {
         return true;
@@ -142,13 +146,14 @@ final class LossDetector {
     return deadlineMicros;
   }
 
-  /** Reports every outstanding packet as lost, because the connection has left their path. */
-  void abandonPackets(long nowMicros) {
-    overtakenPackets.addAll(packets);
-    overtakenPackets.forEach(packet -> listener.onLost(packet, nowMicros));
+  /** Removes and returns every outstanding packet, because the connection has left their path. */
+  List<SentPacket> takePackets() {
+    List<SentPacket> outstanding = new ArrayList<>(overtakenPackets);
+    outstanding.addAll(packets);
     overtakenPackets.clear();
     packets.clear();
     lostPackets.clear();
     reorderingMicros = 0;
+    return outstanding;
   }
 }

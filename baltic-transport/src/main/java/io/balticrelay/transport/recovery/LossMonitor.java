@@ -54,6 +54,9 @@ final class LossMonitor {
   }
 
   boolean isLossRandom() {
+    if (backgroundLoss >= TOLERATED_LOSS) {
+      return true;
+    }
     double eventCount = withoutQueue.eventCount - ACCIDENTAL_EVENT_COUNT;
     return eventCount > 0
         && 2 * eventCount * withQueue.packetCount

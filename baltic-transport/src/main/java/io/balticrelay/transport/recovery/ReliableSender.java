@@ -7,8 +7,10 @@ import io.balticrelay.transport.packet.Chunk;
 import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.FrameChunk;
 import io.balticrelay.transport.packet.Packet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +26,6 @@ public final class ReliableSender implements LossDetector.Listener {
   private static final int[] MAX_QUEUED_BYTES = {4 << 20, 16 << 20, 32 << 20};
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** Each burst costs a wake-up at both ends, and queues for its duration at the bottleneck. */
-  static final long BURST_MICROS = 8000;
-
-  /** The burst, while a short queue or a policer drops packets. */
-  private static final long CONGESTED_BURST_MICROS = 2000;
-
   /** Below the burst allowance of common policers. Only a millisecond of data may exceed it. */
   private static final int MAX_BURST_BYTES = 16 * Packet.MAX_BYTES;
 
@@ -42,7 +38,16 @@ public final class ReliableSender implements LossDetector.Listener {
   static final long MAX_ACK_INTERVAL_MICROS = 16_000;
   private static final long MAX_PROBE_INTERVAL_MICROS = 1_000_000;
   private static final int OUTAGE_TIMEOUT_COUNT = 3;
-  private static final int MAX_PIGGYBACKED_COUNT = 2;
+  private static final int MAX_PIGGYBACKED_COUNT = 5;
+
+  /** How long a redundant frame waits for the peer's next packet, before a probe asks for one. */
+  private static final long PIGGYBACK_TIMEOUT_MICROS = 1_500_000;
+
+  private static final int MIN_LOSSLESS_PACKET_COUNT = 200;
+
+  /** Half of the distance within which the peer can decode a packet's number. */
+  private static final int MAX_UNACKNOWLEDGED_COUNT = 1 << 14;
+
   private static final int MIN_WRITABLE_BYTES = 16 << 10;
   private static final int MAX_WRITABLE_BYTES = 2 << 20;
   private static final long WRITABLE_MICROS = 50_000;
@@ -71,7 +76,11 @@ public final class ReliableSender implements LossDetector.Listener {
   private final boolean[] isPacingLimited = new boolean[Chunk.LANE_COUNT];
 
   private long lastSentMicros;
+  private final List<SentPacket> formerPathPackets = new ArrayList<>(0);
+  private long formerPathEndMicros;
   private long silenceStartMicros;
+  private long trackedMicros;
+  private long losslessPacketCount = MIN_LOSSLESS_PACKET_COUNT;
   private long bulkDeliveryMicros = Long.MIN_VALUE / 2;
   private long ackRequestMicros;
   private long lossCheckMicros = NEVER;
@@ -86,9 +95,14 @@ public final class ReliableSender implements LossDetector.Listener {
   private long deliveredBytes;
   private long lostBytes;
 
-  /** Starts on a path of which nothing is known, and repeats there what is unacknowledged. */
+  /** Starts on a path of which nothing is known. What is on the former path gets time to arrive. */
   public void startPath(long roundTripMicros, int maxPacketBytes, long nowMicros) {
-    detector.abandonPackets(nowMicros);
+    formerPathPackets.addAll(detector.takePackets());
+    formerPathEndMicros =
+        timeoutCount > 0 || !roundTrip.hasSampleSince(0)
+            ? nowMicros
+            : Math.min(nowMicros, silenceStartMicros) + roundTrip.getProbeTimeoutMicros();
+    Arrays.fill(inFlightBytes, 0);
     roundTrip = new RoundTripEstimator(roundTripMicros);
     controller = new CongestionController(roundTrip, nowMicros);
     mtu = new MtuDiscovery(maxPacketBytes);
@@ -114,8 +128,9 @@ public final class ReliableSender implements LossDetector.Listener {
   }
 
   /** Releases the frames of a closed connection. */
-  public void discardFrames(long nowMicros) {
-    detector.abandonPackets(nowMicros);
+  public void discardFrames() {
+    detector.takePackets();
+    formerPathPackets.clear();
     Arrays.setAll(lanes, LaneSender::new);
   }
 
@@ -200,11 +215,15 @@ public final class ReliableSender implements LossDetector.Listener {
       return NEVER;
     }
     // Urgent frames come singly, so several of them may share the allowance of one burst.
-    return pacedUntilMicros[laneIndex] - (laneIndex == Chunk.BULK_LANE ? 0 : BURST_MICROS);
+    return pacedUntilMicros[laneIndex]
+        - (laneIndex == Chunk.BULK_LANE ? 0 : CongestionController.BURST_MICROS);
   }
 
   private boolean canSend(int laneIndex) {
     if (!lanes[laneIndex].hasData()) {
+      return false;
+    }
+    if (detector.getPacketCount() >= MAX_UNACKNOWLEDGED_COUNT) {
       return false;
     }
     long byteCount = 0;
@@ -225,34 +244,30 @@ public final class ReliableSender implements LossDetector.Listener {
     // A flow that the processor or the uplink has held back makes up for it.
     boolean isLate =
         isPacingLimited[laneIndex] && nowMicros - pacedUntilMicros[laneIndex] > STALL_MICROS;
-    long burstMicros =
-        isLate
-            ? MAX_PACING_CREDIT_MICROS
-            : controller.isCongested() ? CONGESTED_BURST_MICROS : BURST_MICROS;
+    long burstMicros = isLate ? MAX_PACING_CREDIT_MICROS : controller.getBurstMicros();
     long burstBytes =
         Math.max(rate / 1000, Math.min(MAX_BURST_BYTES, rate * burstMicros / 1_000_000));
     burstBytes = Math.min(maxBytes, Math.max(burstBytes, 2L * packetBytes));
-    long creditMicros = isPacingLimited[laneIndex] ? MAX_PACING_CREDIT_MICROS : BURST_MICROS / 2;
     if (isLate) {
       controller.onLocalStall();
     }
     long sentBytes = 0;
     boolean isLast = false;
     while (!isLast) {
-      boolean isPeriodic = lanes[laneIndex].hasOnlyPeriodicFrames();
+      boolean isRedundant = lanes[laneIndex].hasOnlyRedundantFrames();
       DataPacket packet = output.createPacket(nowMicros);
       lanes[laneIndex].fillPacket(packet, packetBytes);
       if (laneIndex == Chunk.CONTROL_LANE
           && lanes[Chunk.LIVE_LANE].getQueuedBytes() < packetBytes
           && canSend(Chunk.LIVE_LANE)) {
-        isPeriodic &= lanes[Chunk.LIVE_LANE].hasOnlyPeriodicFrames();
+        isRedundant &= lanes[Chunk.LIVE_LANE].hasOnlyRedundantFrames();
         lanes[Chunk.LIVE_LANE].fillPacket(packet, packetBytes);
       }
-      isPeriodic &= !hasData() && detector.getPacketCount() < MAX_PIGGYBACKED_COUNT;
-      sentBytes += trackPacket(packet, !isPeriodic, nowMicros).byteCount;
+      isRedundant &= mayPiggybackAcknowledgement(nowMicros);
+      sentBytes += trackPacket(packet, !isRedundant, nowMicros).byteCount;
       boolean canContinue = canSend(laneIndex);
       isLast = !canContinue || sentBytes >= burstBytes;
-      if (isPeriodic) {
+      if (isRedundant) {
         packet.ackMode = DataPacket.AckMode.PIGGYBACKED;
       } else if (!canContinue || (isLast && isAcknowledgementDue(nowMicros))) {
         packet.ackMode = DataPacket.AckMode.IMMEDIATE;
@@ -263,6 +278,8 @@ public final class ReliableSender implements LossDetector.Listener {
       output.sendPacket(packet);
     }
     for (int index = laneIndex; index < Chunk.LANE_COUNT; index++) {
+      long creditMicros =
+          isPacingLimited[index] ? MAX_PACING_CREDIT_MICROS : CongestionController.BURST_MICROS / 2;
       pacedUntilMicros[index] =
           Math.max(pacedUntilMicros[index], nowMicros - creditMicros)
               + sentBytes * 1_000_000 / rate;
@@ -271,6 +288,15 @@ public final class ReliableSender implements LossDetector.Listener {
     if (sentBytes >= packetBytes && laneIndex != Chunk.CONTROL_LANE) {
       sendMtuProbe(output, nowMicros);
     }
+  }
+
+  /** Each acknowledgement packet costs both ends a wake-up, as much as the frame itself. */
+  private boolean mayPiggybackAcknowledgement(long nowMicros) {
+    return !hasData()
+        && getInFlightBytes() == 0
+        && detector.getPacketCount() < MAX_PIGGYBACKED_COUNT
+        && losslessPacketCount >= MIN_LOSSLESS_PACKET_COUNT
+        && nowMicros - trackedMicros < PIGGYBACK_TIMEOUT_MICROS;
   }
 
   private boolean isAcknowledgementDue(long nowMicros) {
@@ -320,6 +346,8 @@ public final class ReliableSender implements LossDetector.Listener {
   private SentPacket trackPacket(DataPacket packet, boolean isInFlight, long nowMicros) {
     SentPacket sent = new SentPacket(packet, nowMicros);
     detector.addPacket(sent);
+    trackedMicros = nowMicros;
+    losslessPacketCount++;
     if (isInFlight) {
       sent.isInFlight = true;
       inFlightBytes[sent.laneIndex] += sent.byteCount;
@@ -335,6 +363,9 @@ public final class ReliableSender implements LossDetector.Listener {
 
   public void onAcknowledgement(Acknowledgement acknowledgement, long nowMicros) {
     long[] ranges = acknowledgement.ranges();
+    if (!formerPathPackets.isEmpty()) {
+      formerPathPackets.removeIf(packet -> LossDetector.containsNumber(ranges, packet.number));
+    }
     SentPacket newest = detector.acknowledgePackets(ranges, nowMicros);
     if (newest != null) {
       long sampleMicros = nowMicros - newest.sentMicros - acknowledgement.delayMicros();
@@ -387,6 +418,7 @@ public final class ReliableSender implements LossDetector.Listener {
     if (mtu.onLost(packet, nowMicros)) {
       controller.onOutageEnded(nowMicros);
     }
+    losslessPacketCount = packet.isMtuProbe ? losslessPacketCount : 0;
     requeueChunks(packet);
     if (packet.isInFlight) {
       lostBytes += packet.byteCount;
@@ -405,8 +437,17 @@ public final class ReliableSender implements LossDetector.Listener {
 
   /** Returns when {@link #onTimer} is due, or {@link Long#MAX_VALUE}. */
   public long getRecoveryDeadlineMicros() {
-    if (lossCheckMicros != NEVER || getInFlightBytes() == 0) {
+    return Math.min(
+        getLossDeadlineMicros(), formerPathPackets.isEmpty() ? NEVER : formerPathEndMicros);
+  }
+
+  private long getLossDeadlineMicros() {
+    if (lossCheckMicros != NEVER) {
       return lossCheckMicros;
+    } else if (getInFlightBytes() == 0) {
+      return detector.hasUnacknowledgedChunks() && probeCount == 0
+          ? trackedMicros + PIGGYBACK_TIMEOUT_MICROS
+          : NEVER;
     }
     long timeoutMicros = roundTrip.getProbeTimeoutMicros();
     return lastSentMicros
@@ -417,10 +458,17 @@ public final class ReliableSender implements LossDetector.Listener {
 
   /** Detects losses, or prepares probes (RFC 9002, section 6.2). Returns true for the latter. */
   public boolean onTimer(long nowMicros) {
-    if (nowMicros < getRecoveryDeadlineMicros()) {
+    if (nowMicros >= formerPathEndMicros) {
+      formerPathPackets.forEach(this::requeueChunks);
+      formerPathPackets.clear();
+    }
+    if (nowMicros < getLossDeadlineMicros()) {
       return false;
     } else if (lossCheckMicros != NEVER) {
       lossCheckMicros = detector.detectLosses(roundTrip, nowMicros);
+      return false;
+    } else if (getInFlightBytes() == 0) {
+      requestPing();
       return false;
     }
     SentPacket oldest = detector.findPacketToRepeat();

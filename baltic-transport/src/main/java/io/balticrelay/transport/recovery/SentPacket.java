@@ -16,7 +16,7 @@ final class SentPacket {
   /** The content to retransmit. A probe timeout empties it. */
   List<Chunk> chunks;
 
-  /** False for MTU probes and periodic frames, which occupy no window and start no timer. */
+  /** False for MTU probes and redundant frames, which occupy no window and start no timer. */
   boolean isInFlight;
 
   boolean isMtuProbe;

@@ -41,9 +41,9 @@ class AeadSessionTest {
   void opensPacketsAcrossWrapOfTruncatedNumber() {
     AeadSession sender = createSession(23);
     AeadSession receiver = createSession(23);
-    for (long number = 0; number < 1L << 27; number += 5_000_001) {
+    for (long number = 0; number < 1L << 25; number += 32_001) {
       assertThat(
-              receiver.openPacket(sender.sealPacket(new DataPacket(1, number)), number - 5_000_000)
+              receiver.openPacket(sender.sealPacket(new DataPacket(1, number)), number - 32_000)
                   .number)
           .isEqualTo(number);
     }
