@@ -466,7 +466,12 @@ final class CongestionController {
     long renoRoundCount = Math.min(getPathBytes(), windowBytes) / Packet.MAX_BYTES;
     // Deviation: without a queue or loss, no TCP flow needs the time. A mobile link's rate varies.
     boolean isUncontended = state == State.CRUISE && !hasStandingQueue && !isCongested();
+    // The draft stays in PROBE_UP while the rate grows, which shows here only after the probe.
+    // Several sources would take the growth from each other.
+    boolean hasGrown =
+        probeStartRate > 0 && model.getMaxRate() > probeStartRate * 9 / 8 && lostBytes == 0;
     return nowMicros >= probeDeadlineMicros
+        || (hasGrown && !isProbeStopping && sourceCount == 1)
         || (cycleRoundCount >= MIN_CYCLE_ROUND_COUNT
             && (isUncontended
                 || cycleRoundCount >= Math.min(renoRoundCount, MAX_CYCLE_ROUND_COUNT)));
