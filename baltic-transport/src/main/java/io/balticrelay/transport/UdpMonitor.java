@@ -127,9 +127,12 @@ final class UdpMonitor {
       } else if (connection.isEstablished() && connection.usesUplink()) {
         InetAddress host = path.address().getAddress();
         long queueMicros = connection.sender.getRoundTrip().getInboundQueueMicros();
-        boolean hasBulkData = nowMicros - connection.bulkMicros < PERIOD_MICROS / 2;
+        // A busy relay drops packets itself, whereas its padding would pass its scheduler.
+        boolean isDirect = !path.isRelayed();
+        boolean hasBulkData = isDirect && nowMicros - connection.bulkMicros < PERIOD_MICROS / 2;
         inbound.takeTraffic(connection.inboundTraffic, host, hasBulkData, queueMicros);
-        outbound.takeTraffic(connection.sender.traffic, host, !connection.sender.isWritable(), 0);
+        outbound.takeTraffic(
+            connection.sender.traffic, host, isDirect && !connection.sender.isWritable(), 0);
       }
     }
     if (nowMicros < verdictEndMicros

@@ -108,6 +108,24 @@ class TcpPathTest {
   }
 
   @Test
+  void takesNoOverloadedRelayForThrottling() {
+    dialContact();
+    throttleLink(contact.uplink, 0.5, 8000);
+    VirtualHost source = new VirtualHost(clock);
+    Candidate relayed = new Candidate(Candidate.Kind.RELAY, contact.address);
+    contact.transport.openRelay(1);
+    phone.openLink(1, source, true, relayed);
+    source.openLink(1, phone, false, relayed);
+    clock.runFor(1000);
+    startTransfer(source);
+
+    clock.runFor(30_000);
+
+    assertThat(phone.frames).isNotEmpty();
+    assertThat(phone.tcpUplink.offeredBytes).isZero();
+  }
+
+  @Test
   void usesUdpAgainOnceNoTcpConnectionIsLeft() {
     dialContact();
     throttleLink(phone.downlink, 0.256, 8000);
