@@ -220,6 +220,14 @@ public abstract class PacedTransport implements Transport {
   }
 
   @Override
+  public final void openMapping(InetSocketAddress peer) {
+    sendPacket(
+        new PunchPacket(ConnectionIds.toPeerId(createSignalingId())),
+        network.getMainSocket(),
+        peer);
+  }
+
+  @Override
   public final void closeRelays() {
     relays.closeRelays();
   }

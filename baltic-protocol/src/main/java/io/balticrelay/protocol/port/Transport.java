@@ -74,6 +74,9 @@ public interface Transport {
    */
   boolean openRelay(long nonce);
 
+  /** Sends one packet that {@code peer} ignores, so that this device's NAT admits the peer's. */
+  default void openMapping(InetSocketAddress peer) {}
+
   /** Stops forwarding the packets of every link that {@link #openRelay} has opened. */
   void closeRelays();
 

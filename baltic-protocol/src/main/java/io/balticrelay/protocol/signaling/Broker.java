@@ -9,6 +9,7 @@ import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import java.net.InetSocketAddress;
 import java.util.List;
 
 /**
@@ -64,10 +65,16 @@ final class Broker {
   }
 
   void onRelayRequest(Session source, RelayRequest request) {
-    if (self.getDescriptor().isPublic()
+    InetSocketAddress peerAddress = request.peerAddress();
+    if ((peerAddress == null
+            ? self.getDescriptor().isPublic()
+            : PathSelector.isUnicast(peerAddress) && !peerAddress.getAddress().isLoopbackAddress())
         && source.tryAcquireRequest(self.getTimeMillis())
         && self.getPorts().transport().openRelay(request.nonce())) {
       self.incrementCounter(MembershipCounter.RELAYS_OPENED);
+      if (peerAddress != null) {
+        self.getPorts().transport().openMapping(peerAddress);
+      }
       sessions.keepOpen(source);
     } else {
       source.sendFrame(

@@ -130,14 +130,21 @@ final class PathNegotiator {
     long nonce = handshake.offer.nonce();
     Set<MemberId> excluded = new HashSet<>(handshake.relays.keySet());
     excluded.add(handshake.getPeerId());
-    Relay relay = allocateRelay(nonce, handshake.remote, excluded);
+
+    // A public member comes first, unless one has failed or the broker itself needs a fallback.
+    boolean prefersFallback = broker.isRelayed() || !handshake.relays.isEmpty();
+    Relay relay = prefersFallback ? allocateFallbackRelay(handshake, excluded) : null;
+    relay = relay != null ? relay : allocateRelay(nonce, handshake.remote, excluded);
+    boolean isRelayExpected = relay == null && paths.requestRelay();
+    relay = relay != null ? relay : allocateFallbackRelay(handshake, excluded);
     if (relay != null) {
       self.incrementCounter(MembershipCounter.RELAY_FALLBACKS);
       addRelay(handshake, relay);
       broker.sendFrame(new RelayOffer(nonce, handshake.getPeerId(), relay));
-      return;
+      if (!isRelayExpected) {
+        return;
+      }
     }
-    boolean isRelayExpected = paths.requestRelay();
     if (!isRelayExpected
         || self.getTimeMillis() - handshake.startMillis > handshakes.getExpectedMillis(broker)) {
       puncher.requestPunch(handshake);
@@ -150,6 +157,16 @@ final class PathNegotiator {
     } else if (isRelayExpected || lacksRelay(handshake)) {
       setRelayTimer(handshake, HandshakeTable.RETRANSMISSION_MILLIS / (isRelayExpected ? 4 : 1));
     }
+  }
+
+  private @Nullable Relay allocateFallbackRelay(Handshake handshake, Set<MemberId> excluded) {
+    return PathSelector.needsRelay(self.getDescriptor(), Objects.requireNonNull(handshake.peer))
+        ? null
+        : paths.allocateFallbackRelay(
+            handshake.offer.nonce(),
+            Objects.requireNonNull(handshake.broker),
+            Objects.requireNonNull(handshake.remote),
+            excluded);
   }
 
   void onRelayRefused(Handshake handshake, MemberId relay, int retryAfterMillis) {

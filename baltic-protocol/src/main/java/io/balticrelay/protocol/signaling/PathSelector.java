@@ -5,6 +5,7 @@ import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Candidate;
 import java.net.Inet4Address;
@@ -204,9 +205,35 @@ public final class PathSelector {
 
   /** Asks the peer of {@code relay}, a public member, to relay {@code nonce}. */
   Relay allocateRelay(long nonce, Session relay) {
+    return sendRelayRequest(relay, new RelayRequest(nonce, null));
+  }
+
+  /**
+   * Asks the laptop behind a cone NAT that is, or relays, the first hop to {@code broker}. Where a
+   * partition cuts an end off from the public members, that laptop probably reaches both.
+   */
+  @Nullable Relay allocateFallbackRelay(
+      long nonce, Session broker, Endpoint remote, Set<MemberId> excluded) {
+    InetSocketAddress peerAddress = findNatAddress(remote);
+    for (Session session : sessions.getAll()) {
+      PeerDescriptor member = session.getDescriptor();
+      if (peerAddress != null
+          && broker.getConnection().getRemoteAddress().equals(NatDiscovery.getUdpAddress(session))
+          && member != null
+          && member.isLaptop()
+          && member.natType() == NatType.CONE
+          && !excluded.contains(member.id())
+          && !fullRelays.contains(member.id())) {
+        return sendRelayRequest(session, new RelayRequest(nonce, peerAddress));
+      }
+    }
+    return null;
+  }
+
+  private Relay sendRelayRequest(Session relay, RelayRequest request) {
     // One relayed link is seldom the last.
     relay.keepOpenUntil(self.getTimeMillis() + Offer.MAX_TIMEOUT_MILLIS);
-    relay.sendFrame(new RelayRequest(nonce));
+    relay.sendFrame(request);
     return new Relay(relay.getPeer(), getRelayAddresses(relay));
   }
 

@@ -4,13 +4,24 @@ import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Asks a public member to forward the packets of the ticket {@code nonce}. */
-public record RelayRequest(long nonce) implements ControlFrame {
+/**
+ * Asks a member to forward the packets of the ticket {@code nonce}.
+ *
+ * @param peerAddress the ticket's other end, to which a relay behind a NAT must send first; null in
+ *     a request to a public member
+ */
+public record RelayRequest(long nonce, @Nullable InetSocketAddress peerAddress)
+    implements ControlFrame {
   public static final int TYPE = 6;
 
   static RelayRequest readFrom(WireReader reader) {
-    return new RelayRequest(reader.readProto(SignalingSchema.TicketReference.parser()).getNonce());
+    SignalingSchema.RelayRequest proto = reader.readProto(SignalingSchema.RelayRequest.parser());
+    List<InetSocketAddress> addresses = ProtoFields.decodeAddresses(proto.getPeerAddress(), 1);
+    return new RelayRequest(proto.getNonce(), addresses.isEmpty() ? null : addresses.get(0));
   }
 
   @Override
@@ -20,6 +31,11 @@ public record RelayRequest(long nonce) implements ControlFrame {
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeProto(SignalingSchema.TicketReference.newBuilder().setNonce(nonce).build());
+    writer.writeProto(
+        SignalingSchema.RelayRequest.newBuilder()
+            .setNonce(nonce)
+            .setPeerAddress(
+                ProtoFields.encodeAddresses(peerAddress == null ? List.of() : List.of(peerAddress)))
+            .build());
   }
 }

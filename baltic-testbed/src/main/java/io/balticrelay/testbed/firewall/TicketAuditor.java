@@ -161,6 +161,11 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
+  public void openMapping(InetSocketAddress peer) {
+    transport.openMapping(peer);
+  }
+
+  @Override
   public void closeRelays() {
     transport.closeRelays();
   }

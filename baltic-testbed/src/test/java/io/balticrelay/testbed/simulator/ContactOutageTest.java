@@ -54,6 +54,32 @@ class ContactOutageTest {
     }
   }
 
+  /**
+   * The two followers reach neither each other nor a common contact, but some laptops reach all.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void relaysThroughANeighborWhereOneSideOfAPartialPartitionHasNoContact(long seed) {
+    Scenario scenario = new Scenario("regional-partition", seed, 70);
+    List<Integer> cutOff = new ArrayList<>();
+    List<Integer> others = new ArrayList<>();
+    addLaptops(scenario, 8);
+    others.add(scenario.addLaptop(NatType.PUBLIC));
+    int first = scenario.addPhone(NatType.CONE, CREW);
+    int second = scenario.addPhone(NatType.CONE, CREW);
+    cutOff.add(first);
+    others.add(second);
+    scenario.addEvent(new Event.Partition(0, List.of(cutOff, others), true));
+    scenario.addPost(30, second, CREW, 100);
+
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 35);
+
+      assertThat(getLinkedDevices(simulation, first)).contains(second);
+      assertThat(Problems.describeViolations(simulation.finishRun())).isEmpty();
+    }
+  }
+
   /** Each return wants direct paths. A full NAT would drop the dials of the next. */
   @ParameterizedTest
   @ValueSource(ints = {120, 300})
