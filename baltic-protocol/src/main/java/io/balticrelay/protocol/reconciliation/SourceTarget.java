@@ -37,8 +37,12 @@ final class SourceTarget {
    */
   private static final int MIN_BYTES_PER_ROUND_TRIP = 6 * 1024;
 
+  /** A smaller backlog that lasts this long may be waiting for a relay, and is worth a punch. */
+  private static final int SLOW_BACKLOG_MILLIS = 2000;
+
   private final Download download;
   private final DownlinkWindow window;
+  private long backlogStartMillis = Long.MAX_VALUE;
   private int sourceCount;
   private int periodCount;
   private boolean needsRelays;
@@ -62,6 +66,14 @@ final class SourceTarget {
   void updateTarget(boolean isOverloaded) {
     Channel channel = download.channel;
     long dueBytes = download.getDueBytes();
+    long nowMillis = channel.getContext().getTimeMillis();
+    backlogStartMillis =
+        channel.getSyncState() == SyncState.BEHIND
+            ? Math.min(backlogStartMillis, nowMillis)
+            : Long.MAX_VALUE;
+    if (nowMillis - SLOW_BACKLOG_MILLIS > backlogStartMillis) {
+      channel.getContext().getOverlay().requestSources(channel.getId(), 0);
+    }
     if (dueBytes <= Download.SMALL_BACKLOG_BYTES) {
       sourceCount = 0;
       maxBytesPerMilli = 0;

@@ -48,15 +48,19 @@ class ExperimentTest {
 
   @Test
   void membersRepairFromShuffledEntriesWithEveryContactDown() {
-    RepairExperiment.Result result = RepairExperiment.runExperiment(200, 1, 1, true);
+    long linkCount = 0;
+    long shuffledCount = 0;
+    for (int seed = 1; seed <= 3; seed++) {
+      RepairExperiment.Result result = RepairExperiment.runExperiment(200, seed, 1, true);
 
-    assertThat(result.violations()).isEmpty();
-    assertThat(result.minChannelDegree()).isGreaterThanOrEqualTo(4);
-    long linkCount = result.repairLinkCounts().stream().mapToLong(count -> count).sum();
-    assertThat(
-            result
-                .repairLinkCounts()
-                .get(RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_shuffles")))
-        .isGreaterThan(linkCount / 3);
+      assertThat(result.violations()).isEmpty();
+      assertThat(result.minChannelDegree()).isGreaterThanOrEqualTo(4);
+      linkCount += result.repairLinkCounts().stream().mapToLong(count -> count).sum();
+      shuffledCount +=
+          result
+              .repairLinkCounts()
+              .get(RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_shuffles"));
+    }
+    assertThat(shuffledCount).isGreaterThan(linkCount / 3);
   }
 }
