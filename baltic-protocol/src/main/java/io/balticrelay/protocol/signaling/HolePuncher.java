@@ -122,7 +122,8 @@ final class HolePuncher implements SessionTable.Listener {
     this.self = self;
     this.paths = paths;
     this.priorities = priorities;
-    budget = new MappingBudget(self.getPorts().scheduler());
+    budget =
+        new MappingBudget(self.getPorts().scheduler(), () -> self.getDescriptor().isSymmetric());
   }
 
   /** Returns whether a punch can replace the relay of a pending ticket, or is under way. */

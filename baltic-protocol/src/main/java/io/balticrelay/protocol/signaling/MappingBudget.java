@@ -4,6 +4,7 @@ import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,13 @@ final class MappingBudget {
   private record Charge(long timeMillis, int mappingCount) {}
 
   private final Scheduler scheduler;
+  private final BooleanSupplier isSymmetric;
   private final List<Charge> charges = new ArrayList<>();
   private int leasedCount;
   private long wallOffsetMillis = Long.MIN_VALUE;
 
-  MappingBudget(Scheduler scheduler) {
+  MappingBudget(Scheduler scheduler, BooleanSupplier isSymmetric) {
+    this.isSymmetric = isSymmetric;
     this.scheduler = scheduler;
   }
 
@@ -47,8 +50,9 @@ final class MappingBudget {
       shortCount += charge.timeMillis() + SHORT_TERM_MILLIS > nowMillis ? charge.mappingCount() : 0;
       longCount += charge.mappingCount();
     }
-    return mappingCount == 0
-        || (shortCount <= priority.shortTermLimit && longCount <= priority.longTermLimit);
+    int longLimit =
+        isSymmetric.getAsBoolean() ? priority.longTermLimit : priority.coneLongTermLimit;
+    return mappingCount == 0 || (shortCount <= priority.shortTermLimit && longCount <= longLimit);
   }
 
   /** Reserved mappings. A punch may consume more while its priority has room. */

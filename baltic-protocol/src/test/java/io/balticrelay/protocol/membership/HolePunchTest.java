@@ -159,7 +159,8 @@ class HolePunchTest {
         }
       }
       assertThat(countMappings(history, 30_000)).isLessThanOrEqualTo(hasRelays ? 640 : 896);
-      assertThat(countMappings(history, 300_000)).isLessThanOrEqualTo(hasRelays ? 896 : 3 * 896);
+      assertThat(countMappings(history, 300_000))
+          .isLessThanOrEqualTo(896 * (!hasRelays ? 3 : member.natType == CONE ? 2 : 1));
     }
 
     assertThat(charges.values()).anyMatch(history -> countMappings(history, 300_000) > 448);

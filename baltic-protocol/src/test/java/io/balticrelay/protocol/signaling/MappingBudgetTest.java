@@ -33,7 +33,8 @@ class MappingBudgetTest {
             public Timer schedule(long delayMillis, Runnable task) {
               throw new AssertionError("the budget has no timer");
             }
-          });
+          },
+          () -> true);
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 20);
