@@ -69,7 +69,7 @@ final class PathNegotiator {
     // A ticket has a relay this early only if a symmetric NAT is known or possible.
     boolean needsRelay = !handshake.relays.isEmpty() || lacksRelay(handshake);
     for (Candidate candidate : candidates) {
-      if (needsRelay && !Objects.requireNonNull(handshake.peer).isPublic()
+      if ((needsRelay && !Objects.requireNonNull(handshake.peer).isPublic())
           ? candidate.kind() == Candidate.Kind.RELAY
           : candidate.equals(Candidate.createDirect(remote.mappedAddresses().get(0)))) {
         early.acceptReply(remote.flight().toByteArray(), candidate);
