@@ -3,7 +3,7 @@ package io.balticrelay.protocol.signaling;
 /** How much a member needs a direct path, in ascending order, and its limits on NAT mappings. */
 public enum LinkPriority {
   /** The link works through its relay. */
-  UPGRADE(448, 448, 448),
+  UPGRADE(448, 448, 896),
   /**
    * The relay's uplink limits a catch-up. 896 leaves an eighth of a NAT of 1,024 to other flows.
    */
