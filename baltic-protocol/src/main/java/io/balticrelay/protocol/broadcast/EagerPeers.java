@@ -124,6 +124,10 @@ final class EagerPeers implements SendScheduler.Tree {
     return messageRate.getBytesPerSecond(channel.getContext().getTimeMillis());
   }
 
+  long getBurstBytes() {
+    return messageRate.getBurstBytes();
+  }
+
   private double getOwnRate() {
     return ownRate.getBytesPerSecond(channel.getContext().getTimeMillis());
   }

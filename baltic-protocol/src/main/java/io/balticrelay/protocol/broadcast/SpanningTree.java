@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpanningTree implements EagerPeerPolicy {
   private static final int HOP_COST = 2;
-  private static final int CHILD_COST = 3;
+
+  // Each earlier child costs the time of the channel's recent bursts on a laptop's uplink.
+  private static final int MIN_CHILD_COST = 3;
+  private static final int MAX_CHILD_COST = 10;
+  private static final int USUAL_UPLINK_BYTES_PER_MILLI = 2_000;
+
   private static final int RESERVED_UPLINK_COST = 40;
   private static final int PHONE_COST = 150;
   private static final int CATCHING_UP_COST = 300;
@@ -319,7 +324,7 @@ final class SpanningTree implements EagerPeerPolicy {
     int transmissionMillis =
         capacity == 0 ? 0 : (int) (1_000 * channel.getMeanPayloadBytes() / capacity);
     int queueCost =
-        CHILD_COST * earlierCount
+        getChildCost() * earlierCount
             + Math.max(0, transmissionMillis * (earlierCount + 1) - TOLERATED_QUEUE_MILLIS);
     int cost = Math.min(RouteFrame.MAX_COST, route.cost() + queueCost);
     RouteFrame sent = edge.sentRoute;
@@ -332,6 +337,11 @@ final class SpanningTree implements EagerPeerPolicy {
       advertisedMillis = context.getTimeMillis();
       edge.peer.sendFrame(edge.sentRoute);
     }
+  }
+
+  private int getChildCost() {
+    long burstMillis = eagerPeers.getBurstBytes() / USUAL_UPLINK_BYTES_PER_MILLI;
+    return (int) Math.max(MIN_CHILD_COST, Math.min(MAX_CHILD_COST, burstMillis));
   }
 
   private int getForwardingCost() {

@@ -23,16 +23,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The broadcast tree under concurrent authors and failures. */
 class TreeStabilityTest {
   private static final int MEMBER_COUNT = 100;
 
   /** Flooding would send at least four copies of each message. */
-  @Test
-  void overlappingBroadcastsDoNotBreakTheTree() {
-    Scenario scenario = new Scenario("overlap", 1, 320);
-    Random random = new Random(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void overlappingBroadcastsDoNotBreakTheTree(int seed) {
+    Scenario scenario = new Scenario("overlap", seed, 320);
+    Random random = new Random(seed);
     scenario.addLaptop(NatType.PUBLIC, CREW);
     List<Integer> authors = addLaptops(scenario, 20, CREW);
     for (int index = 0; index < 180; index++) {
