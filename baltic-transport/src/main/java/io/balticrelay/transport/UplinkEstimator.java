@@ -130,7 +130,9 @@ final class UplinkEstimator {
     long waitMicros =
         rateLimit == 0
             ? 0
-            : queueMicros + sample.urgentBytes * 1_000_000 / Math.max(capacity, MIN_RATE_LIMIT);
+            : queueMicros
+                + scheduler.getLiveWaitMicros(nowMicros)
+                + sample.urgentBytes * 1_000_000 / Math.max(capacity, MIN_RATE_LIMIT);
     status =
         new UplinkStatus(
             capacity,

@@ -19,6 +19,9 @@ final class UplinkScheduler {
   /** How far each lane may run ahead of the rate limit. */
   private static final long[] ALLOWANCE_MICROS = {Long.MAX_VALUE / 2, 60_000, 0};
 
+  /** Control packets beyond this debt have been dropped by the link, and delay nothing. */
+  private static final long MAX_DEBT_MICROS = 1_000_000;
+
   private static final long BURST_MICROS = 8000;
   private static final int MAX_BURST_BYTES = 40 * Packet.MAX_BYTES;
 
@@ -117,10 +120,18 @@ final class UplinkScheduler {
     chargedBytes += byteCount;
     long limit = estimator.getRateLimit();
     if (limit > 0) {
+      long nowMicros = network.getTimeMicros();
+      long costMicros = (byteCount + IP_UDP_HEADER_BYTES) * 1_000_000L / limit;
       busyUntilMicros =
-          Math.max(busyUntilMicros, network.getTimeMicros() - BURST_MICROS)
-              + (byteCount + IP_UDP_HEADER_BYTES) * 1_000_000L / limit;
+          Math.min(
+              nowMicros + MAX_DEBT_MICROS,
+              Math.max(busyUntilMicros, nowMicros - BURST_MICROS) + costMicros);
     }
+  }
+
+  /** Returns how long live frames wait for the control packets that have exceeded the limit. */
+  long getLiveWaitMicros(long nowMicros) {
+    return Math.max(0, busyUntilMicros - ALLOWANCE_MICROS[Chunk.LIVE_LANE] - nowMicros);
   }
 
   /** Gives {@code flow} a turn now. Only for an event that has not called the protocol. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Counter;
+import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.uplink.SendScheduler;
 import java.util.ArrayList;
@@ -136,6 +137,12 @@ final class EagerPeers implements SendScheduler.Tree {
   @Override
   public double getLoad() {
     return getMessageRate() * Math.max(0, getLinkCount() - 1) + getOwnRate();
+  }
+
+  @Override
+  public boolean isEager(Link link) {
+    ChannelPeer peer = channel.findPeer(link);
+    return peer != null && peer.isEager();
   }
 
   boolean hasCapacityForChild() {

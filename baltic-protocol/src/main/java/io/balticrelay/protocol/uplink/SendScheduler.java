@@ -79,6 +79,8 @@ public final class SendScheduler {
     /** Returns the bytes a second that the channel's pushes need. */
     double getLoad();
 
+    boolean isEager(Link link);
+
     /**
      * Prunes and returns one child, or returns null if the channel needs all that it has.
      *
@@ -245,10 +247,11 @@ public final class SendScheduler {
     }
   }
 
-  /** Only closing a link discards what the transport has accepted. */
+  /** Only closing a link discards what the transport has accepted. Other trees keep theirs. */
   private void closeShedLinks() {
     shedLinks.removeIf(link -> link.getNeighbor().getQueuedBytes(Lane.LIVE) == 0);
     if (getUplink().queueMillis() > MAX_TRANSPORT_QUEUE_MILLIS) {
+      shedLinks.removeIf(link -> trees.stream().anyMatch(tree -> tree.isEager(link)));
       shedLinks.forEach(link -> context.getOverlay().closeLink(link.getNeighbor()));
       shedLinks.clear();
     }

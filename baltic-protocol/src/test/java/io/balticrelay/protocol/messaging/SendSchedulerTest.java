@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.port.Ports;
@@ -212,6 +213,11 @@ class SendSchedulerTest {
     @Override
     public double getLoad() {
       return 100_000.0 * channel.countPeers(ChannelPeer::isEager);
+    }
+
+    @Override
+    public boolean isEager(Link link) {
+      return channel.findPeer(link).isEager();
     }
 
     @Override
