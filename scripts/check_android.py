@@ -29,6 +29,8 @@ R8_ARTIFACT = "com.android.tools:r8:9.6.3"
 CONSCRYPT_ARTIFACT = "org.conscrypt:conscrypt-openjdk-uber:2.7.0"
 MIN_API_LEVEL = 29
 NATIVE_LIBRARY_PATTERN = re.compile(r".*conscrypt.*linux-x86_64\.so|linux/amd64/libzstd.*\.so")
+# These describe the input jars, so they are invalid in the merged one. Android's packager drops them too.
+STALE_ENTRY_PATTERN = re.compile(r"META-INF/([^/]+\.(SF|RSA)|INDEX\.LIST)")
 TIMEOUT_S = 120
 
 # The last author's payloads are compressible, so that the receiver needs Zstandard.
@@ -142,7 +144,11 @@ def build_application(runtime_directory: Path | None, output_directory: Path) ->
         r8_command += ["--min-api", str(MIN_API_LEVEL), "--lib", runtime_directory / "core-classes.jar"]
     else:
         r8_command += ["--classfile", "--lib", Path(shutil.which("javac")).resolve().parent.parent]
-    subprocess.run([*r8_command, "--output", output_directory / "shrunk.jar", output_directory / "ScriptedNode.class", *jars], check=True)
+    subprocess.run([*r8_command, "--output", output_directory / "r8.jar", output_directory / "ScriptedNode.class", *jars], check=True)
+    with zipfile.ZipFile(output_directory / "r8.jar") as r8_output, zipfile.ZipFile(output_directory / "shrunk.jar", "w") as shrunk:
+        for entry in r8_output.infolist():
+            if not STALE_ENTRY_PATTERN.fullmatch(entry.filename):
+                shrunk.writestr(entry, r8_output.read(entry))
     (output_directory / "jni").mkdir(exist_ok=True)
     for jar in jars:
         with zipfile.ZipFile(jar) as archive:
