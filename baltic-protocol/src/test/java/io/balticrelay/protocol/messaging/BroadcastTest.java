@@ -203,6 +203,22 @@ class BroadcastTest {
   }
 
   @Test
+  void keepsItsSupplierAndOneOutletWhileOneCopyFits() {
+    List<FakeDevice> laptops = fleet.addMesh(8);
+    FakeDevice root =
+        Collections.max(laptops, Comparator.comparing(d -> d.getStatus().eagerPeers().size()));
+    laptops.remove(root);
+    FakeDevice author = laptops.get(6);
+    postSteadily(author, 2);
+
+    root.uplinkStatus = new UplinkStatus(14_000, 0, 0);
+    postSteadily(author, 3);
+
+    assertThat(root.getCounter("children_shed")).isEqualTo(5);
+    assertThat(root.getStatus().eagerPeers()).contains(author.id);
+  }
+
+  @Test
   void requestsAtItsOwnPaceOnlyWhilePushesQueue() {
     List<FakeDevice> laptops = fleet.addMesh(4);
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);

@@ -180,6 +180,19 @@ class SendSchedulerTest {
   }
 
   @Test
+  void closesOnlyTheShedLinksThatHoldACollapsedUplink() {
+    device.uplinkStatus = new UplinkStatus(500_000, 0, 1_000);
+    scheduler.addTree(new TestTree());
+    receivers.forEach(receiver -> receiver.link.reverse = new FakeLink(device, fleet.scheduler));
+    receivers.forEach(receiver -> receiver.link.reverse.isOpen = false);
+    receivers.subList(4, PEER_COUNT).forEach(receiver -> receiver.link.queuedLiveBytes = 50_000);
+
+    pushToEagerPeers(100);
+
+    assertThat(receivers).allMatch(receiver -> receiver.link.isOpen == (receiver.rank < 4));
+  }
+
+  @Test
   void pushesToTheLanWithoutCredit() {
     device.uplinkStatus = new UplinkStatus(10_000, 0, 0);
     receivers.get(PEER_COUNT - 1).link.isOnLan = true;
