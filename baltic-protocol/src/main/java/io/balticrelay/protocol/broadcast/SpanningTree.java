@@ -39,9 +39,6 @@ final class SpanningTree implements EagerPeerPolicy {
   /** The cost of a congested or suspected forwarder, and of a relay. */
   private static final int LAST_RESORT_COST = 1_000;
 
-  /** A shorter wait for the parent's uplink is not worth the hop that would avoid it. */
-  private static final int TOLERATED_QUEUE_MILLIS = 50;
-
   private static final int SWITCH_MARGIN = 8;
   private static final int USUAL_BYTES_PER_SECOND = 4_000;
   private static final int ADVERTISEMENT_INTERVAL_MILLIS = 100;
@@ -323,9 +320,11 @@ final class SpanningTree implements EagerPeerPolicy {
     long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
     int transmissionMillis =
         capacity == 0 ? 0 : (int) (1_000 * channel.getMeanPayloadBytes() / capacity);
+    // Children leave an uplink that is slow for single messages, even if it can carry them all.
     int queueCost =
-        getChildCost() * earlierCount
-            + Math.max(0, transmissionMillis * (earlierCount + 1) - TOLERATED_QUEUE_MILLIS);
+        transmissionMillis > MAX_CHILD_COST
+            ? transmissionMillis * (earlierCount + 1)
+            : getChildCost() * earlierCount;
     int cost = Math.min(RouteFrame.MAX_COST, route.cost() + queueCost);
     RouteFrame sent = edge.sentRoute;
     if (sent == null

@@ -215,7 +215,8 @@ class BroadcastTest {
     postSteadily(author, 3);
 
     assertThat(root.getCounter("children_shed")).isEqualTo(5);
-    assertThat(root.getStatus().eagerPeers()).contains(author.id);
+    assertThat(root.findLink(author).getSentFrames(PruneFrame.class))
+        .noneMatch(prune -> prune.retryMillis() > 0);
   }
 
   @Test
