@@ -57,6 +57,7 @@ class RandomFaultRunTest {
     "24, the device stream took another branch for a predecessor and broke a false cycle",
     "51, a relayed link across a partial partition counted as half done",
     "168, a link that carried frames after a rebind counted as half done",
+    "811086, after a failed write no refusal counted, so one peer got every request",
     "338, the faulty member counted as a possible holder",
     "499, a member with a damaged log counted as complete",
     "641, a faulty member's offers kept caughtUp false each time that its link closed",
