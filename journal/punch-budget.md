@@ -72,3 +72,9 @@ in their crews for the whole 120 s on d823aec, although a chain of brokers joine
 
 **Open:** if an end reaches the broker through a relay to which it has no connection of its own, it cannot ask that relay. Symmetric ends
 get no such relay at all. Carrying the link's packets inside the connections to the broker would cover both.
+
+## Extended seed 812535, open
+
+A symmetric phone is isolated for 30.75 s. The only contact restarts at 16.5 s, and its two requests for a proof of reachability, at 17.6
+and 30.6 s during a partition, bring none. The backoff puts the third at 64.6 s, so nobody relays for 50 s, and the phone depends on
+punches. A member that is dialed unsolicited at its own interface's address should probably retry without backoff. That is not built.
