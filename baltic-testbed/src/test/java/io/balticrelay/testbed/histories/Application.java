@@ -168,6 +168,7 @@ final class Application {
       return;
     }
     post.predecessors.or(predecessors);
+ world.devices.forEach(other -> post.knownRevocations.set(other.index, device.knownRevocations.contains(other.id)));
     device.store.offsets.keySet().forEach(post.readPosts::set);
     if (roster != null) {
       roster.members().forEach(id -> post.knownMembers.set(world.getDevice(id).index));

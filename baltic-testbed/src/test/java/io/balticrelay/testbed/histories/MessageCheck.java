@@ -32,7 +32,7 @@ final class MessageCheck {
       // A member that is added again reads the whole history.
       boolean isRemoved =
           post.knownFormerMembers.get(reader.index)
-              && (reader.isRevoked || !following.wasAddedAgain);
+              && (post.knownRevocations.get(reader.index) || !following.wasAddedAgain);
       if (!following.wasAdded || isRemoved) {
         world.reportViolation("leak", "%s, which is no member, reads %s", reader, post);
       }

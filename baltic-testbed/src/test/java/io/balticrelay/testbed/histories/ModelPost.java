@@ -28,6 +28,9 @@ final class ModelPost {
 
   final BitSet knownFormerMembers = new BitSet();
 
+  /** The devices whose revocations the author had reported. */
+  final BitSet knownRevocations = new BitSet();
+
   MessageId id;
   long postedMillis;
   long savedMillis = NEVER;
