@@ -421,3 +421,26 @@ After the erasure of all disks but one, device streams held up to 21,467 deliver
 documented, and needs `baltic release`.
 
 Not checked: retention, private channels, previews, LAN discovery, real NATs, faulty members, wall clock jumps and the upgrade from 0.1.0.
+
+## The audit with the features of 0.2
+
+The runs above never sign a policy, set `since` or change a roster. `run --features` does, on 10 processes whose wall clocks
+libfaketime controls. One device each administers a private channel, is added, is removed while an author is offline, uses `since`, pauses and
+unfollows, has a clock 10 days ahead, is absent while its next messages are pruned, or is revoked. Two phases of 60 s each have a partition and nine
+faults of single nodes. Four days pass between them, and all running clocks then step by 40 days. A run has about 12,000 posts and 240,000
+deliveries, and `mutate` detects each of 8 altered records.
+
+The first version passed without pruning anything: in a busy channel, the first pruning only closes the segment that the next one
+deletes. It now skips days twice, and fails if no reader gets a 410 `pruned`.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| c3fa3d9, before the fixes of retention | Features, seed 1 | The clock step deleted saved messages, and pruned posts stayed on their author's disk. |
+| f707928 | Features, seed 3 | Passed. |
+| e586515 | Seed 21 | Six statuses had `caughtUp` with 220 to 752 missing messages. Fixed; the seed passed on 00ee3db. |
+| c892a6a | All 33 directed cases | Passed. |
+| d9f30b7 | Features, seed 4 | Two device streams held back the fast clock's author for good, 499 posts in all. A floor's clock stood for its timestamp, which the corrected clocks had made false. Fixed; the seed passed on 051f0fb. |
+| d9f30b7 | Private channels, seed 2; upgrades from both releases | Passed. |
+| 3ab53b6 | Seed 24 | Passed. |
+
+The random histories had not reported the fault of the floors in 1,300 seeds on commits that had it, so neither test replaces the other.

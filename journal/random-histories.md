@@ -62,10 +62,21 @@ line, and some may hide behind the first violation of their kind, which is the o
 | A removed member unfollows, is killed, and follows again. | Its whole device stream stops for ever. |
 | An author rotates the key, posts, and loses its store 17 ms later. | A saved post that nobody can read stops every member's stream. |
 | One clock steps forward, and its device posts within a second. | All members follow that clock, and correct authors' posts change order. |
-| An author retries a post that it has recovered. | Its next post loses a dependency on another channel. |
+| An author retries a post that it has recovered. | Its next post loses a dependency on another channel; or a post in another channel overtakes the earlier ones. |
 
 The first, second and fourth also fail on d823aec. The third, fifth, sixth and tenth were in the fixes of known faults. I did not
 try the others on d823aec.
+
+## What is open
+
+Four kinds remain. None loses a message. The seeds are those of commits d9f30b7 and 7e9d104, and any change of the protocol may alter them.
+
+| Seeds | Cause | Effect |
+| --- | --- | --- |
+| 2306, 100212, 100737, 101224 | A forward step counts as a resumption and clears the neighbors' clock samples. A post within the next 0.3 s takes the wrong time, and all members follow it at half speed. | In that channel, a correct author that has not seen the newest posts sorts before them. |
+| 100890 | The device stream releases a message above a floor, and its waiting reader is not woken. A new read gets the message. I did not find which event lacks the notification. | The reader waits for the next change of any channel. |
+| 101544 | The author is killed 18 ms after a save, and a holder is revoked later. By reading: the watermark has no position or holders yet, so the holder is not replaced. | The post reads `stored` on two holders. |
+| 2187 | A restored author has a signed, unsaved post, does not follow the channel, and all others prune the post. | It stays `stored`. |
 
 ## Where the model was wrong
 
@@ -77,6 +88,9 @@ Every rule began as strict as the promise reads. These were relaxed after a trac
 - A post cannot be saved if every other member online has excluded part of the channel.
 - A read without `follow` may return before the node has asked its peers about a pruned dependency.
 - A fork, or a lower `since`, can store a pruned message again. It is not delivered again.
+- A post that was killed before its confirmation may still be stored, and hold back the next.
+- A member that was added again and then revoked may reread what it had.
+- A message that was saved in the last 5 s is no backlog.
 - A non-member waits for a private post that nobody holds, since it may yet be added.
 
 Two relaxations excuse what the promises, read literally, forbid. No node can do better without keeping something of every pruned message:

@@ -21,6 +21,9 @@ final class Application {
   static final int HOLDER_COUNT = 3;
   private static final int POLL_INTERVAL_MILLIS = 1_000;
 
+  /** A post that was saved more recently may be a live message in flight, and no backlog. */
+  private static final int IN_FLIGHT_MILLIS = 5_000;
+
   final StreamReader deviceReader;
 
   private final World world;
@@ -168,7 +171,9 @@ final class Application {
       return;
     }
     post.predecessors.or(predecessors);
- world.devices.forEach(other -> post.knownRevocations.set(other.index, device.knownRevocations.contains(other.id)));
+    world.devices.forEach(
+        other ->
+            post.knownRevocations.set(other.index, device.knownRevocations.contains(other.id)));
     device.store.offsets.keySet().forEach(post.readPosts::set);
     if (roster != null) {
       roster.members().forEach(id -> post.knownMembers.set(world.getDevice(id).index));
@@ -254,7 +259,9 @@ final class Application {
     Following following = device.getFollowing(channel);
     if (progress.syncState() == SyncState.BEHIND) {
       long savedCount =
-          channel.posts.stream().filter(post -> post.savedMillis != ModelPost.NEVER).count();
+          channel.posts.stream()
+              .filter(post -> post.savedMillis < world.getTimeMillis() - IN_FLIGHT_MILLIS)
+              .count();
       following.behindMessageCount =
           progress.messageCount() < savedCount ? progress.messageCount() : -1;
     } else if (progress.isCaughtUp() && isOffline) {

@@ -186,12 +186,12 @@ final class QuietPeriod {
     }
   }
 
-  /** A post that is sequenced after its author has recovered a lost store's also follows those. */
+  /** A post may also follow those of a lost store, and those whose storing was never confirmed. */
   private static boolean mayFollow(ModelPost post, ModelPost other) {
     return post.predecessors.get(other.index)
         || (other.author == post.author
             && other.index < post.index
-            && other.postedMillis <= post.author.storeReplacedMillis);
+            && (other.id == null || other.postedMillis <= post.author.storeReplacedMillis));
   }
 
   /** Returns whether the device stream may hold back the successors of an undelivered post. */
