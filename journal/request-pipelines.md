@@ -55,13 +55,25 @@ made the rate follow a change too slowly.
 
 ## A slow processor (real)
 
-An eight-hour return of 345,000 messages behind a symmetric NAT, stopped by signals for 85% of the time, one run: 85 s and 40 µs for
-each message. Earlier runs under a quota had 128 µs for d823aec, and 33 µs for 0.1.0. Of its 13.7 s, the protocol thread has 7.5,
+An eight-hour return of 345,000 messages behind a symmetric NAT, stopped by signals for 85% of the time: 85 s and 40 µs for
+each message, and 78 s and 37 µs on a later commit. Earlier runs under a quota had 128 µs for d823aec, and 33 µs for 0.1.0. Of its 13.7 s, the protocol thread has 7.5,
 disk threads 2.1, the collector 1.7, verification 1.7 and the compiler 1.3. In a profile of the same return the scheduler has 2%,
 and nothing of the project has more than 4% by itself. So the loop is gone, and the remaining gap is the cost of a message.
 
 Not measured alone: the lazy offer queues, syncs every 250 ms in a backlog, and one preview event for the pushes of 500 ms.
 Earlier profiles put each at 1% to 2% of a return on a whole core.
+
+## Real processes
+
+Six standard returns in each run, on four cores of a busy host, with the releases in turn and three new seeds. This commit includes
+the other changes to the join and the transport. Excess p50 / maximum in seconds:
+
+| 0.1.0 | d823aec | This work |
+| --- | --- | --- |
+| 1.38 / 1.48, 1.38 / 1.45, 1.36 / 1.62 | 1.76 / 2.30, 1.84 / 2.15, 1.84 / 2.29 | 1.52 / 2.12, 1.32 / 1.50, 1.42 / 1.81 |
+
+With 20 devices on each of four cores (`phases`, one run each), 0.1.0 had 4.4 / 13 s and used 330 s of CPU time; this work had
+6.5 / 20 s and 431 s. No return collapsed, but a saturated core turns the additional CPU time into waiting.
 
 ## Not solved
 

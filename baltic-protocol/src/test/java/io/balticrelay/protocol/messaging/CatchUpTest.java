@@ -257,6 +257,25 @@ class CatchUpTest {
   }
 
   @Test
+  void leavesRefusingSourceAfterFailedWrite() {
+    storeHistory(1, 30, 100);
+    phone.store.isDiskFull = true;
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(500);
+    laptops.get(0).findLink(phone).filter =
+        frame ->
+            frame instanceof ResponseFrame response
+                ? ResponseFrame.createRefusal(
+                    response.channel(), response.requestId(), ResponseFrame.Status.RETRY, 200)
+                : frame;
+
+    phone.store.isDiskFull = false;
+    fleet.advanceTime(3_000);
+
+    assertCaughtUp(phone, laptops.get(0));
+  }
+
+  @Test
   void forgetsHeadThatItsAnnouncerCannotSupply() {
     FeedPosition head = new FeedPosition(new MemberId(7), 1L << 50, 0, 0);
     FakeLink link = laptops.get(0).findLink(laptops.get(1));
