@@ -77,6 +77,12 @@ The old hub had noticed its congestion only through the pushes in the transport,
 control packets counted in the queue: 9.75, 13.5, 3.75 and 2.5 s. With that debt bounded, and without closing links that other
 trees use: 3.5, 0.5, 0.5 and 16.5 s.
 
+**Still open:** `hubs` with 2,000 devices and seed 61 loses messages at a slowed hub, and d823aec does not. The hub's downlink has a
+queue of 100 ms, below the monitor's threshold, so it never reports congestion; on d823aec it does in 16% of its heartbeats. It keeps 33
+peers and not 22, and receives 10,200 announcements in 195 s and not 5,500. A full downlink needs a signal of loss.
+
+A tolerance of 50 ms in a parent's cost let a slowed public hub keep 55 children. The full cost applies again above 10 ms a message.
+
 ## Overlapping broadcasts
 
 The test's p95 of 500 ms held only for one seed. A cost of 10 ms for each earlier child, instead of 3, took seeds 1 to 3 from 593, 434
@@ -93,3 +99,17 @@ single token bucket dropped the packets of whoever came last; deficit round robi
 In a profile of 500 devices, these classes' own code is 2.2% of the samples, and `RangeServer` with its callees 0.3%. I found nothing
 to gain there. An author of batched posts spent 10% on a regular expression that split lines, and 8% on signing every post of a batch.
 Both are gone. Index lookups of post ids (13%), collections (9%) and compilation (10%) remain.
+
+Six nodes on two cores, four clients with batches of 64 posts, the second 6 s, in saved posts a second: 5,330 and 4,747 now, 4,757 on
+d823aec, and 5,850 and 5,614 on 0.1.0. The five receivers alone cost 170 µs a post, and 10,000 a second would allow 200 for all six.
+
+## A fast author with slow and frozen public members (real)
+
+24 devices on four cores, 300 posts a second for 40 s, two of six public members slow and two frozen; one run. No violation. Saves
+take 0.15 s (p50) and 0.74 s (p99). Live delivery on the healthy devices takes 0.12 and 4.4 s; simulated on an earlier build, 0.12 and 0.39 s.
+I did not trace the difference.
+
+## Size
+
+`ChildBudget` and `RangeServer` had 438 lines and 15 constants; `SendScheduler` and `RangeServer` have 507 and 16. With freshness and
+the rest of the broadcast that changed, 977 lines and 23 constants became 1,329 and 28. The replacement is not shorter.
