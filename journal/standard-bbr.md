@@ -27,6 +27,24 @@ estimate, which shows what that alone gains in the Wi-Fi row.
 
 The last column is from the builds of the last half hour, not from one commit.
 
+## Real nodes
+
+`scripts/measure_links.py --seconds 14`, four sources, three measurements side by side on four cores. A cell has one value for each
+run, in Mbit/s from the first link to the last message. The builds differ in fetching too.
+
+| Link | TCP alone | d823aec | 4f09c00 |
+| --- | --- | --- | --- |
+| Wi-Fi, held 130 of 170 ms | 7.6 to 8.0 | 1.6 | 6.2, 5.7 |
+| Wi-Fi, held 50 of 100 ms | 7.3 to 7.7 | 7.3 | 6.7, 6.9 |
+| 4 Mbit/s, 2% loss | 0.6 to 1.0 | 3.5 | 3.6, 3.3 |
+| 4 Mbit/s policer | 3.5 to 3.7 | 3.7 | 3.2, 3.1 |
+| 20 Mbit/s, 20 ms queue: own / TCP | 19.2 | 16.3 / 1.7 | 13.3 / 4.9 |
+| 20 Mbit/s, CoDel: own / TCP | 18 | 17.3 / 1.2 | 12.0 / 6.7 |
+
+Wi-Fi misses 0.9 of TCP, and mild Wi-Fi and the policer are slower than before. I did not find out whether the controller or the
+request window costs that. The script first counted the messages in a fixed time. That was wrong by up to a factor of ten, because
+ranges arrive out of order and wait for their predecessors; the real figures under "Wrong guesses" are of that first method.
+
 ## What each deviation gains
 
 Each was switched off alone in the build of its time, so the "with" values differ from the table above.

@@ -17,6 +17,9 @@ since loss limits each TCP connection. Links now share one, and take their own w
 The first version closed the former connection in the same sweep as the move, which ended the link at the peer; the real case
 passed nevertheless, and only the test in virtual time found it.
 
+A simulated contact with 500 such phones, which arrive within 20 s, links them all and delivers every post, but 82 are isolated for
+30 to 54 s. It refuses 96,000 of 143,000 offers as their broker, and 39,000 handshakes time out. A relay table of 4,096 changed nothing.
+
 **mDNS.** JmDNS answers every query, and each node queried three times in 20 s: 9·N² messages a minute. Growing intervals would not merge
 two reconnected parts of a LAN within 30 s, and JmDNS neither rejoins the group on a recreated interface nor leaves unicast to the
 host's responder. A small responder of our own repeats its announcement three times a minute, from a new socket. On real processes a

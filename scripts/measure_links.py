@@ -30,6 +30,8 @@ SERVER_HOST = "198.51.100.1"
 PHONE_HOST = "203.0.113.2"
 FIRST_PORT = 7400
 PAYLOAD_BYTES = 20_000
+REFERENCE_S = 5
+CATCH_UP_TIMEOUT_S = 600
 CLONE_NEWNET = 0x40000000
 
 # Each link's shape, and whether a TCP download competes with the catch-up.
@@ -110,46 +112,53 @@ class TcpDownload:
         self._client.shutdown(socket.SHUT_RDWR)
 
 
-def count_messages(node: LoopbackNode) -> int:
-    return int(node.get_json("/v1/status")["channels"]["crew"]["messageCount"])
+def count_messages(node: LoopbackNode, channel: str) -> int:
+    return int(node.get_json("/v1/status")["channels"][channel]["messageCount"])
 
 
-def start_sources(launcher: Path, directory: Path, source_count: int, backlog_bytes: float) -> None:
+def start_sources(launcher: Path, directory: Path, source_count: int, channels: list[str]) -> list[LoopbackNode]:
     sources = []
     for index in range(source_count):
-        options = [f"--listen={SERVER_HOST}:{FIRST_PORT + index}", "--http=127.0.0.1:0", "--firewall=public", "--follow=crew"]
+        options = [f"--listen={SERVER_HOST}:{FIRST_PORT + index}", "--http=127.0.0.1:0", "--firewall=public"]
+        options += [f"--follow={channel}" for channel in channels]
         sources.append(LoopbackNode(launcher, directory / f"source{index}", options))
         sources[-1].start_process(launcher, *([f"--contact={SERVER_HOST}:{FIRST_PORT}"] if index else []))
-    message_count = int(backlog_bytes / PAYLOAD_BYTES)
+    return sources
+
+
+def post_backlog(sources: list[LoopbackNode], channel: str, message_count: int) -> None:
     for index in range(message_count):
-        sources[index % source_count].call_api("POST", "/v1/channels/crew/messages?wait=stored", os.urandom(PAYLOAD_BYTES))
-    wait_until(lambda: all(count_messages(source) == message_count for source in sources), "the sources have the backlog")
+        path = f"/v1/channels/{channel}/messages?wait=stored"
+        sources[index % len(sources)].call_api("POST", path, os.urandom(PAYLOAD_BYTES))
+    wait_until(lambda: all(count_messages(node, channel) == message_count for node in sources), "the sources have the backlog")
 
 
-def measure_link(launcher: Path, directory: Path, name: str, duration_s: float) -> None:
+def measure_link(launcher: Path, directory: Path, name: str, message_count: int) -> None:
+    """Times the whole catch-up of the channel name, because messages are not delivered in the order of their arrival."""
     shape, has_competitor = LINKS[name]
-    options = [f"--listen={PHONE_HOST}:{FIRST_PORT}", "--http=127.0.0.1:0", f"--contact={SERVER_HOST}:{FIRST_PORT}", "--follow=crew"]
-    phone = LoopbackNode(launcher, directory / name, options)
+    options = [f"--listen={PHONE_HOST}:{FIRST_PORT}", "--http=127.0.0.1:0", f"--contact={SERVER_HOST}:{FIRST_PORT}"]
+    phone = LoopbackNode(launcher, directory / name, [*options, f"--follow={name}"])
     with connect_phone(name, shape):
         download = TcpDownload(name)
-        time.sleep(duration_s / 2)
-        reference_bytes = -download.received_bytes
-        time.sleep(duration_s / 2)
-        reference_bytes += download.received_bytes
+        time.sleep(REFERENCE_S)
+        first_bytes = download.received_bytes
+        time.sleep(REFERENCE_S)
+        rates = [(download.received_bytes - first_bytes) / REFERENCE_S]
         if not has_competitor:
             download.close()
             time.sleep(1)
         with enter_namespace(name):
             phone.start_process(launcher)
-            wait_until(lambda: count_messages(phone), "the catch-up begins")
-            first_count, first_bytes = count_messages(phone), download.received_bytes
-            time.sleep(duration_s)
-            byte_counts = [2 * reference_bytes, (count_messages(phone) - first_count) * PAYLOAD_BYTES]
-            byte_counts += [download.received_bytes - first_bytes] * has_competitor
-        phone.stop_process()
+            wait_until(lambda: phone.get_json("/v1/status")["links"], "the phone has a link")
+            start_time, first_bytes = time.monotonic(), download.received_bytes
+            wait_until(lambda: count_messages(phone, name) == message_count, "the phone has the backlog", CATCH_UP_TIMEOUT_S)
+        duration_s = time.monotonic() - start_time
+        rates.append(message_count * PAYLOAD_BYTES / duration_s)
         if has_competitor:
+            rates.append((download.received_bytes - first_bytes) / duration_s)
             download.close()
-    print(f"{name:14}", *(f"{8e-6 * count / duration_s:6.2f}" for count in byte_counts), flush=True)
+        phone.stop_process()
+    print(f"{name:14}", *(f"{8e-6 * rate:6.2f}" for rate in rates), flush=True)
 
 
 def main() -> None:
@@ -157,8 +166,9 @@ def main() -> None:
     parser.add_argument("links", nargs="*", default=list(LINKS), help=f"any of: {', '.join(LINKS)}")
     parser.add_argument("--launcher", type=Path, default=Path(LAUNCHER))
     parser.add_argument("--sources", type=int, default=4)
-    parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--seconds", type=float, default=20, help="the backlog, in seconds of the whole link")
     arguments = parser.parse_args()
+    arguments.links = list(dict.fromkeys(arguments.links))  # Each link has one channel and one phone.
     if unknown := set(arguments.links) - set(LINKS):
         parser.error(f"unknown links: {', '.join(sorted(unknown))}")
     if os.getpid() != 1:
@@ -167,10 +177,11 @@ def main() -> None:
     run_ip("link set lo up")
     run_ip(f"address add {SERVER_HOST} dev lo")
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
-        max_mbit_per_s = max(LINKS[name][0].mbit_per_s for name in arguments.links)
-        start_sources(arguments.launcher, Path(directory), arguments.sources, 150_000 * max_mbit_per_s * arguments.seconds)
+        sources = start_sources(arguments.launcher, Path(directory), arguments.sources, arguments.links)
         for name in arguments.links:
-            measure_link(arguments.launcher, Path(directory), name, arguments.seconds)
+            message_count = int(LINKS[name][0].mbit_per_s * 125_000 * arguments.seconds / PAYLOAD_BYTES)
+            post_backlog(sources, name, message_count)
+            measure_link(arguments.launcher, Path(directory), name, message_count)
 
 
 if __name__ == "__main__":
