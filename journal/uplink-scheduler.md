@@ -45,7 +45,22 @@ What failed:
 **The bottleneck** remains that an idle uplink's capacity is unknown. A weak member commits an initial window to each child
 before any signal exists, and its PRUNE waits behind those bytes.
 
-## `slow-uplink`: a miss
+### A collapse on a new seed
+
+Seeds 71 to 75, in full and untuned, gave a p99 of 106, 1.7, 4.6, 0.55 and 0.60 s. On seed 71 the author is the root, with 47 links. It committed
+1.6 MB to 19 children, and then served one gap to 46 peers in equal shares of the bulk lane. Cut to 14 s:
+
+| Change, each alone | p99, s |
+| --- | --- |
+| None | 19.8 |
+| A weight of 256 for the eager peer; its response still waited behind the pushes on its own link | 15.2 |
+| The live lane for the eager peer's requests | 20.3 |
+| All requests near the heads of a busy channel are admitted as repairs (kept) | 10.7 |
+| That, and a slow start of the uplink from 1.5 MB/s | 3.9 |
+
+The slow start changed five other seeds by -6% to +33%, and I had no time to measure it on `steady` or large posts. It is the next thing to try.
+
+## `slow-uplink`
 
 The slow devices' delay also steps from 3 to 200 ms. Every layer takes that for a queue: the estimator halved the capacity, the
 parent's controller took 5% of random loss for congestion, and the fetcher throttled itself. On the cut workload, seeds 21 to 23:
@@ -59,7 +74,7 @@ parent's controller took 5% of random loss for congestion, and the fetcher throt
 | A trial reset of the controller after a longer path; closing shed links at 1 s | 1.3, 6.5, 8.1 |
 | Closing at 0.4 s; a delay that does not drain is added to all minimum round trips | 1.3, 4.9, 5.5 |
 
-The repair limit stayed without a gain of its own. The controller's actual fix came after these runs.
+The repair limit stayed without a gain of its own. With the controller's own fix, the full workload gave 1.15 s on seeds 71 to 75.
 
 ## `mass-return`
 
