@@ -17,7 +17,9 @@ public final class Alarm {
 
   /** Runs the task after at most {@code delayMillis}. */
   public void scheduleWithin(long delayMillis) {
-    long requestedMillis = scheduler.getTimeMillis() + delayMillis;
+    // An overflowed deadline would precede all others, and so suppress them for ever.
+    long nowMillis = scheduler.getTimeMillis();
+    long requestedMillis = nowMillis + Math.min(delayMillis, Long.MAX_VALUE - nowMillis);
     if (timer != null && deadlineMillis <= requestedMillis) {
       return;
     }
