@@ -38,8 +38,6 @@ public final class Plumtree {
   /** Announcements that wait for spare capacity are sent with every nth heartbeat regardless. */
   private static final int FORCED_DISPATCH_HEARTBEAT_COUNT = 3;
 
-  private static final int BUSY_COPY_COUNT = 16;
-
   private final Channel channel;
   private final NodeContext context;
   private final SendScheduler scheduler;
@@ -223,12 +221,6 @@ public final class Plumtree {
     if (!lazyQueue.isEmpty()) {
       channel.getPeers().forEach(this::flushAnnouncements);
     }
-  }
-
-  /** Returns whether the uplink carries only a few copies of the channel's live traffic. */
-  public boolean isBusy() {
-    long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
-    return capacity > 0 && eagerPeers.getMessageRate() * BUSY_COPY_COUNT > (double) capacity;
   }
 
   public void onHeartbeat() {

@@ -219,7 +219,7 @@ final class ChannelSession
       case FrameTypes.HEADS -> antiEntropy.onHeads(peer, (SetStepFrame.Heads) frame);
       case FrameTypes.STATEMENTS -> antiEntropy.onStatements(peer, (SetStepFrame.Statements) frame);
       case FrameTypes.REQUEST ->
-          shared.rangeServer().onRequest(channel, peer, (RequestFrame) frame, tree.isBusy());
+          shared.rangeServer().onRequest(channel, peer, (RequestFrame) frame);
       case FrameTypes.PREVIEW_REQUEST ->
           shared.rangeServer().onPreviewRequest(channel, peer, (PreviewRequestFrame) frame);
       case FrameTypes.RESPONSE -> catchUp.onResponse(peer, (ResponseFrame) frame);

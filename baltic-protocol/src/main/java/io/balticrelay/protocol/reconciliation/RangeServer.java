@@ -32,9 +32,6 @@ public final class RangeServer {
   /** A member behind a symmetric NAT has about a quarter of the direct links of others. */
   private static final int SYMMETRIC_WEIGHT = 4;
 
-  /** More missing messages are a backlog, even in a busy channel. */
-  private static final int MAX_GAP_COUNT = 4_096;
-
   private static final int RETRY_MILLIS = 400;
   private static final int POLL_MILLIS = 20;
 
@@ -61,26 +58,8 @@ public final class RangeServer {
     context.setMetered(isMetered);
   }
 
-  /**
-   * Serves or refuses {@code request}.
-   *
-   * @param isChannelBusy whether the uplink carries only a few copies of the channel's live traffic
-   */
-  public void onRequest(
-      Channel channel, ChannelPeer peer, RequestFrame request, boolean isChannelBusy) {
-    ReadJob job = new ReadJob(channel, peer, request);
-    // All peers then request the same gap. In equal shares of the bulk lane none would ever catch
-    // up, so the scheduler admits them one at a time, and eager peers first.
-    job.isBulk &= !(isChannelBusy && isNearHeads(request) && !context.isMetered());
-    addJob(job, request.isLastResort());
-  }
-
-  private static boolean isNearHeads(RequestFrame request) {
-    long messageCount = 0;
-    for (FeedSpan span : request.spans()) {
-      messageCount += Math.min(MAX_GAP_COUNT, span.head().sequence() - span.firstSequence());
-    }
-    return messageCount < MAX_GAP_COUNT;
+  public void onRequest(Channel channel, ChannelPeer peer, RequestFrame request) {
+    addJob(new ReadJob(channel, peer, request), request.isLastResort());
   }
 
   public void onPreviewRequest(Channel channel, ChannelPeer peer, PreviewRequestFrame request) {

@@ -24,7 +24,7 @@ final class ReadJob {
   final Channel channel;
   final ChannelPeer peer;
   final long requestId;
-  boolean isBulk;
+  final boolean isBulk;
   final boolean acceptsCompression;
 
   private final List<ResponseFrame.Status> statuses = new ArrayList<>();

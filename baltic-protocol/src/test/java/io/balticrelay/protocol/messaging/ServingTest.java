@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
-import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.reconciliation.FeedSpan;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
@@ -74,35 +73,5 @@ class ServingTest {
     assertThat(responses.get(true))
         .hasSize(100 - responses.get(false).size())
         .allMatch(refusal -> refusal.isLast() && refusal.retryMillis() > 0);
-  }
-
-  @Test
-  void servesTheGapOfABusyChannelToOneLazyPeerAtATime() {
-    List<FakeDevice> laptops = fleet.addMesh(8);
-    FakeDevice author =
-        laptops.stream().filter(d -> d.getStatus().eagerPeers().size() == 1).findFirst().get();
-    author.uplinkStatus = new UplinkStatus(200_000, 0, 0);
-    for (int index = 0; index < 100; index++) {
-      author.service.postMessage(FakeFleet.CHANNEL, fleet.createPost(1_000), failure -> {});
-      fleet.advanceTime(20);
-    }
-    FeedSpan span = new FeedSpan(author.getLog().getHeads(author.id).get(0), 1, 60);
-    List<FakeLink> lazyLinks =
-        author.links.stream()
-            .filter(link -> author.getStatus().lazyPeers().contains(link.target.id))
-            .toList();
-
-    for (FakeLink link : lazyLinks) {
-      link.sentFrames.clear();
-      link.reverse.sendFrame(
-          new RequestFrame(FakeFleet.CHANNEL, 1_000, true, false, false, 100_000, List.of(span)));
-      fleet.advanceTime(20);
-    }
-
-    assertThat(lazyLinks)
-        .flatMap(link -> link.getSentFrames(ResponseFrame.class))
-        .hasSize(6)
-        .filteredOn(response -> response.retryMillis() == 0)
-        .hasSize(1);
   }
 }
