@@ -30,7 +30,7 @@ final class SpanningTree implements EagerPeerPolicy {
   // Each earlier child costs the time of the channel's recent bursts on a laptop's uplink.
   private static final int MIN_CHILD_COST = 3;
   private static final int MAX_CHILD_COST = 10;
-  private static final int USUAL_UPLINK_BYTES_PER_MILLI = 2_000;
+  private static final int USUAL_UPLINK_BYTES_PER_MILLI = 3_000;
 
   private static final int RESERVED_UPLINK_COST = 40;
   private static final int PHONE_COST = 150;

@@ -29,8 +29,8 @@ public final class RangeServer {
   /** A client of a saturated uplink gets a frame this often, and so does not time out. */
   private static final int FRAME_INTERVAL_MILLIS = 1_000;
 
-  /** A member behind a symmetric NAT has about a quarter of the direct links of others. */
-  private static final int SYMMETRIC_WEIGHT = 4;
+  /** A member behind a symmetric NAT has a fifth to a quarter of the direct links of others. */
+  private static final int SYMMETRIC_WEIGHT = 5;
 
   private static final int RETRY_MILLIS = 400;
   private static final int POLL_MILLIS = 20;
