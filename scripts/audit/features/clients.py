@@ -51,10 +51,9 @@ class Application:
 
     def _send_post(self, channel: str, post_index: int, label: str, payload: bytes) -> bool:
         """Returns whether the outcome is final."""
-        former_members = []
+        roster: Event = {}
         if label.startswith(PRIVATE_PREFIX):
-            roster = send_request(self._node, "GET", f"/v1/channels/{channel}/members")
-            former_members = roster["body"]["formerMembers"] if roster["status"] == 200 else []
+            roster = send_request(self._node, "GET", f"/v1/channels/{channel}/members").get("body", {})
         query = self._generator.choice(["wait=stored", "wait=saved&timeout_ms=500"])
         first_generation = self._node.state.generation
         result = send_request(self._node, "POST", f"/v1/channels/{channel}/messages?{query}", payload, label)
@@ -65,7 +64,8 @@ class Application:
                 post_index=post_index,
                 label=label,
                 payload_hash=hash_payload(payload),
-                former_members=former_members,
+                members=roster.get("members"),
+                former_members=roster.get("formerMembers", []),
                 generations=[first_generation, self._node.state.generation],
                 **result,
             )

@@ -20,6 +20,8 @@ class Post:
     index: int
     payload_hash: str
     start_time: float
+    # The author's roster just before its first attempt. The members are None if it was not read.
+    members: list[str] | None
     former_members: list[str]
     id: str | None = None
     stored_time: float = math.inf
@@ -55,7 +57,7 @@ class Facts:
 
     def _add_request(self, event: Event) -> None:
         fields = [event[name] for name in ("label", "node", "channel", "post_index", "payload_hash", "start_time")]
-        post = self.posts.setdefault(event["label"], Post(*fields, event["former_members"]))
+        post = self.posts.setdefault(event["label"], Post(*fields, event["members"], event["former_members"]))
         post.generations.update(event["generations"])
         self._findings.counts[f"post_status_{event['status']}"] += 1
         if event["status"] in (200, 202):
@@ -89,6 +91,10 @@ class Facts:
     def is_member(self, node: int, time: float) -> bool:
         is_removed = node == self.roles["removed"] and time > self.change_times[node, self.private_channel]
         return node != self.roles["revoked"] and not is_removed
+
+    def precedes_addition(self, post: Post, node: int) -> bool:
+        """Returns whether the author wrote post before it had learned that node was added."""
+        return node == self.roles["added"] and post.members is not None and self.member_ids[node] not in post.members
 
     def may_be_pruned(self, post: Post, time: float) -> bool:
         return post.channel == EXPIRING_CHANNEL and post.start_time < self.times["days_pass"] < time

@@ -108,6 +108,8 @@ class StreamChecker:
                 self._findings.counts["order_exempt_extended_history"] += 1
             elif scope == DEVICE_STREAM and post.start_time < facts.change_times[self._node, post.channel]:
                 self._findings.counts["device_order_exempt_channel_not_fetched"] += 1
+            elif scope == DEVICE_STREAM and facts.precedes_addition(post, self._node):
+                self._findings.counts["device_order_exempt_addition_unknown_to_author"] += 1
             elif scope == DEVICE_STREAM and self._may_be_released(post, event["time"]):
                 self._findings.counts["device_order_exempt_unsaved_post_of_lost_disk"] += 1
             else:
