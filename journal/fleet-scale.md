@@ -186,3 +186,15 @@ return; ending the priority when the node has caught up is the next thing to try
 
 Also seen and not explained: the largest degree rose from 120 to 204 after the churn and did not fall again by the end, and
 clustering rose from 0.025 to 0.07.
+
+## Release 0.2 on one-core machines
+
+On 25 machines with 500 devices (c892a6a, the first 295 s) the collapse of d823aec was gone: no refusal, no violation, and 14 times fewer
+heads. The excess was still 5.5 / 36.9 s, because everything costs more CPU time than in 0.1.0: a laptop 4.9% of a core against 4.2, a
+phone 3.1 against 2.5, and a return about 4.4 s against 3.5. The profile is flat. Disk threads have 61 s against 31, the compiler 32
+against 21, and the rest is wake-ups and system calls, each of which costs 30 to 100 µs with cold caches.
+
+On 100 machines, c1ba19a had a steady excess of 6.1 / 38.3 s and 11 violations, most of them from [one alarm](alarm-overflow.md).
+Release 0.1.0 had 3.8 / 20.1 s and none. Their process starts are equal; the median transfer ends 4.3 s after its bound against 1.2 s.
+Handshake timeouts rose from 261 to 2,534, and relays from 238 to 2,929. Punching costs CPU time that these machines lack, so it is the
+first thing that I would measure alone. docs/performance.md has the run after the alarm's fix.

@@ -99,3 +99,16 @@ Two relaxations excuse what the promises, read literally, forbid. No node can do
 - After the loss of a store, an old cursor below the new floor gets `pruned` in place of `offset_mismatch`. The model's reader starts over then.
 
 A hang that I took for the node's was an overflow in the test's own timer.
+
+## The last sweep (e0c83bc)
+
+Seeds 300001 to 301600 and 301801 to 302000: 1,794 pass. The batch in between was stopped early, after one failure. None of these is fixed.
+
+| Seed | Finding | What the trace shows |
+| --- | --- | --- |
+| 301559 | `deleted`, `false_caught_up` | Seven clocks jump ten days ahead under a retention of one day. d2 restarts, and drops a message that is 18 hours old. |
+| 300502 | `duplicate` | An author is restored from a backup with unsequenced drafts, and posts them again although a reader still has the originals. |
+| 301004, 301040, 301486 | `held_back`, `page_order`, `unsaved` | Not traced; the same kinds as above. |
+| 301689 | `false_pruned` | Not traced. |
+| 300001 | A timeout of the harness | Not traced. |
+| 101671 (on 7e9d104) | `silent_pruning` | Not traced. |
