@@ -1,8 +1,8 @@
 package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.PrivacyPolicy;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;

@@ -23,8 +23,7 @@ final class StatusReader {
         .followedChannels
         .getAll()
         .forEach((name, channel) -> channels.put(name, readProgress(engine, name, channel)));
-    Map<String, Long> counters = new LinkedHashMap<>(membership.getCounters());
-    counters.putAll(engine.protocol.getMessaging().getCounters());
+    Map<String, Long> counters = engine.protocol.getCounters();
     List<NetworkProblem> problems = engine.contactResolver.getProblems();
     problems.addAll(membership.getNetworkProblems());
     return new NodeStatus(

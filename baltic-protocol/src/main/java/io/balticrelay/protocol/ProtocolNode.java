@@ -6,13 +6,16 @@ import io.balticrelay.protocol.membership.MembershipConfig;
 import io.balticrelay.protocol.membership.MembershipService;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.messaging.MessagingService;
+import io.balticrelay.protocol.port.Counters;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RevocationStore;
+import java.util.Map;
 
 /** One device's protocol: the membership and the messaging on top of it. Not thread-safe. */
 public final class ProtocolNode {
   private final MembershipService membership;
   private final MessagingService messaging;
+  private final Counters counters;
 
   /** Creates an offline node, and registers it with the transport and the store. */
   public ProtocolNode(
@@ -32,6 +35,7 @@ public final class ProtocolNode {
       Membership.Listener membershipListener,
       Messaging.Listener messagingListener,
       TreeMode treeMode) {
+    counters = ports.counters();
     membership = new MembershipService(config, ports, revocations, membershipListener);
     messaging = new MessagingService(ports, membership, messagingListener, treeMode);
     membership.start(messaging);
@@ -43,5 +47,10 @@ public final class ProtocolNode {
 
   public Messaging getMessaging() {
     return messaging;
+  }
+
+  /** Returns every counter by its snake_case name. */
+  public Map<String, Long> getCounters() {
+    return counters.toMap();
   }
 }

@@ -2,8 +2,8 @@ package io.balticrelay.protocol.broadcast;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.ChannelFrame;
-import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.BroadcastSchema;

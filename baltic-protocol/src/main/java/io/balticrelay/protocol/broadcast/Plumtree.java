@@ -1,14 +1,14 @@
 package io.balticrelay.protocol.broadcast;
 
 import com.google.protobuf.ByteString;
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.uplink.SendScheduler;
 import java.util.List;
 import java.util.Set;

@@ -6,6 +6,7 @@ import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.AntiEntropySchema;

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.channel;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.AntiEntropySchema;
@@ -58,7 +59,7 @@ public record StatusFrame(
         requireBounded("the newest clock", timestampMillis + fields.getNewestClockOffset());
     return new StatusFrame(
         channel,
-        WireReader.decodeEnum(fields.getState(), SyncState.values(), SyncState.UNKNOWN),
+        WireReader.decodeEnum(fields.getState(), SyncState.values()),
         fields.getIsExpectingBacklog(),
         !fields.getIsFetchDisabled(),
         MessageHeader.clampTimestamp(fields.getSinceMillis()),

@@ -111,7 +111,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     client.restartEntry(false);
     tickets.abandonHandshakes();
     prober.abandonProbes();
-    self.getPorts().transport().closeRelays();
+    self.getTransport().closeRelays();
     directory.saveChanges();
   }
 
@@ -224,12 +224,12 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
         problems.add(new NetworkProblem(contact.failure, List.copyOf(contact.addresses), ""));
       }
     }
-    InetSocketAddress dialer = self.getPorts().transport().findIncompatibleDialer();
+    InetSocketAddress dialer = self.getTransport().findIncompatibleDialer();
     if (dialer != null) {
       problems.add(
           new NetworkProblem(NetworkProblem.Cause.INCOMPATIBLE_DIALER, List.of(dialer), ""));
     }
-    boolean isThrottled = self.getPorts().transport().isUdpThrottled();
+    boolean isThrottled = self.getTransport().isUdpThrottled();
     addProblemIf(isThrottled, NetworkProblem.Cause.UDP_THROTTLED, problems);
     addProblemIf(nat.isUdpBlocked() && !isThrottled, NetworkProblem.Cause.UDP_BLOCKED, problems);
     addProblemIf(client.lacksRelay(), NetworkProblem.Cause.NO_RELAY, problems);
@@ -278,7 +278,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     MemberId peer = connection.getPeer();
     boolean isAllowed =
         reachability != Reachability.FIREWALLED
-            || self.getPorts().transport().isOnLink(connection.getPath().address().getAddress());
+            || self.getTransport().isOnLink(connection.getPath().address().getAddress());
     if (!isAllowed || peer.equals(self.getId())) {
       connection.close();
     } else if (prober.acceptProbe(connection)) {

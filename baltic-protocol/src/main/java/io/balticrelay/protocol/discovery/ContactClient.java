@@ -7,13 +7,13 @@ import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.PathSelector;
@@ -102,7 +102,7 @@ public final class ContactClient implements SessionTable.Listener {
     this.paths = paths;
     this.dialer = dialer;
     this.listener = listener;
-    recentlyDialedPeers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_DIAL_COUNT);
+    recentlyDialedPeers = new ExpiringSet<>(self.getScheduler(), MAX_DIAL_COUNT);
     sessions.addListener(this);
     dispatcher.registerHandler(JoinReply.class, this::onJoinReply);
   }
@@ -152,8 +152,7 @@ public final class ContactClient implements SessionTable.Listener {
       entryTimer.cancel();
     }
     long delayMillis = Math.max(0, nextEntryMillis - self.getTimeMillis());
-    entryTimer =
-        isOnline ? self.getPorts().scheduler().schedule(delayMillis, this::enterIfIsolated) : null;
+    entryTimer = isOnline ? self.getScheduler().schedule(delayMillis, this::enterIfIsolated) : null;
   }
 
   /** Races contacts while this member has no live link and expects none. */
@@ -226,7 +225,7 @@ public final class ContactClient implements SessionTable.Listener {
     }
     if (self.getTimeMillis() >= nextBackgroundMillis
         && (own.isPublic() || (offersStandby && standby == null))) {
-      nextBackgroundMillis = self.getTimeMillis() + self.addJitter(DIAL_TIMEOUT_MILLIS);
+      nextBackgroundMillis = self.getTimeMillis() + self.addFullJitter(DIAL_TIMEOUT_MILLIS);
       if (own.isPublic()) {
         dialLeastRecent(directory.getContacts(), 1);
       } else {
@@ -367,11 +366,11 @@ public final class ContactClient implements SessionTable.Listener {
     for (Contact contact : contacts.subList(0, dialCount)) {
       contact.dialMillis = self.getTimeMillis();
       // The delay is below the timeout, so a silent contact is dialed without gaps.
-      contact.retryMillis = contact.dialMillis + self.addJitter(DIAL_TIMEOUT_MILLIS / 2);
+      contact.retryMillis = contact.dialMillis + self.addFullJitter(DIAL_TIMEOUT_MILLIS / 2);
       contact.isSuspected = true;
-      self.incrementCounter(MembershipCounter.CONTACT_DIALS);
+      self.incrementCounter(Counter.CONTACT_DIALS);
       Connection connection =
-          self.getPorts().transport().dialContact(paths.orderCandidates(contact.getCandidates()));
+          self.getTransport().dialContact(paths.orderCandidates(contact.getCandidates()));
       dials.put(connection, new Dial(contact, purpose, contact.dialMillis));
     }
     return dialCount;
@@ -560,7 +559,7 @@ public final class ContactClient implements SessionTable.Listener {
     sessions.keepOpen(session);
     if (purpose == Join.Purpose.STANDBY && standby == null) {
       standby = session;
-      session.keepOpenUntil(self.getTimeMillis() + self.addJitter(STANDBY_MILLIS));
+      session.keepOpenUntil(self.getTimeMillis() + self.addFullJitter(STANDBY_MILLIS));
     }
     if (purpose == Join.Purpose.STANDBY || self.getDescriptor().isPublic()) {
       exchange.sendQuery(session);

@@ -1,8 +1,8 @@
 package io.balticrelay.protocol.discovery;
 
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.StateFile;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.signaling.PathSelector;
@@ -25,13 +25,15 @@ import org.jspecify.annotations.Nullable;
  * that works; and a verified entry is evicted only by another verified one.
  */
 final class ContactDirectory {
+  private static final String STATE_KEY = "contacts-2";
+
   static final int CONTACT_CAPACITY = 512;
   private static final int MEMBER_CAPACITY = 128;
   private static final int LAN_CAPACITY = 64;
   private static final int SAVE_INTERVAL_MILLIS = 60_000;
 
   private final LocalMember self;
-  private final StateFile file;
+  private final StoredValue storedContacts;
   private final Map<InetSocketAddress, Contact> configuredContacts = new LinkedHashMap<>();
   private final Map<MemberId, Contact> publicContacts = new LinkedHashMap<>();
   private final Map<InetSocketAddress, Contact> lanContacts = new LinkedHashMap<>();
@@ -41,15 +43,23 @@ final class ContactDirectory {
 
   ContactDirectory(LocalMember self, List<InetSocketAddress> configured) {
     this.self = self;
-    file = new StateFile(self.getPorts().store(), "contacts-2");
+    storedContacts =
+        StoredValue.createVersioned(
+            self,
+            STATE_KEY,
+            writer -> writer.writeList(listPersistentContacts(), Contact::writeTo));
     configured.forEach(this::addConfigured);
     List<Contact> stored =
-        file.readState(
+        StoredValue.readVersioned(
+            self.getStore(),
+            STATE_KEY,
             reader -> reader.readList(CONTACT_CAPACITY + LAN_CAPACITY, Contact::readFrom));
     if (stored == null) {
       stored =
-          new StateFile(self.getPorts().store(), "contacts")
-              .readState(reader -> reader.readList(CONTACT_CAPACITY, Contact::readFormat1));
+          StoredValue.readVersioned(
+              self.getStore(),
+              "contacts",
+              reader -> reader.readList(CONTACT_CAPACITY, Contact::readFormat1));
     }
     if (stored != null) {
       stored.forEach(this::restoreContact);
@@ -90,7 +100,7 @@ final class ContactDirectory {
   List<Contact> getLanContacts() {
     List<Contact> contacts = new ArrayList<>();
     for (Contact contact : lanContacts.values()) {
-      if (self.getPorts().transport().isOnLink(contact.addresses.get(0).getAddress())) {
+      if (self.getTransport().isOnLink(contact.addresses.get(0).getAddress())) {
         contacts.add(contact);
       }
     }
@@ -125,7 +135,7 @@ final class ContactDirectory {
    * Adds an address that has been announced on the LAN. Returns whether it is a LAN contact now.
    */
   boolean addAnnounced(InetSocketAddress address) {
-    Transport transport = self.getPorts().transport();
+    Transport transport = self.getTransport();
     if (address.getPort() == 0
         || !transport.isOnLink(address.getAddress())
         || transport.getLocalAddresses().contains(address)) {
@@ -276,13 +286,17 @@ final class ContactDirectory {
     if (changeCount == 0) {
       return;
     }
+    saveMillis = self.getTimeMillis();
+    boolean isWritten = storedContacts.tryWrite();
+    // After a failure, only the interval starts the next attempt.
+    savedCount = isWritten ? listPersistentContacts().size() : Integer.MAX_VALUE;
+    changeCount = isWritten ? 0 : 1;
+  }
+
+  private List<Contact> listPersistentContacts() {
     List<Contact> contacts = new ArrayList<>(lanContacts.values());
     contacts.removeIf(contact -> !contact.isVerified);
     contacts.addAll(publicContacts.values());
-    saveMillis = self.getTimeMillis();
-    boolean isWritten = file.writeState(writer -> writer.writeList(contacts, Contact::writeTo));
-    // After a failure, only the interval starts the next attempt.
-    savedCount = isWritten ? contacts.size() : Integer.MAX_VALUE;
-    changeCount = isWritten ? 0 : 1;
+    return contacts;
   }
 }

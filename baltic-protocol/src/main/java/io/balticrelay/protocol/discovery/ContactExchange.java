@@ -263,7 +263,7 @@ final class ContactExchange implements SessionTable.Listener {
   private void scheduleVerification(long delayMillis) {
     if (!isVerificationScheduled && (delayMillis > 0 || !unverifiedEntries.isEmpty())) {
       isVerificationScheduled = true;
-      self.getPorts().scheduler().schedule(delayMillis, this::verifyBatch);
+      self.getScheduler().schedule(delayMillis, this::verifyBatch);
     }
   }
 
@@ -277,7 +277,7 @@ final class ContactExchange implements SessionTable.Listener {
         continue;
       }
       verifiedCount++;
-      if (!record.isAuthentic(self.getPorts().authenticator())) {
+      if (!record.isAuthentic(self.getAuthenticator())) {
         unverifiedEntries.removeIf(other -> other.sender().equals(received.sender()));
         sessions.closeSession(received.sender());
       } else if (record.member().equals(self.getId())) {

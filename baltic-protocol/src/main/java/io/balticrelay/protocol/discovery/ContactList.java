@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.discovery;
 
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.DiscoverySchema;
@@ -11,7 +12,6 @@ import java.util.List;
 
 /** Contact records: the reply to a {@link ContactQuery}, or the news of a changed address. */
 public record ContactList(List<Entry> entries) implements ControlFrame {
-  static final int TYPE = 26;
   static final int MAX_ENTRY_COUNT = 128;
 
   /**
@@ -49,7 +49,7 @@ public record ContactList(List<Entry> entries) implements ControlFrame {
     }
   }
 
-  static ContactList readFrom(WireReader reader) {
+  public static ContactList readFrom(WireReader reader) {
     DiscoverySchema.ContactList proto = reader.readProto(DiscoverySchema.ContactList.parser());
     WireReader.requireCount("the number of entries", proto.getEntriesCount(), MAX_ENTRY_COUNT);
     List<Entry> entries = new ArrayList<>();
@@ -62,7 +62,7 @@ public record ContactList(List<Entry> entries) implements ControlFrame {
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.CONTACT_LIST;
   }
 
   @Override

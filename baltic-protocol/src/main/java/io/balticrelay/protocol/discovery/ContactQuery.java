@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.discovery;
 
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.DiscoverySchema;
@@ -12,9 +13,7 @@ import java.util.List;
  * @param fingerprints those of the {@link ContactList.Entry entries} that the sender has
  */
 public record ContactQuery(List<Integer> fingerprints, int maxCount) implements ControlFrame {
-  static final int TYPE = 40;
-
-  static ContactQuery readFrom(WireReader reader) {
+  public static ContactQuery readFrom(WireReader reader) {
     DiscoverySchema.ContactQuery proto = reader.readProto(DiscoverySchema.ContactQuery.parser());
     WireReader.requireCount(
         "the number of fingerprints",
@@ -27,7 +26,7 @@ public record ContactQuery(List<Integer> fingerprints, int maxCount) implements 
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.CONTACT_QUERY;
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Authenticator;
-import io.balticrelay.protocol.signaling.ProtoFields;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -48,7 +47,7 @@ public record ContactRecord(
     ByteString statement =
         DiscoverySchema.ContactStatement.newBuilder()
             .setSequence(sequence)
-            .setAddresses(ProtoFields.encodeAddresses(addresses))
+            .setAddresses(WireWriter.encodeAddresses(addresses))
             .setChannels(WireWriter.encodePacked(channels, ChannelId::writeTo))
             .setExtraTcpPort(extraTcpPort)
             .build()
@@ -78,7 +77,7 @@ public record ContactRecord(
     return new ContactRecord(
         WireReader.decodeField(proto.getCredential(), Credential::readFrom).getMemberId(),
         statement.getSequence(),
-        List.copyOf(ProtoFields.decodeAddresses(statement.getAddresses(), MAX_ADDRESS_COUNT)),
+        List.copyOf(WireReader.decodeAddresses(statement.getAddresses(), MAX_ADDRESS_COUNT)),
         List.copyOf(
             WireReader.decodePacked(
                 statement.getChannels(), MAX_CHANNEL_COUNT, ChannelId::readFrom)),

@@ -4,12 +4,12 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.PeerRanking;
 import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.signaling.TicketExchange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -87,15 +87,14 @@ final class ContactService implements SessionTable.Listener {
     admittedSessions.removeIf(other -> other.getRole() != Session.Role.SIGNALING);
     boolean isPrivileged = join.purpose() == Join.Purpose.ENTER && join.refusalCount() > 0;
     if (join.purpose() == Join.Purpose.STANDBY && standbySessions.size() >= MAX_STANDBY_COUNT) {
-      refuseJoin(session, self.addJitter(ContactClient.STANDBY_MILLIS));
-    } else if (session.getConnection().getPath().isTcp()
-        && !self.getPorts().transport().hasTcpCapacity()) {
-      refuseJoin(session, self.addJitter(MAX_RETRY_MILLIS));
+      refuseJoin(session, self.addFullJitter(ContactClient.STANDBY_MILLIS));
+    } else if (session.getConnection().getPath().isTcp() && !self.getTransport().hasTcpCapacity()) {
+      refuseJoin(session, self.addFullJitter(MAX_RETRY_MILLIS));
     } else if (admittedSessions.size() >= MAX_ADMITTED_COUNT
         || !joinLimiter.tryAcquire(self.getTimeMillis(), isPrivileged)) {
       refuseJoin(session, reserveRetryMillis());
     } else {
-      self.incrementCounter(MembershipCounter.JOINS_ACCEPTED);
+      self.incrementCounter(Counter.JOINS_ACCEPTED);
       admittedSessions.add(session);
       if (join.purpose() == Join.Purpose.STANDBY) {
         standbySessions.add(session);
@@ -120,12 +119,12 @@ final class ContactService implements SessionTable.Listener {
         Math.min(
             nowMillis + MAX_RETRY_MILLIS,
             Math.max(nowMillis, lastRetryMillis) + 1000 / JOINS_PER_SECOND);
-    return self.addJitter(Math.max(MIN_RETRY_MILLIS, (int) (lastRetryMillis - nowMillis)));
+    return self.addFullJitter(Math.max(MIN_RETRY_MILLIS, (int) (lastRetryMillis - nowMillis)));
   }
 
   /** Refuses a join, and names a few other contacts. */
   private void refuseJoin(Session session, int retryAfterMillis) {
-    self.incrementCounter(MembershipCounter.JOINS_REFUSED);
+    self.incrementCounter(Counter.JOINS_REFUSED);
     exchange.onContactQuery(session, new ContactQuery(List.of(), ContactExchange.BATCH_SIZE));
     session.sendFrame(new JoinReply(retryAfterMillis, List.of(), List.of()));
     sessions.closeSession(session);

@@ -2,7 +2,7 @@ package io.balticrelay.protocol.discovery;
 
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.signaling.Offer;
-import io.balticrelay.protocol.signaling.ProtoFields;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.DiscoverySchema;
@@ -18,7 +18,6 @@ import java.util.List;
  */
 public record Join(Purpose purpose, int refusalCount, List<Offer> offers, int linksPerChannel)
     implements ControlFrame {
-  static final int TYPE = 19;
   static final int MAX_OFFER_COUNT = 3;
 
   /** Why a member connects to a contact. */
@@ -31,13 +30,13 @@ public record Join(Purpose purpose, int refusalCount, List<Offer> offers, int li
     PROBE
   }
 
-  static Join readFrom(WireReader reader) {
+  public static Join readFrom(WireReader reader) {
     DiscoverySchema.Join proto = reader.readProto(DiscoverySchema.Join.parser());
     WireReader.requireCount("the number of offers", proto.getOffersCount(), MAX_OFFER_COUNT);
     List<Offer> offers = new ArrayList<>();
     proto.getOffersList().forEach(offer -> offers.add(Offer.fromProto(offer)));
     return new Join(
-        ProtoFields.decodeEnum(Purpose.values(), proto.getPurposeValue()),
+        WireReader.decodeEnum(proto.getPurposeValue(), Purpose.values()),
         WireReader.requireCount("refusal_count", proto.getRefusalCount(), Offer.MAX_REFUSAL_COUNT),
         offers,
         WireReader.requireCount("links_per_channel", proto.getLinksPerChannel(), MAX_OFFER_COUNT));
@@ -45,14 +44,14 @@ public record Join(Purpose purpose, int refusalCount, List<Offer> offers, int li
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.JOIN;
   }
 
   @Override
   public void writeTo(WireWriter writer) {
     DiscoverySchema.Join.Builder builder =
         DiscoverySchema.Join.newBuilder()
-            .setPurposeValue(ProtoFields.encodeEnum(purpose))
+            .setPurposeValue(WireWriter.encodeEnum(purpose))
             .setRefusalCount(refusalCount)
             .setLinksPerChannel(linksPerChannel);
     offers.forEach(offer -> builder.addOffers(offer.toProto()));

@@ -2,8 +2,8 @@ package io.balticrelay.protocol.discovery;
 
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
-import io.balticrelay.protocol.signaling.ProtoFields;
 import io.balticrelay.protocol.signaling.Refusal;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.DiscoverySchema;
@@ -19,21 +19,20 @@ import java.util.List;
 public record JoinReply(
     int retryAfterMillis, List<PeerDescriptor> candidates, List<PeerDescriptor> targets)
     implements ControlFrame {
-  static final int TYPE = 20;
   static final int MAX_CANDIDATE_COUNT = 256;
 
-  static JoinReply readFrom(WireReader reader) {
+  public static JoinReply readFrom(WireReader reader) {
     DiscoverySchema.JoinReply proto = reader.readProto(DiscoverySchema.JoinReply.parser());
     return new JoinReply(
         WireReader.requireCount(
             "retry_after_millis", proto.getRetryAfterMillis(), Refusal.MAX_RETRY_MILLIS),
-        ProtoFields.decodeDescriptors(proto.getCandidatesList(), MAX_CANDIDATE_COUNT),
-        ProtoFields.decodeDescriptors(proto.getTargetsList(), Join.MAX_OFFER_COUNT));
+        PeerDescriptor.fromProtos(proto.getCandidatesList(), MAX_CANDIDATE_COUNT),
+        PeerDescriptor.fromProtos(proto.getTargetsList(), Join.MAX_OFFER_COUNT));
   }
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.JOIN_REPLY;
   }
 
   @Override

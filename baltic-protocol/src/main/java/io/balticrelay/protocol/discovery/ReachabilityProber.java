@@ -5,11 +5,11 @@ import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.signaling.NatDiscovery;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -69,7 +69,7 @@ final class ReachabilityProber {
     this.sessions = sessions;
     this.nat = nat;
     this.reachability = reachability;
-    recentRequesters = new ExpiringSet<>(self.getPorts().scheduler(), MAX_PROBE_COUNT);
+    recentRequesters = new ExpiringSet<>(self.getScheduler(), MAX_PROBE_COUNT);
     dispatcher.registerHandler(
         ReachabilityRequest.class, (session, request) -> startProbe(session));
   }
@@ -83,8 +83,7 @@ final class ReachabilityProber {
     if (reachability != Connectivity.Reachability.PUBLIC) {
       return getProvenAddresses();
     }
-    List<InetSocketAddress> addresses =
-        new ArrayList<>(self.getPorts().transport().getLocalAddresses());
+    List<InetSocketAddress> addresses = new ArrayList<>(self.getTransport().getLocalAddresses());
     Set<InetSocketAddress> observed = new HashSet<>();
     for (InetSocketAddress address : nat.getObservations().values()) {
       if (!observed.add(address) && !addresses.contains(address)) {
@@ -142,7 +141,7 @@ final class ReachabilityProber {
           .keySet()
           .removeIf(address -> !observed.contains(address) && isFamilyObserved(address, observed));
     }
-    List<InetSocketAddress> local = self.getPorts().transport().getLocalAddresses();
+    List<InetSocketAddress> local = self.getTransport().getLocalAddresses();
     // A peer in the same public prefix may be behind the same firewall, so it is the last resort.
     boolean hasDistantPeer = !sessions.getAll().stream().allMatch(Session::isOnLan);
     List<Session> probers = new ArrayList<>();
@@ -199,9 +198,9 @@ final class ReachabilityProber {
         && probeDeadlines.size() < MAX_PROBE_COUNT
         && !recentRequesters.contains(session.getPeer())) {
       recentRequesters.add(session.getPeer(), ContactClient.DIAL_TIMEOUT_MILLIS);
-      self.incrementCounter(MembershipCounter.REACHABILITY_PROBES);
+      self.incrementCounter(Counter.REACHABILITY_PROBES);
       probeDeadlines.put(
-          self.getPorts().transport().dialFromFreshPort(address),
+          self.getTransport().dialFromFreshPort(address),
           self.getTimeMillis() + ContactClient.DIAL_TIMEOUT_MILLIS / 2);
     }
   }
@@ -220,7 +219,7 @@ final class ReachabilityProber {
     if (request == null
         || path.kind() != Candidate.Kind.DIRECT
         || path.address().equals(request.prober().getConnection().getPath().address())) {
-      hasBeenDialed |= !self.getPorts().transport().isOnLink(path.address().getAddress());
+      hasBeenDialed |= !self.getTransport().isOnLink(path.address().getAddress());
       return false;
     }
     requestsByProber.remove(connection.getPeer());

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.discovery;
 
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.DiscoverySchema;
@@ -10,16 +11,14 @@ import io.balticrelay.protocol.wire.schema.DiscoverySchema;
  * of the connection that carries it.
  */
 public record ReachabilityRequest() implements ControlFrame {
-  static final int TYPE = 41;
-
-  static ReachabilityRequest readFrom(WireReader reader) {
+  public static ReachabilityRequest readFrom(WireReader reader) {
     reader.readProto(DiscoverySchema.ReachabilityRequest.parser());
     return new ReachabilityRequest();
   }
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.REACHABILITY_REQUEST;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.link;
 
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.OverlaySchema;
@@ -11,8 +12,6 @@ import io.balticrelay.protocol.wire.schema.OverlaySchema;
  * @param incarnation drawn at random by each process
  */
 public record Hello(PeerDescriptor descriptor, long incarnation) implements ControlFrame {
-  public static final int TYPE = 1;
-
   public static Hello readFrom(WireReader reader) {
     OverlaySchema.Hello fields = reader.readProto(OverlaySchema.Hello.parser());
     return new Hello(PeerDescriptor.fromProto(fields.getSender()), fields.getIncarnation());
@@ -20,7 +19,7 @@ public record Hello(PeerDescriptor descriptor, long incarnation) implements Cont
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.HELLO;
   }
 
   @Override

@@ -84,7 +84,7 @@ public final class Session {
   /** Returns whether the connection stays on this device's local network. */
   public boolean isOnLan() {
     InetSocketAddress address = getPeerAddress();
-    return address != null && self.getPorts().transport().isOnLink(address.getAddress());
+    return address != null && self.getTransport().isOnLink(address.getAddress());
   }
 
   /** Returns the peer's external address, or null if a relay hides it. */

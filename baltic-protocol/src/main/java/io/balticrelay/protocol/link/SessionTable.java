@@ -3,6 +3,7 @@ package io.balticrelay.protocol.link;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -166,7 +167,7 @@ public final class SessionTable {
     for (Session session : new ArrayList<>(getAll())) {
       if (session.isExpired()
           || session.getConnection().getQueuedBytes(Lane.CONTROL) > MAX_CONTROL_QUEUE_BYTES) {
-        self.incrementCounter(MembershipCounter.LEASES_EXPIRED);
+        self.incrementCounter(Counter.LEASES_EXPIRED);
         closeSession(session);
       } else if (session.isIdle()
           && listeners.stream().noneMatch(listener -> listener.isInUse(session))) {
@@ -175,9 +176,9 @@ public final class SessionTable {
     }
     CongestionMonitor congestion = self.getCongestion();
     boolean wasCongested = congestion.isCongested();
-    congestion.addSample(self.getPorts().transport().getUplinkStatus(), getAll());
+    congestion.addSample(self.getTransport().getUplinkStatus(), getAll());
     if (!wasCongested && congestion.isCongested()) {
-      self.incrementCounter(MembershipCounter.CONGESTION_PERIODS);
+      self.incrementCounter(Counter.CONGESTION_PERIODS);
     }
   }
 }

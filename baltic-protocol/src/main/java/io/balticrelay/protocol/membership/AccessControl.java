@@ -6,12 +6,12 @@ import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.Hello;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.signaling.TicketExchange;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +38,7 @@ final class AccessControl {
     this.sessions = sessions;
     this.revocations = revocations;
     this.listener = listener;
-    rejectedMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_REJECTED_COUNT);
+    rejectedMembers = new ExpiringSet<>(self.getScheduler(), MAX_REJECTED_COUNT);
   }
 
   /** Registers the handlers. {@code links} gets each link once it has compared revocations. */
@@ -71,12 +71,12 @@ final class AccessControl {
   void onTick() {
     getExchange().onTick();
     if (!revocations.saveRevocations()) {
-      self.incrementCounter(MembershipCounter.REVOCATION_WRITE_FAILURES);
+      self.incrementCounter(Counter.REVOCATION_WRITE_FAILURES);
     }
   }
 
   void rejectSession(Session session, String reason) {
-    self.incrementCounter(MembershipCounter.PEERS_REJECTED);
+    self.incrementCounter(Counter.PEERS_REJECTED);
     rejectedMembers.add(session.getPeer(), TicketExchange.REJECTION_MILLIS);
     listener.onPeerRejected(session.getPeer(), reason);
     sessions.closeSession(session);

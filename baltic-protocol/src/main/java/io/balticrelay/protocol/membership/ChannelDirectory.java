@@ -3,9 +3,9 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.PeerRanking;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.signaling.Route;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,7 +96,7 @@ final class ChannelDirectory {
       next = election.findNextHop(scope, search.path());
     }
     if (next != null) {
-      self.incrementCounter(MembershipCounter.SEARCHES_FORWARDED);
+      self.incrementCounter(Counter.SEARCHES_FORWARDED);
       ActiveView.forwardFrame(next, search);
     }
   }

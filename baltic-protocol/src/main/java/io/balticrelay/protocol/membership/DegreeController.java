@@ -106,8 +106,7 @@ final class DegreeController {
     this.passiveView = passiveView;
     this.dialer = dialer;
     this.repairRequester = repairRequester;
-    catchUpChannels =
-        new ExpiringSet<>(self.getPorts().scheduler(), PeerDescriptor.MAX_CHANNEL_COUNT);
+    catchUpChannels = new ExpiringSet<>(self.getScheduler(), PeerDescriptor.MAX_CHANNEL_COUNT);
   }
 
   void removeExpiredTargets() {

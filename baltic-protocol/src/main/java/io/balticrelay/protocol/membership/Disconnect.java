@@ -2,6 +2,7 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.signaling.Refusal;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
@@ -9,10 +10,8 @@ import io.balticrelay.protocol.wire.schema.MembershipSchema;
 /**
  * HyParView's DISCONNECT: the sender drops the link, and asks for a delay before the next offer.
  */
-record Disconnect(int retryAfterMillis) implements ControlFrame {
-  static final int TYPE = 18;
-
-  static Disconnect readFrom(WireReader reader) {
+public record Disconnect(int retryAfterMillis) implements ControlFrame {
+  public static Disconnect readFrom(WireReader reader) {
     MembershipSchema.Disconnect fields = reader.readProto(MembershipSchema.Disconnect.parser());
     return new Disconnect(
         WireReader.requireCount(
@@ -21,7 +20,7 @@ record Disconnect(int retryAfterMillis) implements ControlFrame {
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.DISCONNECT;
   }
 
   @Override

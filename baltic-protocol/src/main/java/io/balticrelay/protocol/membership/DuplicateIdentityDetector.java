@@ -3,8 +3,8 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Hello;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.port.Counter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ final class DuplicateIdentityDetector {
       if (nowMillis - known.changeMillis() < MAX_PACKET_LIFETIME_MILLIS) {
         return;
       }
-      self.incrementCounter(MembershipCounter.DUPLICATE_IDENTITIES);
+      self.incrementCounter(Counter.DUPLICATE_IDENTITIES);
       session.sendFrame(new DuplicateIdentityNotice());
       listener.onDuplicateIdentity(session.getPeer(), self.getId());
     }

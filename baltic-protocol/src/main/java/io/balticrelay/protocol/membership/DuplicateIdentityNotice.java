@@ -1,22 +1,21 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
 
 /** Tells a member that the sender hears from another process with its identity. */
-record DuplicateIdentityNotice() implements ControlFrame {
-  static final int TYPE = 31;
-
-  static DuplicateIdentityNotice readFrom(WireReader reader) {
+public record DuplicateIdentityNotice() implements ControlFrame {
+  public static DuplicateIdentityNotice readFrom(WireReader reader) {
     reader.readProto(MembershipSchema.DuplicateIdentityNotice.parser());
     return new DuplicateIdentityNotice();
   }
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.DUPLICATE_IDENTITY_NOTICE;
   }
 
   @Override

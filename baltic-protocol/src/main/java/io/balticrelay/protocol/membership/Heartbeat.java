@@ -3,6 +3,7 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
@@ -18,8 +19,6 @@ import java.util.List;
 public record Heartbeat(
     Kind kind, int requestedIntervalMillis, boolean isCongested, List<Beacon> beacons)
     implements ControlFrame {
-  static final int TYPE = 16;
-
   /** Whether the heartbeat asks for another, or answers one. */
   public enum Kind {
     UNSOLICITED,
@@ -27,7 +26,7 @@ public record Heartbeat(
     REPLY
   }
 
-  static Heartbeat readFrom(WireReader reader) {
+  public static Heartbeat readFrom(WireReader reader) {
     MembershipSchema.Heartbeat fields = reader.readProto(MembershipSchema.Heartbeat.parser());
     WireReader.requireCount(
         "the number of beacons", fields.getBeaconsCount(), 2 * PeerDescriptor.MAX_CHANNEL_COUNT);
@@ -43,7 +42,7 @@ public record Heartbeat(
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.HEARTBEAT;
   }
 
   @Override

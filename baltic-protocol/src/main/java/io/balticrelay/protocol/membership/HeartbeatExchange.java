@@ -191,7 +191,7 @@ final class HeartbeatExchange {
       return;
     }
     if (changedScopes.isEmpty()) {
-      self.getPorts().scheduler().schedule(TRIGGER_DELAY_MILLIS, this::sendChanges);
+      self.getScheduler().schedule(TRIGGER_DELAY_MILLIS, this::sendChanges);
     }
     changedScopes.add(scope);
   }

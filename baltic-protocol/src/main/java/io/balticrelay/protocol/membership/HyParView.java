@@ -5,10 +5,10 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.Refusal;
 import io.balticrelay.protocol.signaling.Route;
@@ -89,7 +89,7 @@ final class HyParView {
     degrees.removeExpiredTargets();
     ActiveLink surplus = degrees.findSurplusLink();
     if (surplus != null) {
-      self.incrementCounter(MembershipCounter.LINKS_RELEASED);
+      self.incrementCounter(Counter.LINKS_RELEASED);
       sendDisconnect(surplus, DegreeController.MIN_LINK_AGE_MILLIS);
     }
     if (self.getCongestion().isCongested()) {
@@ -128,8 +128,8 @@ final class HyParView {
   /** Restarts the walks, when this member gets its first link. */
   void onJoined() {
     unsuccessfulWalkCount = 0;
-    nextWalkMillis = self.getTimeMillis() + self.addJitter(FIRST_WALK_DELAY_MILLIS);
-    nextShuffleMillis = self.getTimeMillis() + self.addJitter(FIRST_WALK_DELAY_MILLIS);
+    nextWalkMillis = self.getTimeMillis() + self.addFullJitter(FIRST_WALK_DELAY_MILLIS);
+    nextShuffleMillis = self.getTimeMillis() + self.addFullJitter(FIRST_WALK_DELAY_MILLIS);
   }
 
   private void startForwardJoinIfClustered() {
@@ -177,7 +177,7 @@ final class HyParView {
   private void sendForwardJoin(ChannelId scope, @Nullable ActiveLink firstHop) {
     // Behind a symmetric NAT every hop of a walk would occupy a relay.
     if (firstHop != null && !self.getDescriptor().isSymmetric()) {
-      self.incrementCounter(MembershipCounter.FORWARD_JOINS_SENT);
+      self.incrementCounter(Counter.FORWARD_JOINS_SENT);
       expectedWalkReplyCount++;
       firstHop.session.sendFrame(
           new Walk(Walk.Kind.FORWARD_JOIN, scope, List.of(self.getId()), List.of(getOwnRoute())));
@@ -247,7 +247,7 @@ final class HyParView {
         offer.nonce(),
         peer.id(),
         Refusal.Reason.FULL,
-        self.addJitter(FULL_RETRY_MILLIS),
+        self.addFullJitter(FULL_RETRY_MILLIS),
         alternatives);
   }
 
@@ -280,8 +280,8 @@ final class HyParView {
       ActiveLink evicted =
           self.pickRandom(activeView.selectLinks(link -> !link.equals(added) && filter.test(link)));
       if (evicted != null) {
-        self.incrementCounter(MembershipCounter.LINKS_EVICTED);
-        sendDisconnect(evicted, self.addJitter(DegreeController.MIN_LINK_AGE_MILLIS));
+        self.incrementCounter(Counter.LINKS_EVICTED);
+        sendDisconnect(evicted, self.addFullJitter(DegreeController.MIN_LINK_AGE_MILLIS));
         return;
       }
     }
@@ -309,12 +309,12 @@ final class HyParView {
 
   /** Walks within a random scope, since few members of the whole fleet carry a given channel. */
   private void startShuffle() {
-    nextShuffleMillis = self.getTimeMillis() + self.addJitter(SHUFFLE_INTERVAL_MILLIS);
+    nextShuffleMillis = self.getTimeMillis() + self.addFullJitter(SHUFFLE_INTERVAL_MILLIS);
     ChannelId scope =
         Objects.requireNonNull(self.pickRandom(Scopes.listScopes(self.getDescriptor())));
     ActiveLink firstHop = activeView.pickRandomHop(scope, List.of());
     if (firstHop != null && !self.getDescriptor().isSymmetric()) {
-      self.incrementCounter(MembershipCounter.SHUFFLES_SENT);
+      self.incrementCounter(Counter.SHUFFLES_SENT);
       firstHop.session.sendFrame(
           new Walk(Walk.Kind.SHUFFLE, scope, List.of(self.getId()), sampleRoutes(scope)));
     }

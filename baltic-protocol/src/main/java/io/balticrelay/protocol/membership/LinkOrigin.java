@@ -1,22 +1,22 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.link.MembershipCounter;
+import io.balticrelay.protocol.port.Counter;
 
 /** How the member that opened a link learned of its peer. */
 enum LinkOrigin {
   /** The peer is a neighbor's neighbor, so the link closes a triangle. */
-  NEIGHBOR_VIEW(MembershipCounter.LINKS_FROM_NEIGHBOR_VIEWS),
+  NEIGHBOR_VIEW(Counter.LINKS_FROM_NEIGHBOR_VIEWS),
   /** The peer is a contact, or a contact proposed it. */
-  CONTACT(MembershipCounter.LINKS_FROM_CONTACTS),
+  CONTACT(Counter.LINKS_FROM_CONTACTS),
   /** A member with a full view named the peer in its refusal. */
-  REFERRAL(MembershipCounter.LINKS_FROM_REFERRALS),
-  PARTITION_REPAIR(MembershipCounter.LINKS_FROM_PARTITION_REPAIR),
-  SHUFFLE(MembershipCounter.LINKS_FROM_SHUFFLES),
-  FORWARD_JOIN(MembershipCounter.LINKS_FROM_FORWARD_JOINS);
+  REFERRAL(Counter.LINKS_FROM_REFERRALS),
+  PARTITION_REPAIR(Counter.LINKS_FROM_PARTITION_REPAIR),
+  SHUFFLE(Counter.LINKS_FROM_SHUFFLES),
+  FORWARD_JOIN(Counter.LINKS_FROM_FORWARD_JOINS);
 
-  final MembershipCounter counter;
+  final Counter counter;
 
-  LinkOrigin(MembershipCounter counter) {
+  LinkOrigin(Counter counter) {
     this.counter = counter;
   }
 }

@@ -7,7 +7,6 @@ import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.overlay.NatType;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +41,6 @@ public interface Membership {
 
   /** Returns the addresses of the configured and learned contacts. */
   List<InetSocketAddress> getKnownContacts();
-
-  /** Returns monotonic counters, by snake_case name, in a stable order. */
-  Map<String, Long> getCounters();
 
   /** Returns an offer as text, for a member with which no broker is shared. */
   String createInvite();

@@ -8,7 +8,6 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.ProcessClock;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
@@ -17,6 +16,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RevocationStore;
 import io.balticrelay.protocol.port.Scheduler;
@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -128,7 +127,7 @@ public final class MembershipService implements Membership, Overlay {
     registerLinkHandler(Search.class, partitionRepair::onSearch);
     registerLinkHandler(SearchReply.class, partitionRepair::onSearchReply);
 
-    self.getPorts().transport().setListener(dispatcher);
+    self.getTransport().setListener(dispatcher);
   }
 
   private <F extends Frame> void registerLinkHandler(
@@ -147,7 +146,8 @@ public final class MembershipService implements Membership, Overlay {
     if (state == State.OFFLINE) {
       setState(State.JOINING);
       self.getClock()
-          .startTicks(self.addJitter(ProcessClock.TICK_MILLIS / 2), this::onTick, this::onResumed);
+          .startTicks(
+              self.addFullJitter(ProcessClock.TICK_MILLIS / 2), this::onTick, this::onResumed);
     }
     self.getClock().detectResumption();
     connectivity.connect();
@@ -209,7 +209,7 @@ public final class MembershipService implements Membership, Overlay {
 
   private void onResumed() {
     if (state != State.OFFLINE) {
-      self.incrementCounter(MembershipCounter.RESUMPTIONS);
+      self.incrementCounter(Counter.RESUMPTIONS);
       heartbeats.reconfirmPeers();
       updateState();
       connectivity.onNetworkChanged();
@@ -380,7 +380,7 @@ public final class MembershipService implements Membership, Overlay {
 
   @Override
   public UplinkStatus getUplinkStatus() {
-    return self.getPorts().transport().getUplinkStatus();
+    return self.getTransport().getUplinkStatus();
   }
 
   @Override
@@ -405,9 +405,7 @@ public final class MembershipService implements Membership, Overlay {
 
   @Override
   public void closeLink(Neighbor neighbor) {
-    self.getPorts()
-        .scheduler()
-        .schedule(0, () -> sessions.closeSession(((ActiveLink) neighbor).session));
+    self.getScheduler().schedule(0, () -> sessions.closeSession(((ActiveLink) neighbor).session));
   }
 
   @Override
@@ -499,11 +497,6 @@ public final class MembershipService implements Membership, Overlay {
   @Override
   public List<NetworkProblem> getNetworkProblems() {
     return connectivity.getProblems();
-  }
-
-  @Override
-  public Map<String, Long> getCounters() {
-    return self.getCounters();
   }
 
   private Neighbor.Listener getDataPlane() {

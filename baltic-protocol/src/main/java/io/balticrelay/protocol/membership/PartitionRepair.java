@@ -6,9 +6,9 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.Refusal;
 import io.balticrelay.protocol.signaling.Route;
@@ -312,7 +312,7 @@ final class PartitionRepair {
     if (!dialer.startLink(route, purpose, callback)) {
       failureListener.run();
     } else if (purpose == Offer.Purpose.MERGE) {
-      self.incrementCounter(MembershipCounter.MERGES_STARTED);
+      self.incrementCounter(Counter.MERGES_STARTED);
     }
   }
 
@@ -487,7 +487,7 @@ final class PartitionRepair {
         boolean acceptsNearbyCarriers,
         int attemptCount,
         Search.Archive sentArchive) {
-      self.incrementCounter(MembershipCounter.SEARCHES_SENT);
+      self.incrementCounter(Counter.SEARCHES_SENT);
       int randomHopCount =
           attemptCount < 2 ? 0 : self.getRandom().nextInt(Search.MAX_RANDOM_HOP_COUNT + 1);
       Search search =

@@ -2,10 +2,10 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.message.SetSummary;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.reconciliation.SetReconciler;
 import io.balticrelay.protocol.reconciliation.SetStep;
 import io.balticrelay.protocol.wire.Frame;
@@ -182,7 +182,7 @@ final class RevocationExchange {
     }
 
     void start() {
-      self.incrementCounter(MembershipCounter.REVOCATION_COMPARISONS);
+      self.incrementCounter(Counter.REVOCATION_COMPARISONS);
       requestedSummary = link.getDescriptor().revocations();
       startMillis = self.getTimeMillis();
       getReconciler().startComparison();
@@ -224,7 +224,7 @@ final class RevocationExchange {
     public void onCompared() {
       announceLink();
       releaseFrames();
-      self.getPorts().scheduler().schedule(0, RevocationExchange.this::startNextComparison);
+      self.getScheduler().schedule(0, RevocationExchange.this::startNextComparison);
     }
 
     @Override

@@ -2,15 +2,14 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
 
 /** Tells a revoked device why the sender closes its connection. */
-record RevocationNotice(Revocation revocation) implements ControlFrame {
-  static final int TYPE = 30;
-
-  static RevocationNotice readFrom(WireReader reader) {
+public record RevocationNotice(Revocation revocation) implements ControlFrame {
+  public static RevocationNotice readFrom(WireReader reader) {
     return new RevocationNotice(
         WireReader.decodeField(
             reader.readProto(MembershipSchema.RevocationNotice.parser()).getRevocation(),
@@ -19,7 +18,7 @@ record RevocationNotice(Revocation revocation) implements ControlFrame {
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.REVOCATION_NOTICE;
   }
 
   @Override

@@ -1,10 +1,10 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
-import io.balticrelay.protocol.link.StateFile;
 import io.balticrelay.protocol.message.PrefixIndex;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.port.Authenticator;
@@ -41,8 +41,10 @@ final class RevocationSet implements ReconciledSet<Revocation> {
     unsavedRevocations.clear();
     // Release 0.1.0 kept the revocations in the message store.
     List<Revocation> migrated =
-        new StateFile(ports.store(), "revocations")
-            .readState(reader -> reader.readList(Integer.MAX_VALUE, Revocation::readFrom));
+        StoredValue.readVersioned(
+            ports.store(),
+            "revocations",
+            reader -> reader.readList(Integer.MAX_VALUE, Revocation::readFrom));
     if (migrated != null) {
       migrated.forEach(this::insertRevocation);
       saveRevocations();

@@ -25,7 +25,7 @@ public record RootCertificate(
 
   static RootCertificate signCertificate(
       LocalMember self, ChannelId scope, long anchor, long serial, int penalty) {
-    Authenticator authenticator = self.getPorts().authenticator();
+    Authenticator authenticator = self.getAuthenticator();
     long incarnation = self.getIncarnation();
     return new RootCertificate(
         authenticator.getCredential(),

@@ -5,10 +5,10 @@ import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -235,7 +235,7 @@ final class RootElection {
     if (!isAcceptable) {
       return true;
     }
-    if (!certificate.isAuthentic(self.getPorts().authenticator(), election.scope, beacon.anchor())
+    if (!certificate.isAuthentic(self.getAuthenticator(), election.scope, beacon.anchor())
         || HashChain.deriveToken(election.scope, beacon.token(), beacon.counter(), 0)
             != beacon.anchor()) {
       return false;
@@ -360,7 +360,7 @@ final class RootElection {
     election.advanceMillis = getTimeMillis();
     election.refreshMillis = FailureDetector.MIN_INTERVAL_MILLIS;
     if (previous == null || !previous.certificate().isFromSameProcess(root.certificate())) {
-      self.incrementCounter(MembershipCounter.ROOT_CHANGES);
+      self.incrementCounter(Counter.ROOT_CHANGES);
       election.changeMillis = getTimeMillis();
       changeListener.accept(election.scope);
     }

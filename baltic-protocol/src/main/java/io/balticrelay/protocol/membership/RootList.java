@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
@@ -12,10 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** A contact's stable roots, sent on a signaling connection. Different roots reveal a partition. */
-record RootList(Map<ChannelId, MemberId> rootsByScope) implements ControlFrame {
-  static final int TYPE = 29;
-
-  static RootList readFrom(WireReader reader) {
+public record RootList(Map<ChannelId, MemberId> rootsByScope) implements ControlFrame {
+  public static RootList readFrom(WireReader reader) {
     Map<ChannelId, MemberId> rootsByScope = new LinkedHashMap<>();
     WireReader.decodePacked(
         reader.readProto(MembershipSchema.RootList.parser()).getRoots(),
@@ -30,7 +29,7 @@ record RootList(Map<ChannelId, MemberId> rootsByScope) implements ControlFrame {
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.ROOT_LIST;
   }
 
   @Override

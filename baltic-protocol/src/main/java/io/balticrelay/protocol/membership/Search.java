@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
@@ -20,7 +21,7 @@ import java.util.List;
  * @param acceptsNearbyCarriers whether a member on the way may answer with carriers that it knows
  * @param withdrawnChannels the channels for whose component the origin no longer speaks
  */
-record Search(
+public record Search(
     ChannelId directory,
     PeerDescriptor origin,
     List<MemberId> path,
@@ -30,7 +31,6 @@ record Search(
     List<ChannelId> withdrawnChannels,
     Archive archive)
     implements ControlFrame {
-  static final int TYPE = 23;
   static final int MAX_QUERY_COUNT = 32;
   static final int MAX_RANDOM_HOP_COUNT = 3;
 
@@ -56,7 +56,7 @@ record Search(
     static final int MAX_CHANNEL_COUNT = 16_384;
   }
 
-  static Search readFrom(WireReader reader) {
+  public static Search readFrom(WireReader reader) {
     MembershipSchema.Search fields = reader.readProto(MembershipSchema.Search.parser());
     WireReader.requireCount("the number of queries", fields.getQueriesCount(), MAX_QUERY_COUNT);
     List<Query> queries = new ArrayList<>();
@@ -98,7 +98,7 @@ record Search(
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.SEARCH;
   }
 
   @Override

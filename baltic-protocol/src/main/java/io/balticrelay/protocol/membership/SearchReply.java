@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.signaling.Route;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
@@ -19,7 +20,7 @@ import java.util.List;
  * @param needsArchivedChannels whether the directory lacks the channels of the origin's archive id
  * @param channels the channels of the answered queries
  */
-record SearchReply(
+public record SearchReply(
     ChannelId directory,
     List<MemberId> path,
     boolean isConclusive,
@@ -27,7 +28,6 @@ record SearchReply(
     List<ChannelId> channels,
     List<Entry> entries)
     implements ControlFrame {
-  static final int TYPE = 24;
   private static final int MAX_ENTRY_COUNT = 16 * Search.MAX_QUERY_COUNT;
 
   /**
@@ -42,7 +42,7 @@ record SearchReply(
     }
   }
 
-  static SearchReply readFrom(WireReader reader) {
+  public static SearchReply readFrom(WireReader reader) {
     MembershipSchema.SearchReply fields = reader.readProto(MembershipSchema.SearchReply.parser());
     WireReader.requireCount("the number of entries", fields.getEntriesCount(), MAX_ENTRY_COUNT);
     List<Entry> entries = new ArrayList<>();
@@ -64,7 +64,7 @@ record SearchReply(
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.SEARCH_REPLY;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
@@ -10,20 +11,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Changes to the sender's active view, which tell the receiver whom the sender can broker. */
-record ViewUpdate(List<PeerDescriptor> added, List<MemberId> removed) implements ControlFrame {
-  static final int TYPE = 17;
+public record ViewUpdate(List<PeerDescriptor> added, List<MemberId> removed)
+    implements ControlFrame {
   static final int MAX_REMOVED_COUNT = 8192;
 
   /** Keeps a frame of the largest descriptors below {@link Frame#MAX_BYTES}. */
   private static final int MAX_ADDED_COUNT = 22;
 
-  static ViewUpdate readFrom(WireReader reader) {
+  public static ViewUpdate readFrom(WireReader reader) {
     MembershipSchema.ViewUpdate fields = reader.readProto(MembershipSchema.ViewUpdate.parser());
-    WireReader.requireCount("the number of added members", fields.getAddedCount(), MAX_ADDED_COUNT);
-    List<PeerDescriptor> added = new ArrayList<>();
-    fields.getAddedList().forEach(member -> added.add(PeerDescriptor.fromProto(member)));
     return new ViewUpdate(
-        added, WireReader.decodePacked(fields.getRemoved(), MAX_REMOVED_COUNT, MemberId::readFrom));
+        PeerDescriptor.fromProtos(fields.getAddedList(), MAX_ADDED_COUNT),
+        WireReader.decodePacked(fields.getRemoved(), MAX_REMOVED_COUNT, MemberId::readFrom));
   }
 
   /** Returns at least one frame, and as many as the changes need. */
@@ -40,7 +39,7 @@ record ViewUpdate(List<PeerDescriptor> added, List<MemberId> removed) implements
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.VIEW_UPDATE;
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.signaling.Route;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
@@ -19,10 +20,6 @@ import java.util.List;
  */
 public record Walk(Kind kind, ChannelId scope, List<MemberId> path, List<Route> entries)
     implements ControlFrame {
-  static final int FORWARD_JOIN_TYPE = 21;
-  static final int SHUFFLE_TYPE = 22;
-  static final int FORWARD_JOIN_REPLY_TYPE = 27;
-  static final int SHUFFLE_REPLY_TYPE = 28;
   private static final int MAX_ENTRY_COUNT = 16;
 
   /** The message of the paper. */
@@ -33,7 +30,7 @@ public record Walk(Kind kind, ChannelId scope, List<MemberId> path, List<Route> 
     SHUFFLE_REPLY
   }
 
-  static Walk readFrom(Kind kind, WireReader reader) {
+  public static Walk readFrom(Kind kind, WireReader reader) {
     MembershipSchema.Walk fields = reader.readProto(MembershipSchema.Walk.parser());
     WireReader.requireRange("the number of entries", fields.getEntriesCount(), 1, MAX_ENTRY_COUNT);
     List<Route> entries = new ArrayList<>();
@@ -45,10 +42,10 @@ public record Walk(Kind kind, ChannelId scope, List<MemberId> path, List<Route> 
   @Override
   public int getType() {
     return switch (kind) {
-      case FORWARD_JOIN -> FORWARD_JOIN_TYPE;
-      case FORWARD_JOIN_REPLY -> FORWARD_JOIN_REPLY_TYPE;
-      case SHUFFLE -> SHUFFLE_TYPE;
-      case SHUFFLE_REPLY -> SHUFFLE_REPLY_TYPE;
+      case FORWARD_JOIN -> FrameTypes.FORWARD_JOIN;
+      case FORWARD_JOIN_REPLY -> FrameTypes.FORWARD_JOIN_REPLY;
+      case SHUFFLE -> FrameTypes.SHUFFLE;
+      case SHUFFLE_REPLY -> FrameTypes.SHUFFLE_REPLY;
     };
   }
 

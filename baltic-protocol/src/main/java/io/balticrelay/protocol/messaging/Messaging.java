@@ -14,7 +14,6 @@ import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The application's control of channels and posts. Use it on the protocol thread only. */
@@ -118,9 +117,6 @@ public interface Messaging {
    * @throws IllegalStateException if {@code channel} is not followed
    */
   void forgetBacklog(ChannelId channel);
-
-  /** Returns monotonic counters, by snake_case name, in a stable order. */
-  Map<String, Long> getCounters();
 
   /**
    * A channel's progress and tree.

@@ -212,11 +212,6 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
-  public Map<String, Long> getCounters() {
-    return context.getCounters();
-  }
-
-  @Override
   public void onNeighborUp(Neighbor neighbor) {
     Link link = context.addLink(neighbor);
     table.updateLink(link);

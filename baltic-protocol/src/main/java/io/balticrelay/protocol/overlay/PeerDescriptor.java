@@ -55,6 +55,14 @@ public record PeerDescriptor(
             : new SetSummary(revocationCount, fields.getRevocationHash()));
   }
 
+  public static List<PeerDescriptor> fromProtos(
+      List<OverlaySchema.PeerDescriptor> field, int maxCount) {
+    WireReader.requireCount("the number of descriptors", field.size(), maxCount);
+    List<PeerDescriptor> descriptors = new ArrayList<>(field.size());
+    field.forEach(descriptor -> descriptors.add(fromProto(descriptor)));
+    return descriptors;
+  }
+
   public OverlaySchema.PeerDescriptor toProto() {
     return OverlaySchema.PeerDescriptor.newBuilder()
         .setId(id.value())

@@ -13,14 +13,17 @@ public record Ports(
     MessageStore store,
     Authenticator authenticator,
     Random random,
-    RangeCompressor compressor) {
-  /** Creates ports without compression. */
+    RangeCompressor compressor,
+    Counters counters) {
+
+  /** Creates the ports of a new process, whose counters are zero. */
   public Ports(
       Scheduler scheduler,
       Transport transport,
       MessageStore store,
       Authenticator authenticator,
-      Random random) {
-    this(scheduler, transport, store, authenticator, random, RangeCompressor.NONE);
+      Random random,
+      RangeCompressor compressor) {
+    this(scheduler, transport, store, authenticator, random, compressor, new Counters());
   }
 }

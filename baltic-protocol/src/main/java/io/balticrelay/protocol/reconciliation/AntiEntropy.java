@@ -1,15 +1,15 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.Arrays;

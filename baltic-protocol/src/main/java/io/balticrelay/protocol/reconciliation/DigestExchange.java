@@ -1,11 +1,11 @@
 package io.balticrelay.protocol.reconciliation;
 
 import com.google.protobuf.ByteString;
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.reconciliation.DigestFrame.Step;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.wire.Lane;

@@ -2,10 +2,10 @@ package io.balticrelay.protocol.reconciliation;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.ChannelFrame;
-import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.sync.Digest;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;

@@ -1,10 +1,10 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.link.StallMonitor;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import java.util.ArrayList;

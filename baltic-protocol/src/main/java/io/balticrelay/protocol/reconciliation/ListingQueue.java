@@ -1,8 +1,8 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.context.Alarm;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.port.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

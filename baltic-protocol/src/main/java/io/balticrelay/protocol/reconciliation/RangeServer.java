@@ -1,13 +1,13 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.uplink.SendScheduler;
 import io.balticrelay.protocol.wire.Lane;

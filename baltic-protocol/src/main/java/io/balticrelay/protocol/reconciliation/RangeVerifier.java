@@ -2,7 +2,6 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.Credential;
@@ -13,6 +12,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.Counter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;

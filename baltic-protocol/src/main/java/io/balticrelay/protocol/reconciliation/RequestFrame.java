@@ -1,8 +1,8 @@
 package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.ChannelFrame;
-import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.FetchSchema;

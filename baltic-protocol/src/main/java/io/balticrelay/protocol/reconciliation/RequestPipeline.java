@@ -1,10 +1,10 @@
 package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.link.StallMonitor;
 import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.PathStatistics;
 import java.util.ArrayList;
 import java.util.List;

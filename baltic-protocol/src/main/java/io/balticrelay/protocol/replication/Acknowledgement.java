@@ -2,11 +2,11 @@ package io.balticrelay.protocol.replication;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.ChannelFrame;
-import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.port.Authenticator;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;

@@ -1,14 +1,14 @@
 package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.HolderScopes;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.channel.StoredValue;
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.retention.LogPruner;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;

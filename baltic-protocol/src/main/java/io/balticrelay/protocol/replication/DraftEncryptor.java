@@ -1,9 +1,9 @@
 package io.balticrelay.protocol.replication;
 
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayDeque;

@@ -1,9 +1,9 @@
 package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.port.Counter;
 
 /**
  * Delays posts until the log is known to have the whole own feed, which a restore or damage may

@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
@@ -15,6 +14,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.channel.StoredValue;
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.MessageHeader;

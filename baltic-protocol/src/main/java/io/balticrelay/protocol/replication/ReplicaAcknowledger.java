@@ -1,9 +1,9 @@
 package io.balticrelay.protocol.replication;
 
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.message.FeedPosition;
 import java.util.ArrayList;
 import java.util.Collections;

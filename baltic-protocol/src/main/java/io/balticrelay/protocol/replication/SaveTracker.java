@@ -1,14 +1,14 @@
 package io.balticrelay.protocol.replication;
 
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.channel.Counter;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayDeque;

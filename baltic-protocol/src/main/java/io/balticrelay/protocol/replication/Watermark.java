@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
-import io.balticrelay.protocol.channel.StoredValue;
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.wire.WireReader;

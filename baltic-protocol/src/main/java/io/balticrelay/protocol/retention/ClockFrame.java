@@ -1,8 +1,8 @@
 package io.balticrelay.protocol.retention;
 
-import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;

@@ -2,7 +2,7 @@ package io.balticrelay.protocol.retention;
 
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.channel.StoredValue;
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;

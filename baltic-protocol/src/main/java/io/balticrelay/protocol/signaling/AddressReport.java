@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
@@ -14,17 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param observedAddress the source of the receiver's packets; null unless the path is direct UDP
  */
 public record AddressReport(@Nullable InetSocketAddress observedAddress) implements ControlFrame {
-  public static final int TYPE = 8;
-
-  static AddressReport readFrom(WireReader reader) {
+  public static AddressReport readFrom(WireReader reader) {
     SignalingSchema.AddressReport proto = reader.readProto(SignalingSchema.AddressReport.parser());
-    List<InetSocketAddress> observed = ProtoFields.decodeAddresses(proto.getObservedAddress(), 1);
+    List<InetSocketAddress> observed = WireReader.decodeAddresses(proto.getObservedAddress(), 1);
     return new AddressReport(observed.isEmpty() ? null : observed.get(0));
   }
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.ADDRESS_REPORT;
   }
 
   @Override
@@ -32,7 +31,7 @@ public record AddressReport(@Nullable InetSocketAddress observedAddress) impleme
     writer.writeProto(
         SignalingSchema.AddressReport.newBuilder()
             .setObservedAddress(
-                ProtoFields.encodeAddresses(
+                WireWriter.encodeAddresses(
                     observedAddress == null ? List.of() : List.of(observedAddress)))
             .build());
   }

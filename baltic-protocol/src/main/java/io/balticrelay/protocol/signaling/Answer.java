@@ -3,6 +3,7 @@ package io.balticrelay.protocol.signaling;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
@@ -16,9 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Answer(long nonce, PeerDescriptor answerer, MemberId target, Endpoint endpoint)
     implements ControlFrame {
-  public static final int TYPE = 3;
-
-  static Answer readFrom(WireReader reader) {
+  public static Answer readFrom(WireReader reader) {
     SignalingSchema.Answer proto = reader.readProto(SignalingSchema.Answer.parser());
     return new Answer(
         proto.getNonce(),
@@ -29,7 +28,7 @@ public record Answer(long nonce, PeerDescriptor answerer, MemberId target, Endpo
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.ANSWER;
   }
 
   @Override

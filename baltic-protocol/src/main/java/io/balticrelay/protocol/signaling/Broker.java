@@ -3,10 +3,10 @@ package io.balticrelay.protocol.signaling;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import java.net.InetSocketAddress;
@@ -45,7 +45,7 @@ final class Broker {
       boolean hasLinks = offer.purpose() == Offer.Purpose.LOW_PRIORITY;
       refuseOffer(source, offer, Refusal.Reason.BROKER_BUSY, hasLinks ? offer.refusalCount() : 0);
     } else {
-      self.incrementCounter(MembershipCounter.OFFERS_BROKERED);
+      self.incrementCounter(Counter.OFFERS_BROKERED);
       target.sendFrame(offer.withObservedAddress(NatDiscovery.getUdpAddress(source)));
     }
   }
@@ -70,10 +70,10 @@ final class Broker {
             ? self.getDescriptor().isPublic()
             : PathSelector.isUnicast(peerAddress) && !peerAddress.getAddress().isLoopbackAddress())
         && source.tryAcquireRequest(self.getTimeMillis())
-        && self.getPorts().transport().openRelay(request.nonce())) {
-      self.incrementCounter(MembershipCounter.RELAYS_OPENED);
+        && self.getTransport().openRelay(request.nonce())) {
+      self.incrementCounter(Counter.RELAYS_OPENED);
       if (peerAddress != null) {
-        self.getPorts().transport().openMapping(peerAddress);
+        self.getTransport().openMapping(peerAddress);
       }
       sessions.keepOpen(source);
     } else {
@@ -82,7 +82,7 @@ final class Broker {
               request.nonce(),
               source.getPeer(),
               Refusal.Reason.RELAY_FULL,
-              self.addJitter(PathSelector.RELAY_RETRY_MILLIS),
+              self.addFullJitter(PathSelector.RELAY_RETRY_MILLIS),
               List.of()));
     }
   }
@@ -94,7 +94,7 @@ final class Broker {
   }
 
   private void refuseOffer(Session source, Offer offer, Refusal.Reason reason, int failureCount) {
-    self.incrementCounter(MembershipCounter.OFFERS_REFUSED_AS_BROKER);
+    self.incrementCounter(Counter.OFFERS_REFUSED_AS_BROKER);
     source.sendFrame(
         Refusal.of(offer, reason, BUSY_BACKOFF.getDelayMillis(failureCount, self.getRandom())));
   }

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.signaling;
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.port.EarlyHandshake;
 import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -41,8 +42,8 @@ public record Endpoint(
   static Endpoint fromProto(SignalingSchema.Endpoint proto) {
     WireReader.requireCount("the size of flight", proto.getFlight().size(), MAX_FLIGHT_BYTES);
     return new Endpoint(
-        ProtoFields.decodeAddresses(proto.getMappedAddresses(), MAX_MAPPED_COUNT),
-        ProtoFields.decodeAddresses(proto.getLocalAddresses(), MAX_ADDRESS_COUNT),
+        WireReader.decodeAddresses(proto.getMappedAddresses(), MAX_MAPPED_COUNT),
+        WireReader.decodeAddresses(proto.getLocalAddresses(), MAX_ADDRESS_COUNT),
         proto.hasRelay() ? Relay.fromProto(proto.getRelay()) : null,
         proto.getReusesConnection(),
         proto.getFlight());
@@ -51,8 +52,8 @@ public record Endpoint(
   SignalingSchema.Endpoint toProto() {
     SignalingSchema.Endpoint.Builder builder =
         SignalingSchema.Endpoint.newBuilder()
-            .setMappedAddresses(ProtoFields.encodeAddresses(mappedAddresses))
-            .setLocalAddresses(ProtoFields.encodeAddresses(localAddresses))
+            .setMappedAddresses(WireWriter.encodeAddresses(mappedAddresses))
+            .setLocalAddresses(WireWriter.encodeAddresses(localAddresses))
             .setReusesConnection(reusesConnection)
             .setFlight(flight);
     if (relay != null) {

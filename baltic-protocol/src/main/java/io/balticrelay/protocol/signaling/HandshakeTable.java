@@ -2,9 +2,9 @@ package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -89,7 +89,7 @@ final class HandshakeTable {
     handshake.startMillis = self.getTimeMillis();
     handshakesByNonce.put(handshake.offer.nonce(), handshake);
     handshake.timeout =
-        self.getPorts().scheduler().schedule(timeoutMillis, () -> expireHandshake(handshake));
+        self.getScheduler().schedule(timeoutMillis, () -> expireHandshake(handshake));
   }
 
   @Nullable Handshake findHandshake(long nonce) {
@@ -155,15 +155,15 @@ final class HandshakeTable {
       roundStartMillis = self.getTimeMillis();
     }
     if (handshake.isOfferer) {
-      self.incrementCounter(MembershipCounter.HANDSHAKES_COMPLETED);
+      self.incrementCounter(Counter.HANDSHAKES_COMPLETED);
     }
   }
 
   private void expireHandshake(Handshake handshake) {
     if (handshake.isOfferer) {
-      self.incrementCounter(MembershipCounter.HANDSHAKES_TIMED_OUT);
+      self.incrementCounter(Counter.HANDSHAKES_TIMED_OUT);
       if (handshake.connection != null) {
-        self.incrementCounter(MembershipCounter.PUNCH_FAILURES);
+        self.incrementCounter(Counter.PUNCH_FAILURES);
         paths.onPathsTimedOut(handshake.relays.keySet());
       }
     }
@@ -181,7 +181,7 @@ final class HandshakeTable {
       return;
     }
     if (refusal != null && handshake.isOfferer) {
-      self.incrementCounter(MembershipCounter.HANDSHAKES_REFUSED);
+      self.incrementCounter(Counter.HANDSHAKES_REFUSED);
       refusalCount = Math.min(Offer.MAX_REFUSAL_COUNT, refusalCount + 1);
     }
     puncher.onHandshakeEnded(handshake, null);

@@ -2,11 +2,11 @@ package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.MappingLease;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -122,8 +122,7 @@ final class HolePuncher implements SessionTable.Listener {
     this.self = self;
     this.paths = paths;
     this.priorities = priorities;
-    budget =
-        new MappingBudget(self.getPorts().scheduler(), () -> self.getDescriptor().isSymmetric());
+    budget = new MappingBudget(self.getScheduler(), () -> self.getDescriptor().isSymmetric());
   }
 
   /** Returns whether a punch can replace the relay of a pending ticket, or is under way. */
@@ -159,7 +158,7 @@ final class HolePuncher implements SessionTable.Listener {
   @Override
   public void onPathChanged(Session session) {
     if (!session.isRelayed() && removePunch(punch -> session.equals(punch.link))) {
-      self.incrementCounter(MembershipCounter.LINKS_UPGRADED);
+      self.incrementCounter(Counter.LINKS_UPGRADED);
     }
   }
 
@@ -214,7 +213,7 @@ final class HolePuncher implements SessionTable.Listener {
   }
 
   private void startPunch(Punch punch, MappingLease lease) {
-    self.incrementCounter(MembershipCounter.UPGRADES_STARTED);
+    self.incrementCounter(Counter.UPGRADES_STARTED);
     punch.isStarted = true;
     InetSocketAddress address = punch.findNatAddress();
     Connection connection =

@@ -50,7 +50,7 @@ public final class Invites {
     negotiator = tickets.negotiator;
     this.paths = paths;
     this.isBlocked = isBlocked;
-    usedNonces = new ExpiringSet<>(self.getPorts().scheduler(), MAX_USED_COUNT);
+    usedNonces = new ExpiringSet<>(self.getScheduler(), MAX_USED_COUNT);
   }
 
   /** Returns why the latest invite gave no link, or null if it did or is no longer recent. */

@@ -1,21 +1,20 @@
 package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
 
 /** Consumes the ticket {@code nonce} and turns the connection that carries it into the link. */
 public record LinkOpen(long nonce) implements ControlFrame {
-  public static final int TYPE = 5;
-
-  static LinkOpen readFrom(WireReader reader) {
+  public static LinkOpen readFrom(WireReader reader) {
     return new LinkOpen(reader.readProto(SignalingSchema.TicketReference.parser()).getNonce());
   }
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.LINK_OPEN;
   }
 
   @Override

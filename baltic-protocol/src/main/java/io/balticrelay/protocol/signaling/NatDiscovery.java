@@ -1,11 +1,11 @@
 package io.balticrelay.protocol.signaling;
 
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
-import io.balticrelay.protocol.link.StateFile;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Candidate;
@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * addresses, its NAT type, and whether UDP is blocked.
  */
 public final class NatDiscovery implements SessionTable.Listener {
+  private static final String STATE_KEY = "nat";
 
   private static final int SECOND_OBSERVER_MILLIS = 100;
 
@@ -36,7 +37,7 @@ public final class NatDiscovery implements SessionTable.Listener {
   }
 
   private final LocalMember self;
-  private final StateFile file;
+  private final StoredValue storedType;
 
   private final Map<Session, Reports> reportsBySession = new LinkedHashMap<>();
 
@@ -61,9 +62,12 @@ public final class NatDiscovery implements SessionTable.Listener {
       Runnable changeListener) {
     this.self = self;
     this.changeListener = changeListener;
-    file = new StateFile(self.getPorts().store(), "nat");
+    storedType =
+        StoredValue.createVersioned(self, STATE_KEY, writer -> writer.writeBoolean(isSymmetric));
     // The last network is the best estimate for this one.
-    isSymmetric = Objects.equals(file.readState(WireReader::readBoolean), true);
+    isSymmetric =
+        Objects.equals(
+            StoredValue.readVersioned(self.getStore(), STATE_KEY, WireReader::readBoolean), true);
 
     sessions.addListener(this);
     dispatcher.registerHandler(AddressReport.class, this::onAddressReport);
@@ -163,7 +167,7 @@ public final class NatDiscovery implements SessionTable.Listener {
         address != null
             && (address.getAddress().isSiteLocalAddress() || !PathSelector.isIpv4(address))
             && session.isOnLan()
-            && self.getPorts().transport().getLocalAddresses().contains(address);
+            && self.getTransport().getLocalAddresses().contains(address);
     reports.receivedAddress = isInside ? null : address;
     if (address != null && !isInside) {
       if (mappedAddresses.isEmpty() && !isLocalPort(address.getPort())) {
@@ -223,7 +227,7 @@ public final class NatDiscovery implements SessionTable.Listener {
 
   /** A NAT that preserves the port is almost never symmetric. */
   private boolean isLocalPort(int port) {
-    for (InetSocketAddress local : self.getPorts().transport().getLocalAddresses()) {
+    for (InetSocketAddress local : self.getTransport().getLocalAddresses()) {
       if (local.getPort() == port) {
         return true;
       }
@@ -234,7 +238,7 @@ public final class NatDiscovery implements SessionTable.Listener {
   private void setSymmetric(boolean value) {
     if (value != isSymmetric) {
       isSymmetric = value;
-      file.writeState(writer -> writer.writeBoolean(value));
+      storedType.tryWrite();
     }
   }
 }

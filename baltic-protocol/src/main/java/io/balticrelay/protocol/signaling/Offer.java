@@ -3,6 +3,7 @@ package io.balticrelay.protocol.signaling;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
@@ -24,8 +25,6 @@ public record Offer(
     int timeoutMillis,
     Endpoint endpoint)
     implements ControlFrame {
-  public static final int TYPE = 2;
-
   /** The bound on the duration of every brokered handshake, at both ends. */
   public static final int MAX_TIMEOUT_MILLIS = 12_000;
 
@@ -48,7 +47,7 @@ public record Offer(
     JOIN
   }
 
-  static Offer readFrom(WireReader reader) {
+  public static Offer readFrom(WireReader reader) {
     return fromProto(reader.readProto(SignalingSchema.Offer.parser()));
   }
 
@@ -57,7 +56,7 @@ public record Offer(
         proto.getNonce(),
         PeerDescriptor.fromProto(proto.getOfferer()),
         new MemberId(proto.getTarget()),
-        ProtoFields.decodeEnum(Purpose.values(), proto.getPurposeValue()),
+        WireReader.decodeEnum(proto.getPurposeValue(), Purpose.values()),
         WireReader.requireCount("refusal_count", proto.getRefusalCount(), MAX_REFUSAL_COUNT),
         WireReader.requireCount("timeout_millis", proto.getTimeoutMillis(), MAX_TIMEOUT_MILLIS),
         Endpoint.fromProto(proto.getEndpoint()));
@@ -65,7 +64,7 @@ public record Offer(
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.OFFER;
   }
 
   @Override
@@ -78,7 +77,7 @@ public record Offer(
         .setNonce(nonce)
         .setOfferer(offerer.toProto())
         .setTarget(target.value())
-        .setPurposeValue(ProtoFields.encodeEnum(purpose))
+        .setPurposeValue(WireWriter.encodeEnum(purpose))
         .setRefusalCount(refusalCount)
         .setTimeoutMillis(timeoutMillis)
         .setEndpoint(endpoint.toProto())

@@ -2,9 +2,9 @@ package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.port.Candidate;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.EarlyHandshake;
 import io.balticrelay.protocol.port.Ticket;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ final class PathNegotiator {
             paths.orderCandidates(candidates),
             handshake.isOfferer,
             handshake.early);
-    handshake.connection = self.getPorts().transport().openLink(ticket);
+    handshake.connection = self.getTransport().openLink(ticket);
   }
 
   /**
@@ -120,8 +120,7 @@ final class PathNegotiator {
 
   private void setRelayTimer(Handshake handshake, long delayMillis) {
     HandshakeTable.cancelTimer(handshake.relayTimer);
-    handshake.relayTimer =
-        self.getPorts().scheduler().schedule(delayMillis, () -> offerRelay(handshake));
+    handshake.relayTimer = self.getScheduler().schedule(delayMillis, () -> offerRelay(handshake));
   }
 
   /** Allocates a further relay for an answered ticket. The paths that it has keep racing. */
@@ -138,7 +137,7 @@ final class PathNegotiator {
     boolean isRelayExpected = relay == null && paths.requestRelay();
     relay = relay != null ? relay : allocateFallbackRelay(handshake, excluded);
     if (relay != null) {
-      self.incrementCounter(MembershipCounter.RELAY_FALLBACKS);
+      self.incrementCounter(Counter.RELAY_FALLBACKS);
       addRelay(handshake, relay);
       broker.sendFrame(new RelayOffer(nonce, handshake.getPeerId(), relay));
       if (!isRelayExpected) {

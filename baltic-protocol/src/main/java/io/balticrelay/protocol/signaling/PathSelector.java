@@ -52,8 +52,8 @@ public final class PathSelector {
     this.sessions = sessions;
     this.nat = nat;
     this.contacts = contacts;
-    fullRelays = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
-    suspectedRelays = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
+    fullRelays = new ExpiringSet<>(self.getScheduler(), MAX_AVOIDED_COUNT);
+    suspectedRelays = new ExpiringSet<>(self.getScheduler(), MAX_AVOIDED_COUNT);
   }
 
   /** Returns whether {@code session} is a live connection to a public member, without a relay. */
@@ -87,7 +87,7 @@ public final class PathSelector {
 
   Refusal createRelayRefusal(long nonce, MemberId target) {
     return new Refusal(
-        nonce, target, Refusal.Reason.NO_RELAY, self.addJitter(RELAY_RETRY_MILLIS), List.of());
+        nonce, target, Refusal.Reason.NO_RELAY, self.addFullJitter(RELAY_RETRY_MILLIS), List.of());
   }
 
   Endpoint createEndpoint(@Nullable Relay relay, boolean reusesConnection) {
@@ -343,11 +343,11 @@ public final class PathSelector {
   }
 
   private boolean isOnLink(InetSocketAddress address) {
-    return self.getPorts().transport().isOnLink(address.getAddress());
+    return self.getTransport().isOnLink(address.getAddress());
   }
 
   private List<InetSocketAddress> getLocalAddresses() {
-    return self.getPorts().transport().getLocalAddresses();
+    return self.getTransport().getLocalAddresses();
   }
 
   private static List<InetSocketAddress> truncateAddresses(List<InetSocketAddress> addresses) {

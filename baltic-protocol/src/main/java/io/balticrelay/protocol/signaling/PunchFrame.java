@@ -2,6 +2,7 @@ package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
@@ -15,21 +16,19 @@ import io.balticrelay.protocol.wire.schema.SignalingSchema;
 public record PunchFrame(
     long nonce, MemberId target, boolean hasLease, LinkPriority priority, boolean isSymmetric)
     implements ControlFrame {
-  public static final int TYPE = 9;
-
-  static PunchFrame readFrom(WireReader reader) {
+  public static PunchFrame readFrom(WireReader reader) {
     SignalingSchema.Punch proto = reader.readProto(SignalingSchema.Punch.parser());
     return new PunchFrame(
         proto.getNonce(),
         new MemberId(proto.getTarget()),
         proto.getHasLease(),
-        ProtoFields.decodeEnum(LinkPriority.values(), proto.getPriorityValue()),
+        WireReader.decodeEnum(proto.getPriorityValue(), LinkPriority.values()),
         proto.getIsSymmetric());
   }
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.PUNCH;
   }
 
   @Override
@@ -39,7 +38,7 @@ public record PunchFrame(
             .setNonce(nonce)
             .setTarget(target.value())
             .setHasLease(hasLease)
-            .setPriorityValue(ProtoFields.encodeEnum(priority))
+            .setPriorityValue(WireWriter.encodeEnum(priority))
             .setIsSymmetric(isSymmetric)
             .build());
   }

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.signaling;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
@@ -21,7 +22,6 @@ public record Refusal(
     int retryAfterMillis,
     List<PeerDescriptor> alternatives)
     implements ControlFrame {
-  public static final int TYPE = 4;
   public static final int MAX_RETRY_MILLIS = 600_000;
   public static final int MAX_ALTERNATIVE_COUNT = 4;
 
@@ -53,20 +53,20 @@ public record Refusal(
     return new Refusal(offer.nonce(), offer.offerer().id(), reason, retryAfterMillis, List.of());
   }
 
-  static Refusal readFrom(WireReader reader) {
+  public static Refusal readFrom(WireReader reader) {
     SignalingSchema.Refusal proto = reader.readProto(SignalingSchema.Refusal.parser());
     return new Refusal(
         proto.getNonce(),
         new MemberId(proto.getTarget()),
-        ProtoFields.decodeEnum(Reason.values(), proto.getReasonValue()),
+        WireReader.decodeEnum(proto.getReasonValue(), Reason.values()),
         WireReader.requireCount(
             "retry_after_millis", proto.getRetryAfterMillis(), MAX_RETRY_MILLIS),
-        ProtoFields.decodeDescriptors(proto.getAlternativesList(), MAX_ALTERNATIVE_COUNT));
+        PeerDescriptor.fromProtos(proto.getAlternativesList(), MAX_ALTERNATIVE_COUNT));
   }
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.REFUSAL;
   }
 
   @Override
@@ -75,7 +75,7 @@ public record Refusal(
         SignalingSchema.Refusal.newBuilder()
             .setNonce(nonce)
             .setTarget(target.value())
-            .setReasonValue(ProtoFields.encodeEnum(reason))
+            .setReasonValue(WireWriter.encodeEnum(reason))
             .setRetryAfterMillis(retryAfterMillis);
     alternatives.forEach(alternative -> builder.addAlternatives(alternative.toProto()));
     writer.writeProto(builder.build());

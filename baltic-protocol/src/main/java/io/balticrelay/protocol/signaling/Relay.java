@@ -1,6 +1,8 @@
 package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -14,13 +16,13 @@ public record Relay(MemberId member, List<InetSocketAddress> addresses) {
   static Relay fromProto(SignalingSchema.Relay proto) {
     return new Relay(
         new MemberId(proto.getMember()),
-        ProtoFields.decodeAddresses(proto.getAddresses(), Endpoint.MAX_ADDRESS_COUNT));
+        WireReader.decodeAddresses(proto.getAddresses(), Endpoint.MAX_ADDRESS_COUNT));
   }
 
   SignalingSchema.Relay toProto() {
     return SignalingSchema.Relay.newBuilder()
         .setMember(member.value())
-        .setAddresses(ProtoFields.encodeAddresses(addresses))
+        .setAddresses(WireWriter.encodeAddresses(addresses))
         .build();
   }
 }

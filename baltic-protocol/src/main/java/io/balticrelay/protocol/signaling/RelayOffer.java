@@ -2,6 +2,7 @@ package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
@@ -12,9 +13,7 @@ import io.balticrelay.protocol.wire.schema.SignalingSchema;
  * @param target the other end of the ticket
  */
 public record RelayOffer(long nonce, MemberId target, Relay relay) implements ControlFrame {
-  public static final int TYPE = 7;
-
-  static RelayOffer readFrom(WireReader reader) {
+  public static RelayOffer readFrom(WireReader reader) {
     SignalingSchema.RelayOffer proto = reader.readProto(SignalingSchema.RelayOffer.parser());
     return new RelayOffer(
         proto.getNonce(), new MemberId(proto.getTarget()), Relay.fromProto(proto.getRelay()));
@@ -22,7 +21,7 @@ public record RelayOffer(long nonce, MemberId target, Relay relay) implements Co
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.RELAY_OFFER;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.signaling;
 
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
@@ -16,17 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record RelayRequest(long nonce, @Nullable InetSocketAddress peerAddress)
     implements ControlFrame {
-  public static final int TYPE = 6;
-
-  static RelayRequest readFrom(WireReader reader) {
+  public static RelayRequest readFrom(WireReader reader) {
     SignalingSchema.RelayRequest proto = reader.readProto(SignalingSchema.RelayRequest.parser());
-    List<InetSocketAddress> addresses = ProtoFields.decodeAddresses(proto.getPeerAddress(), 1);
+    List<InetSocketAddress> addresses = WireReader.decodeAddresses(proto.getPeerAddress(), 1);
     return new RelayRequest(proto.getNonce(), addresses.isEmpty() ? null : addresses.get(0));
   }
 
   @Override
   public int getType() {
-    return TYPE;
+    return FrameTypes.RELAY_REQUEST;
   }
 
   @Override
@@ -35,7 +34,7 @@ public record RelayRequest(long nonce, @Nullable InetSocketAddress peerAddress)
         SignalingSchema.RelayRequest.newBuilder()
             .setNonce(nonce)
             .setPeerAddress(
-                ProtoFields.encodeAddresses(peerAddress == null ? List.of() : List.of(peerAddress)))
+                WireWriter.encodeAddresses(peerAddress == null ? List.of() : List.of(peerAddress)))
             .build());
   }
 }

@@ -4,10 +4,10 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.Counter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -71,8 +71,8 @@ public final class RouteDialer {
     handshakes = tickets.handshakes;
     this.brokers = brokers;
     this.isBlocked = isBlocked;
-    avoidedMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
-    fullMembers = new ExpiringSet<>(self.getPorts().scheduler(), MAX_AVOIDED_COUNT);
+    avoidedMembers = new ExpiringSet<>(self.getScheduler(), MAX_AVOIDED_COUNT);
+    fullMembers = new ExpiringSet<>(self.getScheduler(), MAX_AVOIDED_COUNT);
   }
 
   /** Returns whether {@code member} is neither linked, nor being linked, nor backed off. */
@@ -201,7 +201,7 @@ public final class RouteDialer {
       attempts.add(attempt);
       handshake.offer = handshake.offer.withTarget(target.id());
       handshake.callback = attempt;
-      self.incrementCounter(MembershipCounter.OFFERS_SENT);
+      self.incrementCounter(Counter.OFFERS_SENT);
     }
   }
 
@@ -267,7 +267,7 @@ public final class RouteDialer {
                   broker, target, PathSelector.needsRelay(own, route.member()), purpose)
               : tickets.createOffer(broker, nextHop, own.isSymmetric(), Offer.Purpose.TRANSIT);
       handshake.callback = this;
-      self.incrementCounter(MembershipCounter.OFFERS_SENT);
+      self.incrementCounter(Counter.OFFERS_SENT);
       broker.sendFrame(handshake.offer);
     }
 

@@ -4,12 +4,12 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.MembershipCounter;
 import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.EarlyHandshake;
 import java.util.List;
 import java.util.Objects;
@@ -79,8 +79,8 @@ public final class TicketExchange implements SessionTable.Listener {
     negotiator = new PathNegotiator(self, handshakes, paths, puncher);
     answeredNonces =
         new ExpiringSet<>(
-            self.getPorts().scheduler(), OFFERS_PER_SECOND * HandshakeTable.MEMORY_MILLIS / 1000);
-    recentJoiners = new ExpiringSet<>(self.getPorts().scheduler(), OFFERS_PER_SECOND);
+            self.getScheduler(), OFFERS_PER_SECOND * HandshakeTable.MEMORY_MILLIS / 1000);
+    recentJoiners = new ExpiringSet<>(self.getScheduler(), OFFERS_PER_SECOND);
     sessions.addListener(this);
     sessions.addListener(puncher);
     dispatcher.registerHandler(Offer.class, this::onOffer);
@@ -139,7 +139,7 @@ public final class TicketExchange implements SessionTable.Listener {
                     BASE_TIMEOUT_MILLIS + 3 * handshakes.getExpectedMillis(brokerSession) / 2);
     EarlyHandshake early =
         purpose == Offer.Purpose.JOIN
-            ? self.getPorts().transport().startHandshake(nonce, new byte[0])
+            ? self.getTransport().startHandshake(nonce, new byte[0])
             : null;
     Offer offer =
         new Offer(
@@ -240,7 +240,7 @@ public final class TicketExchange implements SessionTable.Listener {
       }
     }
     if (refusal != null) {
-      self.incrementCounter(MembershipCounter.OFFERS_REFUSED_AS_TARGET);
+      self.incrementCounter(Counter.OFFERS_REFUSED_AS_TARGET);
       source.sendFrame(refusal);
       return;
     }
@@ -260,8 +260,7 @@ public final class TicketExchange implements SessionTable.Listener {
     if (!reusesConnection) {
       if (!offer.endpoint().flight().isEmpty()) {
         handshake.early =
-            self.getPorts()
-                .transport()
+            self.getTransport()
                 .startHandshake(offer.nonce(), offer.endpoint().flight().toByteArray());
       }
       negotiator.addRelay(handshake, relay);
@@ -319,7 +318,7 @@ public final class TicketExchange implements SessionTable.Listener {
   }
 
   private Refusal createRefusal(Offer offer, Refusal.Reason reason) {
-    return Refusal.of(offer, reason, self.addJitter(Refusal.MIN_RETRY_MILLIS));
+    return Refusal.of(offer, reason, self.addFullJitter(Refusal.MIN_RETRY_MILLIS));
   }
 
   private void onLinkOpen(Session session, LinkOpen open) {

@@ -1,9 +1,9 @@
 package io.balticrelay.protocol.uplink;
 
-import io.balticrelay.protocol.channel.Alarm;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayDeque;

@@ -5,7 +5,7 @@ public interface Frame {
   /** The largest encoded frame, type byte included. */
   int MAX_BYTES = 256 * 1024;
 
-  /** Returns the type byte: below 64 for membership and handshakes, from 64 for messaging. */
+  /** Returns one of {@link FrameTypes}. */
   int getType();
 
   Lane getLane();

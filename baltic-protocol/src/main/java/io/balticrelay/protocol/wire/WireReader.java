@@ -54,6 +54,10 @@ public final class WireReader {
     return items;
   }
 
+  public static List<InetSocketAddress> decodeAddresses(ByteString field, int maxCount) {
+    return decodePacked(field, maxCount, WireReader::readAddress);
+  }
+
   /** Returns the value of the decoded field {@code name}, if it is within the inclusive bounds. */
   public static long requireRange(String name, long value, long min, long max) {
     if (value < min || value > max) {
@@ -82,6 +86,11 @@ public final class WireReader {
    */
   public static <T> T decodeEnum(int index, T[] values, T unknown) {
     return index >= 0 && index < values.length ? values[index] : unknown;
+  }
+
+  /** Returns the constant with {@code index}, or the first if a later release has added it. */
+  public static <T> T decodeEnum(int index, T[] values) {
+    return decodeEnum(index, values, values[0]);
   }
 
   public void skipRemaining() {

@@ -50,6 +50,10 @@ public final class WireWriter {
     return encodeField(writer -> items.forEach(item -> encoder.accept(item, writer)));
   }
 
+  public static ByteString encodeAddresses(Collection<InetSocketAddress> addresses) {
+    return encodePacked(addresses, (address, writer) -> writer.writeAddress(address));
+  }
+
   /** Writes the length and the bytes of a protobuf message. */
   public void writeProto(MessageLite message) {
     writeVarint(message.getSerializedSize());

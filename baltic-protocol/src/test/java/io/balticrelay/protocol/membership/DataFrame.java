@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireWriter;
 
@@ -8,7 +9,7 @@ import io.balticrelay.protocol.wire.WireWriter;
 record DataFrame() implements Frame {
   @Override
   public int getType() {
-    return ControlFrames.TYPE_LIMIT;
+    return FrameTypes.CONTROL_LIMIT;
   }
 
   @Override

@@ -11,7 +11,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
-import io.balticrelay.protocol.link.StateFile;
+import io.balticrelay.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -150,8 +150,13 @@ class RevocationTest {
 
   @Test
   void migratesTheRevocationsOfTheFirstRelease() {
-    new StateFile(contact, "revocations")
-        .writeState(writer -> writer.writeList(createRevocations(3), Revocation::writeTo));
+    contact.writeState(
+        "revocations",
+        WireWriter.encodeValue(
+            writer -> {
+              writer.writeByte(1);
+              writer.writeList(createRevocations(3), Revocation::writeTo);
+            }));
 
     contact.start();
     contact.start();

@@ -19,6 +19,7 @@ import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.Frame;
@@ -140,7 +141,14 @@ final class TestMember
                 });
           }
         };
-    ports = new Ports(scheduler, transport, this, this, new Random(network.random.nextLong()));
+    ports =
+        new Ports(
+            scheduler,
+            transport,
+            this,
+            this,
+            new Random(network.random.nextLong()),
+            RangeCompressor.NONE);
     membership = new MembershipService(config, ports, revocations, this);
     membership.start(this);
     membership.setCarriedChannels(channels);
@@ -154,7 +162,7 @@ final class TestMember
   }
 
   long getCounter(String name) {
-    return membership.getCounters().get(name);
+    return ports.counters().toMap().get(name);
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.protocol.channel.Alarm;
+import io.balticrelay.protocol.context.Alarm;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 

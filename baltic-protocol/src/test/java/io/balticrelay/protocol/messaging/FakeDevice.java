@@ -9,6 +9,7 @@ import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.UplinkStatus;
 import java.util.ArrayDeque;
@@ -37,6 +38,7 @@ final class FakeDevice implements Overlay {
   FakeStore store;
   UplinkStatus uplinkStatus = UplinkStatus.IDLE;
   MessagingService service;
+  private Ports ports;
 
   private final FakeFleet fleet;
   private final DeviceClass deviceClass;
@@ -71,7 +73,9 @@ final class FakeDevice implements Overlay {
   void restartProcess() {
     disconnect();
     generation++;
-    Ports ports = new Ports(createScheduler(), null, store, authenticator, fleet.random);
+    ports =
+        new Ports(
+            createScheduler(), null, store, authenticator, fleet.random, RangeCompressor.NONE);
     Messaging.Listener listener =
         new Messaging.Listener() {
           @Override
@@ -138,7 +142,7 @@ final class FakeDevice implements Overlay {
   }
 
   long getCounter(String name) {
-    return service.getCounters().get(name);
+    return ports.counters().toMap().get(name);
   }
 
   @Override

@@ -1,11 +1,11 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
-import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -64,9 +64,8 @@ final class FakeLink implements Neighbor {
       bulkIdleMillis = Math.max(bulkIdleMillis, nowMillis) + bytes.length / bulkBytesPerMilli;
       delayMillis += bulkIdleMillis - nowMillis;
     }
-    Frame decoded =
-        WireReader.decodeValue(
-            ByteBuffer.wrap(bytes), reader -> MessagingFrames.readFrame(frame.getType(), reader));
+    ByteBuffer encoded = ByteBuffer.allocate(1 + bytes.length).put((byte) frame.getType());
+    Frame decoded = FrameCodec.decodeFrame(encoded.put(bytes).flip());
     scheduler.schedule(
         delayMillis,
         () -> {

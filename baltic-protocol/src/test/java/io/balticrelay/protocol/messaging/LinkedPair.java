@@ -12,6 +12,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
@@ -70,7 +71,12 @@ final class LinkedPair {
           new ProtocolNode(
               new MembershipConfig(DeviceClass.LAPTOP, Reachability.PUBLIC, List.of()),
               new Ports(
-                  scheduler, this, new FakeStore(id, scheduler), authenticator, new Random(index)),
+                  scheduler,
+                  this,
+                  new FakeStore(id, scheduler),
+                  authenticator,
+                  new Random(index),
+                  RangeCompressor.NONE),
               new FakeRevocationStore(),
               new Membership.Listener() {},
               new Messaging.Listener() {});

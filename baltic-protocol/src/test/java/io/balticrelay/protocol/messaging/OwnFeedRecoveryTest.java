@@ -3,12 +3,12 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.broadcast.IHaveFrame;
-import io.balticrelay.protocol.channel.FrameTypes;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.FrameTypes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,12 +6,12 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.membership.ControlFrames;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,7 +33,7 @@ class PeerInputFuzzTest {
   static Stream<byte[]> createFrames() throws IOException {
     List<byte[]> frames = new ArrayList<>(new LinkedPair().local.receivedFrames);
     for (byte[] bytes : readSeedFrames()) {
-      if (bytes[0] >= ControlFrames.TYPE_LIMIT) {
+      if (bytes[0] >= FrameTypes.CONTROL_LIMIT) {
         // A node ignores the frames of a channel that it does not carry.
         ByteBuffer.wrap(bytes).putLong(1, FakeFleet.CHANNEL.value());
       }

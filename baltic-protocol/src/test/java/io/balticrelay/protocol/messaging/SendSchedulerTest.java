@@ -8,6 +8,7 @@ import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.uplink.SendScheduler;
 import java.util.ArrayDeque;
@@ -30,7 +31,13 @@ class SendSchedulerTest {
   private final FakeDevice device = fleet.addDevice(DeviceClass.LAPTOP);
   private final NodeContext context =
       new NodeContext(
-          new Ports(fleet.scheduler, null, device.store, device.authenticator, fleet.random),
+          new Ports(
+              fleet.scheduler,
+              null,
+              device.store,
+              device.authenticator,
+              fleet.random,
+              RangeCompressor.NONE),
           device);
   private final Channel channel = new Channel(context, FakeFleet.CHANNEL, Channel.Role.FOLLOWER);
   private final SendScheduler scheduler = new SendScheduler(context);

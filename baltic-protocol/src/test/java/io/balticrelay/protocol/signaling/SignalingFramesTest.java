@@ -15,20 +15,20 @@ class SignalingFramesTest {
   @SuppressWarnings("LiteEnumValueOf") // The names are what is compared.
   void enumsHaveTheNumbersOfTheirSchemas() {
     for (Offer.Purpose value : Offer.Purpose.values()) {
-      assertThat(ProtoFields.encodeEnum(value))
+      assertThat(WireWriter.encodeEnum(value))
           .isEqualTo(SignalingSchema.Offer.Purpose.valueOf(value.name()).getNumber());
     }
     for (Refusal.Reason value : Refusal.Reason.values()) {
-      assertThat(ProtoFields.encodeEnum(value))
+      assertThat(WireWriter.encodeEnum(value))
           .isEqualTo(SignalingSchema.Refusal.Reason.valueOf(value.name()).getNumber());
     }
 
     for (LinkPriority value : LinkPriority.values()) {
-      assertThat(ProtoFields.encodeEnum(value))
+      assertThat(WireWriter.encodeEnum(value))
           .isEqualTo(SignalingSchema.Punch.Priority.valueOf(value.name()).getNumber());
     }
     for (Join.Purpose value : Join.Purpose.values()) {
-      assertThat(ProtoFields.encodeEnum(value))
+      assertThat(WireWriter.encodeEnum(value))
           .isEqualTo(DiscoverySchema.Join.Purpose.valueOf(value.name()).getNumber());
     }
   }

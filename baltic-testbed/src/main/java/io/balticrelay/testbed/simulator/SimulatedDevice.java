@@ -23,7 +23,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -142,9 +141,7 @@ public final class SimulatedDevice {
 
   /** Returns the counters of the current process's membership and messaging. */
   public Map<String, Long> getCounters() {
-    Map<String, Long> counters = new LinkedHashMap<>(getMembership().getCounters());
-    counters.putAll(getMessaging().getCounters());
-    return counters;
+    return getInstance().node().getCounters();
   }
 
   /** Sets the other devices of the site. */

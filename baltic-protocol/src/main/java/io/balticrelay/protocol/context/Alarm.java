@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.channel;
+package io.balticrelay.protocol.context;
 
 import io.balticrelay.protocol.port.Scheduler;
 import org.jspecify.annotations.Nullable;
