@@ -1,6 +1,6 @@
 package io.balticrelay.protocol;
 
-import io.balticrelay.protocol.broadcast.TreeMode;
+import io.balticrelay.protocol.broadcast.EagerPeerPolicy;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.membership.MembershipConfig;
 import io.balticrelay.protocol.membership.MembershipService;
@@ -24,20 +24,20 @@ public final class ProtocolNode {
       RevocationStore revocations,
       Membership.Listener membershipListener,
       Messaging.Listener messagingListener) {
-    this(config, ports, revocations, membershipListener, messagingListener, TreeMode.ROOTED);
+    this(config, ports, revocations, membershipListener, messagingListener, EagerPeerPolicy.ROOTED);
   }
 
-  /** Creates a node whose broadcast trees follow {@code treeMode}, for experiments. */
+  /** Creates a node whose broadcast trees follow {@code treePolicy}, for experiments. */
   public ProtocolNode(
       MembershipConfig config,
       Ports ports,
       RevocationStore revocations,
       Membership.Listener membershipListener,
       Messaging.Listener messagingListener,
-      TreeMode treeMode) {
+      EagerPeerPolicy.Factory treePolicy) {
     counters = ports.counters();
     membership = new MembershipService(config, ports, revocations, membershipListener);
-    messaging = new MessagingService(ports, membership, messagingListener, treeMode);
+    messaging = new MessagingService(ports, membership, messagingListener, treePolicy);
     membership.start(messaging);
   }
 

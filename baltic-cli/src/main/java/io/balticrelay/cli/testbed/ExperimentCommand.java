@@ -1,7 +1,6 @@
 package io.balticrelay.cli.testbed;
 
 import io.balticrelay.cli.ExitCodes;
-import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.experiment.BroadcastExperiment;
 import io.balticrelay.testbed.experiment.FailureExperiment;
@@ -9,6 +8,7 @@ import io.balticrelay.testbed.experiment.PaperFleet;
 import io.balticrelay.testbed.experiment.RepairExperiment;
 import io.balticrelay.testbed.experiment.TurnoverExperiment;
 import io.balticrelay.testbed.simulator.Problems;
+import io.balticrelay.testbed.simulator.TreeMode;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.balticrelay.cli.testbed;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
-import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.testbed.report.Report;
 import io.balticrelay.testbed.simulator.CpuLimit;
 import io.balticrelay.testbed.simulator.Simulation;
 import io.balticrelay.testbed.simulator.SimulationOptions;
+import io.balticrelay.testbed.simulator.TreeMode;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;

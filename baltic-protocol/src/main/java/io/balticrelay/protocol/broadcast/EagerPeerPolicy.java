@@ -1,12 +1,21 @@
 package io.balticrelay.protocol.broadcast;
 
+import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 
 /**
  * Decides which links of a channel are grafted and pruned. Delivery never depends on it: whatever
  * is not pushed is announced and then requested.
  */
-interface EagerPeerPolicy {
+public interface EagerPeerPolicy {
+  /** The policy of every device. The testbed's experiments compare it with the paper's. */
+  Factory ROOTED = SpanningTree::new;
+
+  /** Creates the policy of each channel. All members of a deployment must use the same. */
+  interface Factory {
+    EagerPeerPolicy createPolicy(Channel channel, EagerPeers eagerPeers);
+  }
+
   /** Returns false if each message is to be announced at once, with its hop count. */
   boolean isBatchingAnnouncements();
 

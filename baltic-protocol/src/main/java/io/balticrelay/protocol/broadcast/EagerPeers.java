@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * it. Only the end that has grafted prunes; the other end refuses, and the first then prunes. So
  * both ends agree after any interleaving, and all state ends with the link.
  */
-final class EagerPeers implements SendScheduler.Tree {
+public final class EagerPeers implements SendScheduler.Tree {
   private static final Backoff REFUSAL_BACKOFF = new Backoff(1_000, 1_000);
 
   /** A child that can forward supplies those that are shed. */
@@ -65,11 +65,11 @@ final class EagerPeers implements SendScheduler.Tree {
     return parents.size() + children.size();
   }
 
-  boolean isParent(ChannelPeer peer) {
+  public boolean isParent(ChannelPeer peer) {
     return parents.contains(peer);
   }
 
-  void graftPeer(ChannelPeer peer) {
+  public void graftPeer(ChannelPeer peer) {
     if (!isParent(peer)) {
       parents.add(peer);
       peer.setEager(true);
@@ -80,7 +80,7 @@ final class EagerPeers implements SendScheduler.Tree {
     }
   }
 
-  void prunePeer(ChannelPeer peer) {
+  public void prunePeer(ChannelPeer peer) {
     parents.remove(peer);
     peer.setEager(children.contains(peer));
     peer.sendFrame(new PruneFrame(channel.getId(), 0));

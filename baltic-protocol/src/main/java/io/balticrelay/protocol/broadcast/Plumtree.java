@@ -101,13 +101,17 @@ public final class Plumtree {
     }
   }
 
-  public Plumtree(Channel channel, SendScheduler scheduler, TreeMode treeMode, Receiver receiver) {
+  public Plumtree(
+      Channel channel,
+      SendScheduler scheduler,
+      EagerPeerPolicy.Factory treePolicy,
+      Receiver receiver) {
     this.channel = channel;
     this.context = channel.getContext();
     this.scheduler = scheduler;
     this.receiver = receiver;
     eagerPeers = new EagerPeers(channel, scheduler, receiver::summarizeApplicationState);
-    policy = treeMode.createPolicy(channel, eagerPeers);
+    policy = treePolicy.createPolicy(channel, eagerPeers);
     lazyQueue = new LazyQueue(channel);
     dispatchTimer = context.createAlarm(this::dispatchAnnouncements);
     scheduler.addTree(eagerPeers);

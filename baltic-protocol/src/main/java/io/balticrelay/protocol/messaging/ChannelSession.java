@@ -65,7 +65,7 @@ final class ChannelSession
     this.channel = channel;
     this.context = channel.getContext();
     this.shared = shared;
-    tree = new Plumtree(channel, shared.sendScheduler(), shared.treeMode(), this);
+    tree = new Plumtree(channel, shared.sendScheduler(), shared.treePolicy(), this);
     statements = new StatementSet(channel.getId(), context);
     floors =
         new FloorNegotiator(

@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.messaging;
 
-import io.balticrelay.protocol.broadcast.TreeMode;
+import io.balticrelay.protocol.broadcast.EagerPeerPolicy;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
@@ -59,18 +59,21 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
 
   /** Resumes carrying the channels of the previous run, and registers with the store. */
   public MessagingService(Ports ports, Overlay overlay, Messaging.Listener listener) {
-    this(ports, overlay, listener, TreeMode.ROOTED);
+    this(ports, overlay, listener, EagerPeerPolicy.ROOTED);
   }
 
-  /** Uses {@code treeMode} instead of the default. */
+  /** Uses {@code treePolicy} instead of the default. */
   public MessagingService(
-      Ports ports, Overlay overlay, Messaging.Listener listener, TreeMode treeMode) {
+      Ports ports,
+      Overlay overlay,
+      Messaging.Listener listener,
+      EagerPeerPolicy.Factory treePolicy) {
     context = new NodeContext(ports, overlay);
 
     SendScheduler sendScheduler = new SendScheduler(context);
     shared =
         new SharedServices(
-            treeMode,
+            treePolicy,
             new FetchScheduler(context),
             new RangeServer(context, sendScheduler),
             sendScheduler,

@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.messaging;
 
-import io.balticrelay.protocol.broadcast.TreeMode;
+import io.balticrelay.protocol.broadcast.EagerPeerPolicy;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.reconciliation.FetchScheduler;
 import io.balticrelay.protocol.reconciliation.RangeServer;
@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /** The parts of the data plane that span a device's channels. */
 record SharedServices(
-    TreeMode treeMode,
+    EagerPeerPolicy.Factory treePolicy,
     FetchScheduler fetchScheduler,
     RangeServer rangeServer,
     SendScheduler sendScheduler,

@@ -22,20 +22,16 @@ public interface Neighbor {
 
   boolean isRelayed();
 
-  default PathStatistics getPathStatistics() {
-    return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0);
-  }
+  PathStatistics getPathStatistics();
 
   /**
    * Returns false while enough is queued to keep the path busy; {@link Listener#onWritable}
    * follows.
    */
-  default boolean isWritable() {
-    return true;
-  }
+  boolean isWritable();
 
   /** Sets the positive weight, by default 1, of the bulk lane on a saturated uplink. */
-  default void setBulkWeight(int weight) {}
+  void setBulkWeight(int weight);
 
   /** Returns whether the peer has missed heartbeats, or says that its access link is overloaded. */
   boolean isCongested();
@@ -44,9 +40,7 @@ public interface Neighbor {
   boolean isSuspected();
 
   /** Returns whether the link stays on this device's local network. */
-  default boolean isOnLan() {
-    return false;
-  }
+  boolean isOnLan();
 
   /** Receives the active view's events, never from within a call to {@link Overlay}. */
   interface Listener {

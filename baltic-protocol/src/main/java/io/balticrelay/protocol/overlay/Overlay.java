@@ -50,42 +50,30 @@ public interface Overlay {
    * Reads the clocks, and returns how often this process has resumed from a suspension or a long
    * pause. A comparison with a peer is void once the count has risen.
    */
-  default long getResumeCount() {
-    return 0;
-  }
+  long getResumeCount();
 
-  default boolean isRevoked(MemberId member) {
-    return false;
-  }
+  boolean isRevoked(MemberId member);
 
   /** Returns the state of this device's access link. */
-  default CongestionLevel getCongestionLevel() {
-    return CongestionLevel.NORMAL;
-  }
+  CongestionLevel getCongestionLevel();
 
   /**
    * Sets the channels whose logs this member holds without carrying them. Each component of their
    * carriers opens one short-lived link to it.
    */
-  default void setArchivedChannels(Collection<ChannelId> channels) {}
+  void setArchivedChannels(Collection<ChannelId> channels);
 
   /**
    * Raises the link target of {@code channel} to {@code linkCount} for the next few seconds. The
    * attempts run in parallel.
    */
-  default void requestSources(ChannelId channel, int linkCount) {
-    requestLink(channel);
-  }
+  void requestSources(ChannelId channel, int linkCount);
 
   /**
    * Returns the elected root of this member's component of {@code channel}: this member itself
    * while it has heard of no other.
    */
-  default MemberId getRoot(ChannelId channel) {
-    return getDescriptor().id();
-  }
+  MemberId getRoot(ChannelId channel);
 
-  default UplinkStatus getUplinkStatus() {
-    return UplinkStatus.IDLE;
-  }
+  UplinkStatus getUplinkStatus();
 }

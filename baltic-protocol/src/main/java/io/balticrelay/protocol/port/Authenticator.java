@@ -32,9 +32,7 @@ public interface Authenticator {
   boolean isAuthentic(Revocation revocation);
 
   /** Returns whether the authority is known to have signed {@code member}. */
-  default boolean isTrusted(Credential member) {
-    return false;
-  }
+  boolean isTrusted(Credential member);
 
   /**
    * Returns this device's signature of {@code subject}.

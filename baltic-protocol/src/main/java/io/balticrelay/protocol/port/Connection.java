@@ -39,46 +39,38 @@ public interface Connection {
   /** Returns the smoothed round-trip time, which includes queueing delay in the network. */
   int getRoundTripMillis();
 
-  default PathStatistics getPathStatistics() {
-    return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0);
-  }
+  PathStatistics getPathStatistics();
 
   /**
    * Returns false while the lanes hold enough to keep the path busy for some tens of milliseconds.
    * {@link Transport.Listener#onWritable} follows. {@link #sendFrame} works regardless.
    */
-  default boolean isWritable() {
-    return true;
-  }
+  boolean isWritable();
 
   /** Sets the positive weight, by default 1, of the bulk lane on a saturated uplink. */
-  default void setBulkWeight(int weight) {}
+  void setBulkWeight(int weight);
 
   /** Returns the path in use; during an attempt, the first candidate. */
-  default Candidate getPath() {
-    return Candidate.createDirect(getRemoteAddress());
-  }
+  Candidate getPath();
 
   /**
    * Races further paths for some seconds, during the attempt or later. The connection moves to one
    * that works if it is better than the current path, or if the current path has stopped working.
    */
-  default void addCandidates(List<Candidate> candidates) {}
+  void addCandidates(List<Candidate> candidates);
 
   /**
    * Starts the symmetric end's half of a birthday punch: sends to {@code conePeer} from many new
    * sockets. The connection moves if a probe of the peer reaches one. The transport bounds the
    * sockets, the rate and the duration, charges each socket to {@code lease}, and releases it.
    */
-  default void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {}
+  void openPunchSockets(InetSocketAddress conePeer, MappingLease lease);
 
   /** Starts the cone end's half of a birthday punch: probes random ports of the peer's NAT. */
-  default void probePorts(InetAddress symmetricPeer, MappingLease lease) {}
+  void probePorts(InetAddress symmetricPeer, MappingLease lease);
 
   /** Returns what is known to prevent the attempt, while it lasts and after it closed, or null. */
-  default @Nullable Failure getFailure() {
-    return null;
-  }
+  @Nullable Failure getFailure();
 
   /**
    * Closes the connection, or abandons the attempt. Control frames that are already queued are

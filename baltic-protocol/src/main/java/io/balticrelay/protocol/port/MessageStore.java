@@ -24,9 +24,7 @@ public interface MessageStore {
    * Returns the channels whose logs may take memory. That includes logs that only the application's
    * readers have opened, which need not exist on the disk.
    */
-  default List<ChannelId> listOpenLogs() {
-    return listLogs();
-  }
+  List<ChannelId> listOpenLogs();
 
   /** Returns the disk space that {@code channel} takes. Opens no log. */
   long getLogBytes(ChannelId channel);

@@ -23,9 +23,7 @@ public interface Transport {
   }
 
   /** Tells whether {@code address} is in the prefix of a local interface other than loopback. */
-  default boolean isOnLink(InetAddress address) {
-    return false;
-  }
+  boolean isOnLink(InetAddress address);
 
   /**
    * Opens a signaling connection, without a ticket, to the first member that answers at one of
@@ -44,9 +42,7 @@ public interface Transport {
    * Opens a signaling connection from a new UDP socket, which closes with it. No NAT or firewall
    * has state for that socket, so success proves that {@code address} accepts unsolicited packets.
    */
-  default Connection dialFromFreshPort(InetSocketAddress address) {
-    return dialContact(address);
-  }
+  Connection dialFromFreshPort(InetSocketAddress address);
 
   /**
    * Punches towards the ticket's peer, and dials it or accepts one connection from it. Both ends
@@ -61,9 +57,7 @@ public interface Transport {
    * @param peerFlight the offerer's flight at the answerer, and empty at the offerer
    * @return null if {@code peerFlight} is invalid; the link then runs its whole handshake itself
    */
-  default @Nullable EarlyHandshake startHandshake(long nonce, byte[] peerFlight) {
-    return null;
-  }
+  @Nullable EarlyHandshake startHandshake(long nonce, byte[] peerFlight);
 
   /**
    * Forwards packets between the two ends of the ticket with {@code nonce}, within the transport's
@@ -75,30 +69,22 @@ public interface Transport {
   boolean openRelay(long nonce);
 
   /** Sends one packet that {@code peer} ignores, so that this device's NAT admits the peer's. */
-  default void openMapping(InetSocketAddress peer) {}
+  void openMapping(InetSocketAddress peer);
 
   /** Stops forwarding the packets of every link that {@link #openRelay} has opened. */
   void closeRelays();
 
   /** Returns the address that has lately dialed in another version of the transport, or null. */
-  default @Nullable InetSocketAddress findIncompatibleDialer() {
-    return null;
-  }
+  @Nullable InetSocketAddress findIncompatibleDialer();
 
   /** Tells whether the transport uses only TCP beyond the LAN, because that is much faster. */
-  default boolean isUdpThrottled() {
-    return false;
-  }
+  boolean isUdpThrottled();
 
   /** Returns false if this device has so many TCP connections that no joiner should keep one. */
-  default boolean hasTcpCapacity() {
-    return true;
-  }
+  boolean hasTcpCapacity();
 
   /** Returns the state of this device's uplink. */
-  default UplinkStatus getUplinkStatus() {
-    return UplinkStatus.IDLE;
-  }
+  UplinkStatus getUplinkStatus();
 
   /** Receives events on the protocol thread, never from within a call to the transport. */
   interface Listener {

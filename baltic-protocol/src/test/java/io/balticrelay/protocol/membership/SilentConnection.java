@@ -1,13 +1,13 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.StubConnection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import java.net.InetSocketAddress;
 
 /** A relayed connection that sends nothing. */
-record SilentConnection(MemberId peer) implements Connection {
+record SilentConnection(MemberId peer) implements StubConnection {
   @Override
   public MemberId getPeer() {
     return peer;

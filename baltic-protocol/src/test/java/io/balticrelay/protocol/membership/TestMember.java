@@ -308,4 +308,14 @@ final class TestMember
 
   @Override
   public void setDamageListener(Consumer<ChannelId> listener) {}
+
+  @Override
+  public List<ChannelId> listOpenLogs() {
+    return listLogs();
+  }
+
+  @Override
+  public boolean isTrusted(Credential member) {
+    return false;
+  }
 }

@@ -7,8 +7,9 @@ import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.PathStatistics;
+import io.balticrelay.protocol.port.StubConnection;
+import io.balticrelay.protocol.port.StubTransport;
 import io.balticrelay.protocol.port.Ticket;
-import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import java.net.InetAddress;
@@ -24,7 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** One process's transport on a {@link TestNetwork}, with the reachability rules of NATs. */
-final class TestTransport implements Transport {
+final class TestTransport implements StubTransport {
   final List<Ticket> openedTickets = new ArrayList<>();
   final List<InetAddress> probedHosts = new ArrayList<>();
   boolean isRelayFull;
@@ -154,7 +155,7 @@ final class TestTransport implements Transport {
     return owner.isRunning && owner.transport.equals(this);
   }
 
-  private final class TestConnection implements Connection {
+  private final class TestConnection implements StubConnection {
     private TestConnection remote;
     private boolean isClosed;
     private long lastArrivalMillis;
@@ -171,7 +172,7 @@ final class TestTransport implements Transport {
 
     @Override
     public Candidate getPath() {
-      return relay == null ? Connection.super.getPath() : relay;
+      return relay == null ? StubConnection.super.getPath() : relay;
     }
 
     @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.broadcast.PruneFrame;
 import io.balticrelay.protocol.broadcast.RouteFrame;
-import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -18,8 +17,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class BroadcastTest {
   private final FakeFleet fleet = new FakeFleet(1);
@@ -58,24 +55,6 @@ class BroadcastTest {
     assertDeliveredEverywhere(postIds);
     assertThat(fleet.sumCounter("gossip_received") - earlierCopyCount).isLessThan(100 * 220);
     assertThat(fleet.sumCounter("repair_requests_sent")).isEqualTo(earlierRepairCount);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"PAPER", "PAPER_WITH_HOP_OPTIMIZATION"})
-  void prunesToSpanningTreeAndRepairsItUnderThePapersRules(TreeMode mode) {
-    fleet.treeMode = mode;
-    List<FakeDevice> laptops = fleet.addMesh(6);
-    FakeDevice author = laptops.get(0);
-    List<Long> postIds = new ArrayList<>(List.of(author.postMessage()));
-    fleet.advanceTime(1_000);
-    assertThat(laptops.get(5).getStatus().eagerPeers()).containsExactly(author.id);
-
-    author.findLink(laptops.get(5)).close();
-    postIds.add(author.postMessage());
-    fleet.advanceTime(1_000);
-
-    assertDeliveredEverywhere(postIds);
-    assertThat(laptops.get(5).getStatus().eagerPeers()).hasSize(1);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
@@ -83,7 +84,7 @@ final class FakeDevice implements Overlay {
             digestFailures.add(failure);
           }
         };
-    service = new MessagingService(ports, this, listener, fleet.treeMode);
+    service = new MessagingService(ports, this, listener);
   }
 
   private Scheduler createScheduler() {
@@ -225,5 +226,15 @@ final class FakeDevice implements Overlay {
   @Override
   public void closeLink(Neighbor neighbor) {
     fleet.scheduler.schedule(0, ((FakeLink) neighbor)::close);
+  }
+
+  @Override
+  public CongestionLevel getCongestionLevel() {
+    return CongestionLevel.NORMAL;
+  }
+
+  @Override
+  public void requestSources(ChannelId channel, int linkCount) {
+    requestLink(channel);
   }
 }

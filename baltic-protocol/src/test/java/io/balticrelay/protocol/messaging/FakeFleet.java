@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.messaging;
 
-import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.Hash;
@@ -18,7 +17,6 @@ final class FakeFleet {
   final VirtualScheduler scheduler = new VirtualScheduler();
   final Random random;
   long wallClockOffsetMillis;
-  TreeMode treeMode = TreeMode.ROOTED;
   final List<FakeDevice> devices = new ArrayList<>();
   private long nextPostId = 1;
   private int nextAuthorIndex = 1_000_000;

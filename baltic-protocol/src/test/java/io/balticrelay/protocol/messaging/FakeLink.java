@@ -3,6 +3,7 @@ package io.balticrelay.protocol.messaging;
 import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
@@ -138,4 +139,12 @@ final class FakeLink implements Neighbor {
       target.service.onNeighborDown(reverse);
     }
   }
+
+  @Override
+  public PathStatistics getPathStatistics() {
+    return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0);
+  }
+
+  @Override
+  public void setBulkWeight(int weight) {}
 }

@@ -13,6 +13,8 @@ import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RangeCompressor;
+import io.balticrelay.protocol.port.StubConnection;
+import io.balticrelay.protocol.port.StubTransport;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.wire.Frame;
@@ -56,7 +58,7 @@ final class LinkedPair {
   }
 
   /** A node and its transport, on which only the first link ever connects. */
-  final class Endpoint implements Transport {
+  final class Endpoint implements StubTransport {
     final ProtocolNode node;
     final List<byte[]> receivedFrames = new ArrayList<>();
     private final MemberId id;
@@ -119,7 +121,7 @@ final class LinkedPair {
     public void closeRelays() {}
   }
 
-  private final class MemoryConnection implements Connection {
+  private final class MemoryConnection implements StubConnection {
     private final Endpoint owner;
     private boolean isClosed;
 

@@ -1,10 +1,10 @@
 package io.balticrelay.testbed.experiment;
 
-import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.simulator.Problems;
 import io.balticrelay.testbed.simulator.Scenario;
 import io.balticrelay.testbed.simulator.Simulation;
+import io.balticrelay.testbed.simulator.TreeMode;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;

@@ -1,12 +1,12 @@
 package io.balticrelay.testbed.experiment;
 
-import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.simulator.Scenario;
 import io.balticrelay.testbed.simulator.Simulation;
 import io.balticrelay.testbed.simulator.SimulationOptions;
+import io.balticrelay.testbed.simulator.TreeMode;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package io.balticrelay.testbed.simulator;
 
-import io.balticrelay.protocol.broadcast.TreeMode;
-
 /**
  * How a workload is simulated.
  *

@@ -2,9 +2,9 @@ package io.balticrelay.testbed.experiment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.protocol.broadcast.TreeMode;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.simulator.Problems;
+import io.balticrelay.testbed.simulator.TreeMode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -10,18 +10,24 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.EarlyHandshake;
+import io.balticrelay.protocol.port.MappingLease;
+import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.signaling.Answer;
 import io.balticrelay.protocol.signaling.Endpoint;
 import io.balticrelay.protocol.signaling.LinkOpen;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -287,6 +293,44 @@ class TicketAuditorTest {
 
     @Override
     public void closeRelays() {}
+
+    @Override
+    public boolean isOnLink(InetAddress address) {
+      return false;
+    }
+
+    @Override
+    public Connection dialFromFreshPort(InetSocketAddress address) {
+      return dialContact(address);
+    }
+
+    @Override
+    public @Nullable EarlyHandshake startHandshake(long nonce, byte[] peerFlight) {
+      return null;
+    }
+
+    @Override
+    public void openMapping(InetSocketAddress peer) {}
+
+    @Override
+    public @Nullable InetSocketAddress findIncompatibleDialer() {
+      return null;
+    }
+
+    @Override
+    public boolean isUdpThrottled() {
+      return false;
+    }
+
+    @Override
+    public boolean hasTcpCapacity() {
+      return true;
+    }
+
+    @Override
+    public UplinkStatus getUplinkStatus() {
+      return UplinkStatus.IDLE;
+    }
   }
 
   private static final class FakeConnection implements Connection {
@@ -321,5 +365,37 @@ class TicketAuditorTest {
 
     @Override
     public void close() {}
+
+    @Override
+    public PathStatistics getPathStatistics() {
+      return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0);
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setBulkWeight(int weight) {}
+
+    @Override
+    public Candidate getPath() {
+      return Candidate.createDirect(getRemoteAddress());
+    }
+
+    @Override
+    public void addCandidates(List<Candidate> candidates) {}
+
+    @Override
+    public void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {}
+
+    @Override
+    public void probePorts(InetAddress symmetricPeer, MappingLease lease) {}
+
+    @Override
+    public @Nullable Failure getFailure() {
+      return null;
+    }
   }
 }

@@ -134,4 +134,9 @@ public final class SimulatedStore implements MessageStore {
       }
     }
   }
+
+  @Override
+  public List<ChannelId> listOpenLogs() {
+    return listLogs();
+  }
 }

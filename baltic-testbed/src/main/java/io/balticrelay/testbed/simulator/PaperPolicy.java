@@ -1,5 +1,10 @@
-package io.balticrelay.protocol.broadcast;
+package io.balticrelay.testbed.simulator;
 
+import io.balticrelay.protocol.broadcast.EagerPeerPolicy;
+import io.balticrelay.protocol.broadcast.EagerPeers;
+import io.balticrelay.protocol.broadcast.GossipFrame;
+import io.balticrelay.protocol.broadcast.IHaveFrame;
+import io.balticrelay.protocol.broadcast.PruneFrame;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.message.FeedPosition;

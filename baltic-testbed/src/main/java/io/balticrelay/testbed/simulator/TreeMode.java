@@ -1,5 +1,7 @@
-package io.balticrelay.protocol.broadcast;
+package io.balticrelay.testbed.simulator;
 
+import io.balticrelay.protocol.broadcast.EagerPeerPolicy;
+import io.balticrelay.protocol.broadcast.EagerPeers;
 import io.balticrelay.protocol.channel.Channel;
 
 /**
@@ -9,16 +11,17 @@ import io.balticrelay.protocol.channel.Channel;
  * one sender at a time, but overlapping broadcasts make them prune and graft without end. Turn them
  * on to reproduce the paper's experiments. See journal/broadcast-tree.md.
  */
-public enum TreeMode {
+public enum TreeMode implements EagerPeerPolicy.Factory {
   ROOTED,
   /** Prunes on a duplicate, grafts on a timeout, and announces each message at once. */
   PAPER,
   /** Also swaps an eager link for a lazy one that has announced a message from fewer hops. */
   PAPER_WITH_HOP_OPTIMIZATION;
 
-  EagerPeerPolicy createPolicy(Channel channel, EagerPeers eagerPeers) {
+  @Override
+  public EagerPeerPolicy createPolicy(Channel channel, EagerPeers eagerPeers) {
     return this == ROOTED
-        ? new SpanningTree(channel, eagerPeers)
+        ? EagerPeerPolicy.ROOTED.createPolicy(channel, eagerPeers)
         : new PaperPolicy(channel, eagerPeers, this == PAPER_WITH_HOP_OPTIMIZATION);
   }
 }

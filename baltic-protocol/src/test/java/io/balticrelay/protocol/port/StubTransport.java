@@ -1,0 +1,47 @@
+package io.balticrelay.protocol.port;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** A transport without a LAN, TCP, early handshakes or congestion. */
+public interface StubTransport extends Transport {
+
+  @Override
+  default boolean isOnLink(InetAddress address) {
+    return false;
+  }
+
+  @Override
+  default Connection dialFromFreshPort(InetSocketAddress address) {
+    return dialContact(address);
+  }
+
+  @Override
+  default @Nullable EarlyHandshake startHandshake(long nonce, byte[] peerFlight) {
+    return null;
+  }
+
+  @Override
+  default void openMapping(InetSocketAddress peer) {}
+
+  @Override
+  default @Nullable InetSocketAddress findIncompatibleDialer() {
+    return null;
+  }
+
+  @Override
+  default boolean isUdpThrottled() {
+    return false;
+  }
+
+  @Override
+  default boolean hasTcpCapacity() {
+    return true;
+  }
+
+  @Override
+  default UplinkStatus getUplinkStatus() {
+    return UplinkStatus.IDLE;
+  }
+}
