@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Forwards the packets of other members' links, which it cannot decrypt. */
 final class RelayTable {
-  static final int MAX_RELAY_COUNT = 512;
+  /** Every device that is admitted over TCP may have only relayed links. */
+  static final int MAX_RELAY_COUNT = 4 * TcpPool.CAPACITY;
+
   static final long EXPIRY_MICROS = 30_000_000;
 
   /** Longer than a ticket lives. Many relays are opened for offers that are then refused. */
@@ -22,6 +24,7 @@ final class RelayTable {
   /** 100 Mbit/s for all relayed links together. */
   private static final long NANOS_PER_BYTE = 80;
 
+  private static final long SWEEP_INTERVAL_MICROS = 1_000_000;
   private static final long BURST_MICROS = 20_000;
 
   /** What a direction may send in its turn: a burst of packets, which costs one system call. */
@@ -39,6 +42,7 @@ final class RelayTable {
   private final Network network;
   private final UplinkScheduler scheduler;
   private long queuedBytes;
+  private long nextSweepMicros;
 
   /** The directions that wait for their next quantum, in round robin. */
   private final ArrayDeque<Direction> throttledDirections = new ArrayDeque<>();
@@ -54,7 +58,10 @@ final class RelayTable {
   /** Takes the ends' routes, where their packets arrived early. Returns false if full. */
   boolean openRelay(long dialerId, @Nullable Route dialer, @Nullable Route acceptor) {
     long nowMicros = network.getTimeMicros();
-    relays.values().removeIf(relay -> relay.isExpired(nowMicros));
+    if (nowMicros >= nextSweepMicros) {
+      nextSweepMicros = nowMicros + SWEEP_INTERVAL_MICROS;
+      relays.values().removeIf(relay -> relay.isExpired(nowMicros));
+    }
     if (relays.containsKey(dialerId)) {
       return true;
     }

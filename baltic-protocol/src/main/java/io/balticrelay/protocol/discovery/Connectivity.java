@@ -281,9 +281,14 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
             || self.getTransport().isOnLink(connection.getPath().address().getAddress());
     if (!isAllowed || peer.equals(self.getId())) {
       connection.close();
-    } else if (prober.acceptProbe(connection)) {
-      publishNatType();
-    } else if (service.hasCapacity() && !client.losesToCrossedDial(peer, false)) {
+      return;
+    }
+    boolean isProbe = prober.acceptProbe(connection);
+    publishNatType();
+    if (isProbe) {
+      return;
+    }
+    if (service.hasCapacity() && !client.losesToCrossedDial(peer, false)) {
       sessions.openSession(connection, Session.Role.SIGNALING, false);
     } else {
       connection.close();

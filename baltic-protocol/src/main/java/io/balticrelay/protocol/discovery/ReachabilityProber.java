@@ -7,6 +7,7 @@ import io.balticrelay.protocol.link.FrameDispatcher;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Counter;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides at which addresses this member is public. Unless the operator has declared it, an address
  * is public only while a peer has lately reached it from a fresh port, for which no NAT or firewall
- * has state. Also makes such dials for peers.
+ * has state. Every inbound TCP connection is such a proof, but names no address for a record. Also
+ * makes such dials for peers.
  */
 final class ReachabilityProber {
   private static final int PROOF_LIFETIME_MILLIS = 180_000;
@@ -59,6 +61,8 @@ final class ReachabilityProber {
   /** Whether a member beyond the LAN has connected unsolicited on the present network. */
   private boolean hasBeenDialed;
 
+  private long tcpProofExpiryMillis;
+
   ReachabilityProber(
       LocalMember self,
       SessionTable sessions,
@@ -75,7 +79,9 @@ final class ReachabilityProber {
   }
 
   boolean isPublic() {
-    return reachability == Connectivity.Reachability.PUBLIC || !getProvenAddresses().isEmpty();
+    return reachability == Connectivity.Reachability.PUBLIC
+        || tcpProofExpiryMillis > self.getTimeMillis()
+        || !getProvenAddresses().isEmpty();
   }
 
   /** Returns the addresses for this member's contact record. */
@@ -109,6 +115,8 @@ final class ReachabilityProber {
   /** Lets each proof expire unless it is renewed at once. */
   void onNetworkChanged() {
     hasBeenDialed &= isPublic();
+    tcpProofExpiryMillis =
+        Math.min(tcpProofExpiryMillis, self.getTimeMillis() + ContactClient.DIAL_TIMEOUT_MILLIS);
     for (Proof proof : proofs.values()) {
       proof.expiryMillis =
           Math.min(proof.expiryMillis, self.getTimeMillis() + ContactClient.DIAL_TIMEOUT_MILLIS);
@@ -132,6 +140,10 @@ final class ReachabilityProber {
     }
     if (reachability != Connectivity.Reachability.UNKNOWN) {
       return;
+    }
+    if (tcpProofExpiryMillis > nowMillis
+        && sessions.getAll().stream().anyMatch(ReachabilityProber::isInboundTcp)) {
+      tcpProofExpiryMillis = nowMillis + PROOF_LIFETIME_MILLIS;
     }
     requestsByProber.values().removeIf(request -> request.deadlineMillis() < nowMillis);
     Collection<InetSocketAddress> observed = nat.getObservations().values();
@@ -162,6 +174,16 @@ final class ReachabilityProber {
       }
     }
     self.pickSample(probers, 1).forEach(this::requestProof);
+  }
+
+  /** TCP is dialed only towards public members. */
+  private static boolean isInboundTcp(Session session) {
+    PeerDescriptor peer = session.getDescriptor();
+    return session.getConnection().getPath().kind() == Candidate.Kind.TCP
+        && session.isAlive()
+        && !session.isOnLan()
+        && peer != null
+        && !peer.isPublic();
   }
 
   private static boolean isFamilyObserved(
@@ -219,7 +241,9 @@ final class ReachabilityProber {
     if (request == null
         || path.kind() != Candidate.Kind.DIRECT
         || path.address().equals(request.prober().getConnection().getPath().address())) {
-      hasBeenDialed |= !self.getTransport().isOnLink(path.address().getAddress());
+      if (!self.getTransport().isOnLink(path.address().getAddress())) {
+        onUnsolicitedConnection(path);
+      }
       return false;
     }
     requestsByProber.remove(connection.getPeer());
@@ -227,6 +251,20 @@ final class ReachabilityProber {
     request.proof().nextRequestMillis = self.getTimeMillis() + PROOF_LIFETIME_MILLIS / 2;
     connection.close();
     return true;
+  }
+
+  /** Ends the backoffs: the earlier requests may have been lost in a partition. */
+  private void onUnsolicitedConnection(Candidate path) {
+    hasBeenDialed = true;
+    if (path.isTcp()) {
+      tcpProofExpiryMillis = self.getTimeMillis() + PROOF_LIFETIME_MILLIS;
+    }
+    for (Proof proof : proofs.values()) {
+      if (proof.expiryMillis <= self.getTimeMillis()) {
+        proof.nextRequestMillis = 0;
+        proof.requestCount = 0;
+      }
+    }
   }
 
   void onClosed(Connection connection) {

@@ -201,6 +201,22 @@ class ContactDiscoveryTest {
   }
 
   @Test
+  void contactWhoseRequestsForAProofWereLostRepeatsThemWhenItIsDialed() {
+    TestMember contact = network.addMember(PUBLIC, LAPTOP);
+    network.addMember(CONE, PHONE);
+    network.frameFilter = (sender, frame) -> !(frame instanceof ReachabilityRequest);
+    contact.startWithUnknownReachability();
+    network.runFor(400_000);
+    network.frameFilter = (sender, frame) -> true;
+    assertThat(contact.membership.getNatType()).isEqualTo(CONE);
+
+    network.addMember(CONE, PHONE);
+    network.runFor(2000);
+
+    assertThat(contact.membership.getNatType()).isEqualTo(PUBLIC);
+  }
+
+  @Test
   void memberWithdrawsItsRecordWhenItsProofExpires() {
     TestMember contact = network.addMember(PUBLIC, LAPTOP);
     TestMember phone = network.addMember(CONE, PHONE);

@@ -67,6 +67,36 @@ class RestrictedNetworkTest {
     }
   }
 
+  /**
+   * No peer can send the contact a UDP probe, and the phones need more than 512 relayed links. The
+   * long run outlasts the proofs of their first connections.
+   */
+  @ParameterizedTest
+  @CsvSource({"400, 55", "6, 240"})
+  void phonesWithoutUdpLinkThroughTheirOnlyContact(int phoneCount, int durationSeconds) {
+    Scenario scenario = new Scenario("tcp-only", 1, durationSeconds);
+    int contact =
+        scenario.addDevice(
+            DeviceClass.LAPTOP, NatType.PUBLIC, new AccessLink(1000, 1000, 5, 0), true);
+    for (int index = 0; index < phoneCount; index++) {
+      int phone =
+          scenario.addDevice(
+              DeviceClass.PHONE,
+              NatType.CONE,
+              Scenario.PHONE_LINK,
+              false,
+              new LocalNetwork(1024, true, null),
+              CREW);
+      scenario.addOnline(1 + index * 0.04, phone, Event.Disk.INTACT);
+    }
+    try (Simulation simulation = createSimulation(scenario)) {
+      finishCleanly(simulation);
+
+      assertThat(simulation.getDevice(contact).getMembership().getNatType())
+          .isEqualTo(NatType.PUBLIC);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "CONE, 0, 1024, false,",
