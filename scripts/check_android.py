@@ -2,7 +2,12 @@
 """Shrinks the library with R8, and runs it in a fleet of JVM nodes on loopback: on Android's runtime, or else on a JVM.
 
 The node catches up on 36,000 messages, posts, is killed, resumes and uses a private channel. Linux on x86-64 only.
-See docs/android.md.
+
+RUNTIME_DIRECTORY is a Linux host build of ART with dalvikvm.sh, which sets the boot class path and executes dalvikvm
+with its arguments, and core-classes.jar, the class files of libcore. The tested one was built from Debian 11's
+android-platform-art and android-platform-libcore 10.0.0+r36. It has the JIT compiler and no boot image. Its class
+library has a few additions that the API check keeps the library from using, and FileDescriptor.fd and
+com.android.okhttp for Conscrypt.
 """
 
 import argparse

@@ -4,6 +4,9 @@
 Ten devices, one for each machine, follow one channel, to which three of them post. The operator
 cuts the power of all machines at each of POWER_LOSS_TIMES_S. While the machines are down, one
 author loses its whole store, so its saved messages survive only on its holders' disks.
+
+Run it with --record on a disk that keeps its writes, and restart the shards at least 7 s after
+each power loss.
 """
 
 import json

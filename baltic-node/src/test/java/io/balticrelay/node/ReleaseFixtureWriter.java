@@ -19,7 +19,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Writes the fixture of a release for {@link ReleasedFormatTest}. See docs/compatibility.md. */
+/**
+ * Writes the fixture of a release for {@link ReleasedFormatTest}, with keys from a public seed. Run
+ * it on Linux. {@link FeatureFixtureWriter} runs alike, with AssertJ on the class path.
+ *
+ * <pre>
+ * ./baltic --version; mvn -q -Dquick -pl baltic-node -am test-compile
+ * java -cp baltic-node/target/test-classes:baltic-cli/target/baltic/lib/baltic.jar \
+ *     -Djava.library.path=baltic-cli/target/baltic/lib/native \
+ *     io.balticrelay.node.ReleaseFixtureWriter \
+ *     baltic-node/src/test/fixtures/release-VERSION "$(mktemp -d)"
+ * </pre>
+ */
 final class ReleaseFixtureWriter {
   /** No test listens on this address, so a test can drop every packet to the stored peers. */
   static final String HOST = "127.0.0.2";
