@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,10 +10,6 @@ public final class Positions {
   public static final int MAX_COUNT = 1024;
 
   private Positions() {}
-
-  public static List<FeedPosition> readList(WireReader reader) {
-    return reader.readList(MAX_COUNT, FeedPosition::readFrom);
-  }
 
   /** Splits {@code positions} into lists that fit a frame, between authors where possible. */
   public static List<List<FeedPosition>> splitList(List<FeedPosition> positions) {

@@ -3,7 +3,6 @@ package io.balticrelay.protocol.message;
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
-import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +30,6 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
   /** Creates a post without a header. */
   public Post(long id, ByteBuffer payload) {
     this(id, null, payload);
-  }
-
-  /** Reads what {@link #writeTo} writes. */
-  public static Post readFrom(WireReader reader) {
-    return new Post(reader.readLong(), reader.readBuffer(MAX_STORED_PAYLOAD_BYTES));
   }
 
   /** Writes the id and the payload, without the header. */

@@ -79,22 +79,6 @@ public record PeerDescriptor(
         .build();
   }
 
-  /** Reads the encoding in which release 0.1.0 stored its contacts. */
-  public static PeerDescriptor readFrom(WireReader reader) {
-    MemberId id = MemberId.readFrom(reader);
-    DeviceClass deviceClass = reader.readEnum(DeviceClass.values());
-    NatType natType = reader.readEnum(NatType.values());
-    List<ChannelId> channels = reader.readList(MAX_CHANNEL_COUNT, ChannelId::readFrom);
-    return new PeerDescriptor(id, deviceClass, natType, List.copyOf(new TreeSet<>(channels)));
-  }
-
-  public void writeTo(WireWriter writer) {
-    id.writeTo(writer);
-    writer.writeEnum(deviceClass);
-    writer.writeEnum(natType);
-    writer.writeList(channels, ChannelId::writeTo);
-  }
-
   /** Returns this descriptor with only {@code subset}, where the other channels do not matter. */
   public PeerDescriptor withChannels(List<ChannelId> subset) {
     return new PeerDescriptor(id, deviceClass, natType, subset, revocations);

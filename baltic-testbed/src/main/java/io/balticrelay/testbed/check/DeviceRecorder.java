@@ -88,9 +88,7 @@ final class DeviceRecorder implements DeviceObserver {
 
   @Override
   public void onDeviceStreamDelivered(long nowMicros, long offset, int prefixHash, long postId) {
-    if (nowMicros <= endMicros) {
-      deviceStream.recordDelivery(nowMicros, offset, postId);
-    }
+    deviceStream.recordDelivery(nowMicros, offset, postId);
   }
 
   @Override

@@ -23,7 +23,9 @@ final class DeviceStreamChecker {
    */
   private static final long MERGE_MICROS = 10 * Micros.SECOND;
 
-  /** A stream that delivers an expected message this shortly before the end is still replaying. */
+  /**
+   * A stream that delivers history from before the run this shortly before the end is replaying.
+   */
   private static final long REPLAY_MICROS = 2 * Micros.SECOND;
 
   /** An author knows its earlier messages only within one disk. */
@@ -54,7 +56,14 @@ final class DeviceStreamChecker {
     }
   }
 
+  /**
+   * Ignores a delivery after the run's end, unless the end has interrupted the testbed's own replay
+   * of the initial history. The fleet runner lets that finish.
+   */
   void recordDelivery(long nowMicros, long offset, long postId) {
+    if (nowMicros > workload.getDurationMicros() && !isReplayingAtEnd) {
+      return;
+    }
     int channel = workload.getPostIds().getChannel(postId);
     int index =
         channel >= 0 && channel < workload.getChannelNames().size()
@@ -82,11 +91,8 @@ final class DeviceStreamChecker {
           workload.describeMessage(channel, index) + " arrived again");
     } else {
       getMerged(channel).set(index);
-      BitSet expected = expectedByChannel.get(channel);
       isReplayingAtEnd |=
-          nowMicros > workload.getDurationMicros() - REPLAY_MICROS
-              && expected != null
-              && expected.get(index);
+          nowMicros > workload.getDurationMicros() - REPLAY_MICROS && workload.isHistory(postId);
       checkOrder(
           nowMicros,
           new Message(channel, index, workload.getMessages(channel).getTimeMicros(index)));
@@ -129,9 +135,6 @@ final class DeviceStreamChecker {
   }
 
   void checkCompleteness() {
-    if (isReplayingAtEnd) {
-      return;
-    }
     expectedByChannel.forEach(
         (channel, held) -> {
           held.andNot(getMerged(channel));

@@ -2,6 +2,7 @@ package io.balticrelay.testbed.fleet;
 
 import io.balticrelay.node.Cursor;
 import io.balticrelay.testbed.fleet.child.Command;
+import io.balticrelay.testbed.workload.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ final class ClientState extends PartialObserver {
   private final Set<Long> savedPostIds = new HashSet<>();
   private Cursor deviceStreamCursor = Cursor.START;
   private long deviceStreamMicros;
+  private long deviceStreamPostId = -1;
 
   @Override
   public synchronized void onStreamOpened(
@@ -36,6 +38,12 @@ final class ClientState extends PartialObserver {
       long nowMicros, long offset, int prefixHash, long postId) {
     deviceStreamCursor = new Cursor(offset, prefixHash);
     deviceStreamMicros = nowMicros;
+    deviceStreamPostId = postId;
+  }
+
+  /** Returns whether the device stream's last message is history, and later than {@code micros}. */
+  synchronized boolean isReplayingAfter(long micros, Workload workload) {
+    return deviceStreamMicros > micros && workload.isHistory(deviceStreamPostId);
   }
 
   synchronized Cursor getDeviceStreamCursor() {

@@ -69,7 +69,7 @@ final class ShardRunner {
         startTimers(isDurable);
         createDevices(data, nodesPerProcess);
         issueEvents(beginMicros);
-        clock.sleepUntil(endMicros + DRAIN_MICROS);
+        drainObservations(endMicros);
       }
     } finally {
       timer.shutdown();
@@ -79,6 +79,21 @@ final class ShardRunner {
       timer.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
     recording.checkFailure();
+  }
+
+  /** Also lets each device stream finish its replay of the history, which the checker needs. */
+  private void drainObservations(long endMicros) throws InterruptedException {
+    clock.sleepUntil(endMicros);
+    boolean isReplaying;
+    do {
+      long nowMicros = clock.getNowMicros();
+      isReplaying =
+          plan.getRunningDevices().stream()
+              .map(recording::getClient)
+              .anyMatch(
+                  client -> client.isReplayingAfter(nowMicros - DRAIN_MICROS, plan.workload()));
+      clock.sleepUntil(nowMicros + DRAIN_MICROS);
+    } while (isReplaying);
   }
 
   private void createDevices(DataDirectory data, int nodesPerProcess) throws IOException {

@@ -238,4 +238,14 @@ public final class Workload {
         .limit(count)
         .toList();
   }
+
+  /** Returns whether {@code postId} is a message of the history from before {@code t} = 0. */
+  public boolean isHistory(long postId) {
+    int channel = getPostIds().getChannel(postId);
+    if (channel < 0 || channel >= getChannelNames().size()) {
+      return false;
+    }
+    int index = getMessages(channel).findIndex(postId);
+    return index >= 0 && index < getMessages(channel).getHistoryCount();
+  }
 }

@@ -47,8 +47,7 @@ class DeviceStreamCheckTest {
                     index + 1L,
                     0,
                     posts.get(postNumbers[index]).postId()));
-    Findings findings = recorder.finishSummary().findings;
-    return Stream.of(Finding.values()).filter(finding -> findings.getCount(finding) > 0).toList();
+    return listFindings(recorder);
   }
 
   @Test
@@ -77,8 +76,39 @@ class DeviceStreamCheckTest {
   }
 
   @Test
-  void findsNoGapOnlyWhileTheReplayAdvances() {
-    assertThat(checkDeviceStreamAt(28, 0, 0, 1)).isEmpty();
-    assertThat(checkDeviceStreamAt(26, 0, 0, 1)).containsExactly(Finding.GAP);
+  void findsMessageThatIsHeldAlthoughOthersArriveAtTheEnd() {
+    assertThat(checkDeviceStreamAt(28, 0, 0, 1)).containsExactly(Finding.GAP);
+  }
+
+  @Test
+  void letsOnlyAnInterruptedReplayOfHistoryFinishAfterTheEnd() {
+    assertThat(checkReplay(28, 31, 33)).isEmpty();
+    assertThat(checkReplay(28, 31)).containsExactly(Finding.GAP);
+    assertThat(checkReplay(20, 31, 33)).containsExactly(Finding.GAP);
+  }
+
+  /** The stream delivers the first of three history messages at {@code readSeconds}. */
+  private static List<Finding> checkReplay(double... readSeconds) {
+    Scenario scenario = new Scenario("replay", 1, 29);
+    int device = scenario.addLaptop(NatType.PUBLIC, "first");
+    scenario.addHistory("first", List.of(device), 3);
+    Workload workload = scenario.build();
+    ShardRecorder recorder = new ShardRecorder(workload, List.of(device));
+    DeviceObserver reader = recorder.getObserver(device);
+    reader.onDeviceStreamOpened(0, 0);
+    reader.onSample(10 * Micros.SECOND, 0, 0, 0, 0);
+    for (int index = 0; index < readSeconds.length; index++) {
+      reader.onDeviceStreamDelivered(
+          Micros.fromSeconds(readSeconds[index]),
+          index + 1L,
+          0,
+          workload.getMessages(0).getPostId(index));
+    }
+    return listFindings(recorder);
+  }
+
+  private static List<Finding> listFindings(ShardRecorder recorder) {
+    Findings findings = recorder.finishSummary().findings;
+    return Stream.of(Finding.values()).filter(finding -> findings.getCount(finding) > 0).toList();
   }
 }
