@@ -9,6 +9,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Authenticator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -16,16 +17,25 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies ranges on worker threads, and a lone message on the protocol thread. Reports the results
- * in the order of the calls.
+ * Verifies ranges on worker threads, and a lone message on the protocol thread. The ranges of one
+ * turn of the protocol thread form a batch, which wakes a worker once. Reports the results in the
+ * order of the calls.
  */
 public final class DeviceAuthenticator implements Authenticator {
+  /**
+   * Limits a batch to about 2 ms of signatures, so that a frame of short ranges uses all workers.
+   */
+  static final int MAX_BATCH_COUNT = 32;
+
   private final DeviceIdentity identity;
   private final Executor protocolExecutor;
   private final Executor workerExecutor;
 
   /** Confined to the protocol thread. The caller bounds the number of calls in flight. */
   private final Deque<Verification> verifications = new ArrayDeque<>();
+
+  /** The last of {@link #verifications}, which no worker has yet. */
+  private final List<Verification> batch = new ArrayList<>();
 
   private final AtomicBoolean isReportScheduled = new AtomicBoolean();
 
@@ -56,20 +66,14 @@ public final class DeviceAuthenticator implements Authenticator {
   @Override
   public void verifyRange(
       ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
-    Verification verification = new Verification(callback);
-    // Waking a worker, and then this thread again, costs as much as checking one signature.
-    boolean isLoneMessage = verifications.isEmpty() && range.posts().size() == 1;
-    Executor executor = isLoneMessage ? Runnable::run : workerExecutor;
+    Verification verification = new Verification(channel, range, author, callback);
     verifications.add(verification);
-    executor.execute(
-        () -> {
-          try {
-            verification.result = identity.verifyRange(channel, range, author);
-          } finally {
-            verification.isDone = true;
-            scheduleReport();
-          }
-        });
+    batch.add(verification);
+    if (batch.size() == MAX_BATCH_COUNT) {
+      submitBatch();
+    } else if (batch.size() == 1) {
+      protocolExecutor.execute(this::submitBatch);
+    }
   }
 
   @Override
@@ -98,6 +102,32 @@ public final class DeviceAuthenticator implements Authenticator {
     return identity.isAuthentic(revocation);
   }
 
+  private void submitBatch() {
+    if (batch.isEmpty()) {
+      return;
+    }
+    List<Verification> submitted = new ArrayList<>(batch);
+    batch.clear();
+    // Waking a worker, and then this thread again, costs as much as checking one signature.
+    if (verifications.size() == 1 && submitted.get(0).range.posts().size() == 1) {
+      verifyBatch(submitted, this::reportResults);
+    } else {
+      workerExecutor.execute(() -> verifyBatch(submitted, this::scheduleReport));
+    }
+  }
+
+  private void verifyBatch(List<Verification> submitted, Runnable onDone) {
+    try {
+      for (Verification verification : submitted) {
+        verification.result =
+            identity.verifyRange(verification.channel, verification.range, verification.author);
+      }
+    } finally {
+      submitted.forEach(verification -> verification.isDone = true);
+      onDone.run();
+    }
+  }
+
   private void scheduleReport() {
     if (isReportScheduled.compareAndSet(false, true)) {
       protocolExecutor.execute(this::reportResults);
@@ -124,6 +154,9 @@ public final class DeviceAuthenticator implements Authenticator {
   }
 
   private static final class Verification {
+    final ChannelId channel;
+    final MessageRange range;
+    final Credential author;
     final VerificationCallback callback;
 
     /** Published by the write to {@link #isDone}. */
@@ -131,7 +164,11 @@ public final class DeviceAuthenticator implements Authenticator {
 
     volatile boolean isDone;
 
-    Verification(VerificationCallback callback) {
+    Verification(
+        ChannelId channel, MessageRange range, Credential author, VerificationCallback callback) {
+      this.channel = channel;
+      this.range = range;
+      this.author = author;
       this.callback = callback;
     }
   }

@@ -76,21 +76,27 @@ class DeviceAuthenticatorTest {
   }
 
   @Test
-  void reportsResultsInOrderOfCalls() {
+  void verifiesBatchesAndReportsResultsInOrderOfCalls() {
     List<Long> sequences = new ArrayList<>();
-    for (long sequence = 1; sequence <= 3; sequence++) {
+    List<Long> expectedSequences = new ArrayList<>();
+    for (long sequence = 1; sequence <= 2 * DeviceAuthenticator.MAX_BATCH_COUNT + 3; sequence++) {
+      expectedSequences.add(sequence);
       authenticator.verifyRange(
           CHANNEL,
           author.signRange(CHANNEL, sequence, Hash.ZERO, posts).range(),
           author.getCredential(),
           result -> sequences.add(result.range().firstSequence()));
     }
+    while (!protocolTasks.isEmpty()) {
+      protocolTasks.remove().run();
+    }
+    assertThat(workerTasks).hasSize(3);
     while (!workerTasks.isEmpty()) {
       assertThat(sequences).isEmpty();
       workerTasks.removeLast().run();
       protocolTasks.remove().run();
     }
-    assertThat(sequences).containsExactly(1L, 2L, 3L);
+    assertThat(sequences).isEqualTo(expectedSequences);
   }
 
   @Test
