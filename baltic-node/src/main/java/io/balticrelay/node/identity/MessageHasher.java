@@ -25,7 +25,9 @@ final class MessageHasher {
       ThreadLocal.withInitial(MessageHasher::new);
 
   private final MessageDigest digest = Crypto.getProvider().createSha256();
-  private ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+
+  /** A message's whole input, since each update of the digest is a native call. */
+  private ByteBuffer input = ByteBuffer.allocate(0);
 
   private MessageHasher() {}
 
@@ -44,21 +46,24 @@ final class MessageHasher {
 
   private Hash hashMessage(
       ChannelId channel, MemberId author, long sequence, Hash previousHash, Post post) {
-    if (header.capacity() < HEADER_BYTES + post.getHeaderBytes()) {
-      header = ByteBuffer.allocate(HEADER_BYTES + post.getHeaderBytes());
+    int maxBytes = HEADER_BYTES + post.getHeaderBytes() + post.payload().remaining();
+    if (input.capacity() < maxBytes) {
+      input = ByteBuffer.allocate(2 * maxBytes);
     }
-    ((Buffer) header).clear();
-    WireWriter writer = WireWriter.wrap(header);
+    ((Buffer) input).clear();
+    WireWriter writer = WireWriter.wrap(input);
     previousHash.writeTo(writer);
-    MessageHeader messageHeader = post.header();
-    long version = messageHeader == null ? 0 : MessageHeader.VERSION;
-    header.putLong(channel.value()).putLong(author.value());
-    header.putLong((version << (Long.SIZE - Byte.SIZE)) | sequence).putLong(post.id());
-    if (messageHeader != null) {
-      messageHeader.writeTo(writer);
+    MessageHeader header = post.header();
+    long version = header == null ? 0 : MessageHeader.VERSION;
+    input.putLong(channel.value()).putLong(author.value());
+    input.putLong((version << (Long.SIZE - Byte.SIZE)) | sequence).putLong(post.id());
+    if (header != null) {
+      header.writeTo(writer);
     }
-    digest.update(header.array(), 0, header.position());
-    digest.update(post.payload().duplicate());
-    return Hash.readFrom(new WireReader(ByteBuffer.wrap(digest.digest())));
+    writer.writeBytes(post.payload());
+    digest.update(input.array(), 0, input.position());
+    System.arraycopy(digest.digest(), 0, input.array(), 0, Hash.BYTES);
+    ((Buffer) input).clear();
+    return Hash.readFrom(new WireReader(input));
   }
 }

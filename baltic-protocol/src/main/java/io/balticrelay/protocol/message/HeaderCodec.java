@@ -33,7 +33,9 @@ final class HeaderCodec {
   /** The latest dependency on each channel, by the channel's index. */
   private final List<Dependency> latestDependencies = new ArrayList<>();
 
-  private final Map<ChannelId, Integer> channelIndexes = new HashMap<>();
+  /** Created for the second channel, since most ranges and single headers name at most one. */
+  private @Nullable Map<ChannelId, Integer> channelIndexes;
+
   private long timestampMillis;
   private long clockOffset;
   private long keyEpoch;
@@ -63,24 +65,36 @@ final class HeaderCodec {
     timestampMillis = header.timestampMillis();
     clockOffset += clockChange;
     keyEpoch = header.keyEpoch();
-    for (Dependency dependency : header.dependencies()) {
-      writeDependency(dependency, writer);
+    List<Dependency> dependencies = header.dependencies();
+    for (int index = 0; index < dependencies.size(); index++) {
+      writeDependency(dependencies.get(index), writer);
     }
   }
 
   private void writeDependency(Dependency dependency, WireWriter writer) {
-    Integer index = channelIndexes.putIfAbsent(dependency.channel(), latestDependencies.size());
+    int index = assignChannelIndex(dependency.channel());
+    writer.writeVarint(index);
     long previousSequence = 0;
-    if (index == null) {
-      writer.writeVarint(latestDependencies.size());
+    if (index == latestDependencies.size()) {
       dependency.channel().writeTo(writer);
       latestDependencies.add(dependency);
     } else {
-      writer.writeVarint(index);
       previousSequence = latestDependencies.set(index, dependency).sequence();
     }
     writer.writeSignedVarint(dependency.sequence() - previousSequence);
     writer.writeInt(dependency.tag());
+  }
+
+  /** Returns the index of {@code channel}, which is the next one if the channel is new. */
+  private int assignChannelIndex(ChannelId channel) {
+    if (latestDependencies.isEmpty() || latestDependencies.get(0).channel().equals(channel)) {
+      return 0;
+    }
+    if (channelIndexes == null) {
+      channelIndexes = new HashMap<>();
+    }
+    Integer index = channelIndexes.putIfAbsent(channel, latestDependencies.size());
+    return index == null ? latestDependencies.size() : index;
   }
 
   @Nullable MessageHeader readHeader(WireReader reader) {
@@ -100,8 +114,9 @@ final class HeaderCodec {
         (flags & HAS_EXTENSION) == 0
             ? ByteString.EMPTY
             : ByteString.copyFrom(reader.readBuffer(MessageHeader.MAX_EXTENSION_BYTES));
-    List<Dependency> dependencies = new ArrayList<>(0);
-    while (dependencies.size() < flags >>> FLAG_BIT_COUNT) {
+    int dependencyCount = flags >>> FLAG_BIT_COUNT;
+    List<Dependency> dependencies = dependencyCount == 0 ? List.of() : new ArrayList<>(1);
+    for (int index = 0; index < dependencyCount; index++) {
       dependencies.add(readDependency(reader));
     }
     return new MessageHeader(timestampMillis, clock, dependencies, keyEpoch, extension);

@@ -120,13 +120,21 @@ public final class WireWriter {
     }
   }
 
+  /** Writes the remaining bytes of {@code bytes}, whose position is unchanged, without a length. */
+  public void writeBytes(ByteBuffer bytes) {
+    byteCount += bytes.remaining();
+    if (target != null && bytes.hasArray()) {
+      // A copy between buffers is a native call, unless the second compiler runs.
+      target.put(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+    } else if (target != null) {
+      target.put(bytes.duplicate());
+    }
+  }
+
   /** Writes the length and the remaining bytes of {@code bytes}, whose position is unchanged. */
   public void writeBuffer(ByteBuffer bytes) {
     writeVarint(bytes.remaining());
-    byteCount += bytes.remaining();
-    if (target != null) {
-      target.put(bytes.duplicate());
-    }
+    writeBytes(bytes);
   }
 
   public void writeAddress(InetSocketAddress address) {
