@@ -8,6 +8,7 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.store.HistoryPage;
 import io.balticrelay.store.StoredMessage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -80,7 +81,7 @@ final class HistoryReader {
                 range.firstSequence() + index,
                 post.id(),
                 post.header(),
-                post.payload(),
+                ByteBuffer.wrap(post.copyPayload()),
                 verified.hashes().get(index).getShortHash(),
                 0);
         candidates.put(message.getConversationPosition(), message);

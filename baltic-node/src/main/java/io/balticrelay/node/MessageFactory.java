@@ -26,8 +26,7 @@ final class MessageFactory {
   }
 
   /**
-   * Adds the message to {@code output}, unless it is invalid in its private channel. Copies the
-   * payload, which would otherwise keep the store's whole record in memory.
+   * Adds the message to {@code output}, unless it is invalid in its private channel.
    *
    * @return false if it cannot be decrypted yet, so that a stream must stop before it
    */

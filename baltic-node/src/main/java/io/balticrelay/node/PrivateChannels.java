@@ -131,14 +131,17 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   /** Returns a copy of the payload, which is decrypted if the channel is private. */
   Plaintext openPost(String name, MemberId author, Post post, long offset) {
     if (!PrivateChannelNames.isPrivate(name)) {
-      return Plaintext.fromBytes(Message.copyBytes(post.payload()));
+      return Plaintext.fromBytes(post.copyPayload());
     }
     PrivateChannel channel = channelsByName.get(name);
     return channel == null ? Plaintext.PENDING : channel.getReader().openPost(author, post, offset);
   }
 
+  /** Like {@link #openPost}, but takes over the payload of a public {@code message}. */
   Plaintext openMessage(String name, StoredMessage message) {
-    return openPost(name, message.author(), message.toPost(), message.offset());
+    return PrivateChannelNames.isPrivate(name)
+        ? openPost(name, message.author(), message.toPost(), message.offset())
+        : new Plaintext(message.payload(), false);
   }
 
   boolean isPending(String name, StoredMessage message) {

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,7 +66,12 @@ public final class ChannelReader {
         (log, end, records) -> {
           requireUnprunedOffset(records.getView(), afterOffset);
           long count = Math.min(maxCount, end.lastOffset() - afterOffset);
-          return readMessages(log, records, afterOffset, count, maxPayloadBytes);
+          ByteBuffer buffer = context.recentRecords().acquireBuffer();
+          try {
+            return readMessages(log, records, buffer, afterOffset, count, maxPayloadBytes);
+          } finally {
+            context.recentRecords().releaseBuffer(buffer);
+          }
         });
   }
 
@@ -271,7 +277,12 @@ public final class ChannelReader {
   }
 
   private static List<StoredMessage> readMessages(
-      OpenLog log, RecordReader records, long afterOffset, long count, int maxPayloadBytes)
+      OpenLog log,
+      RecordReader records,
+      ByteBuffer buffer,
+      long afterOffset,
+      long count,
+      int maxPayloadBytes)
       throws IOException {
     List<StoredMessage> messages = new ArrayList<>();
     RowCursor rows = records.getView().scanOffsets(afterOffset + 1);
@@ -293,6 +304,8 @@ public final class ChannelReader {
       RecordBody recent = log.findRecentBody(extent.getPosition());
       if (recent != null) {
         records.cacheBody(extent.getPosition(), recent);
+      } else {
+        records.loadBody(extent, buffer);
       }
       for (; offset <= extent.getLastOffset() && messages.size() < count; offset++) {
         long sequence = extent.getSequence(offset);

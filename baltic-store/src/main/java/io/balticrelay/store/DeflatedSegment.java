@@ -77,17 +77,15 @@ final class DeflatedSegment implements SegmentFile {
   }
 
   @Override
-  public ByteBuffer readBytes(FileCache files, long position, int byteCount) throws IOException {
-    ByteBuffer result = ByteBuffer.allocate(byteCount);
+  public void fillBuffer(FileCache files, long position, ByteBuffer target) throws IOException {
     for (long next = position;
-        result.hasRemaining() && next < segmentBytes;
-        next = position + result.position()) {
+        target.hasRemaining() && next < segmentBytes;
+        next = position + target.position()) {
       byte[] chunk = readChunk(files, (int) (next / CHUNK_BYTES));
       int start = (int) (next % CHUNK_BYTES);
-      result.put(chunk, start, Math.min(result.remaining(), chunk.length - start));
+      target.put(chunk, start, Math.min(target.remaining(), chunk.length - start));
     }
-    ((Buffer) result).flip();
-    return result;
+    ((Buffer) target).flip();
   }
 
   private int countChunks() {

@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
@@ -35,20 +36,28 @@ final class FileCache implements Closeable {
     this.lock = lock;
   }
 
+  /** Like {@link #fillBuffer}, with a new buffer of {@code byteCount} bytes. */
+  ByteBuffer readBytes(Path path, long position, int byteCount) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+    fillBuffer(path, position, bytes);
+    return bytes;
+  }
+
   /**
-   * Reads up to {@code byteCount} bytes. The result is shorter if the file is missing, ends, or has
-   * an unreadable sector.
+   * Fills {@code target} from index 0 to its limit, and flips it. The result is shorter if the file
+   * is missing, ends, or has an unreadable sector.
    *
    * @throws IOException for failures that say nothing about the data, such as a descriptor limit
    */
-  ByteBuffer readBytes(Path path, long position, int byteCount) throws IOException {
+  void fillBuffer(Path path, long position, ByteBuffer target) throws IOException {
     while (true) {
+      ((Buffer) target).position(0);
       try (OpenFile file = acquireFile(readableFiles, path, StandardOpenOption.READ)) {
-        ByteBuffer bytes = ByteBuffer.allocate(byteCount);
-        Disk.readIntactPrefix(file.channel, bytes, position);
-        return bytes;
+        Disk.readIntactPrefix(file.channel, target, position);
+        return;
       } catch (NoSuchFileException e) {
-        return ByteBuffer.allocate(0);
+        ((Buffer) target).flip();
+        return;
       } catch (ClosedByInterruptException e) {
         throw e;
       } catch (ClosedChannelException expected) {

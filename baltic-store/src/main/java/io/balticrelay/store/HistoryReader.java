@@ -56,7 +56,7 @@ final class HistoryReader {
           if (payloadBytes > maxPayloadBytes && !messages.isEmpty()) {
             return new HistoryPage(messages, true, hasDamage);
           }
-          messages.add(message.toStoredMessage(offset, view.getPrefixHash(offset)).copyPayload());
+          messages.add(message.toStoredMessage(offset, view.getPrefixHash(offset)));
         }
       }
       if (rows.size() < batchCount) {

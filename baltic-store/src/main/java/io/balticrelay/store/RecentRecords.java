@@ -1,6 +1,9 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.message.VerifiedRange;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,9 @@ final class RecentRecords {
   private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(CAPACITY);
   private int nextIndex;
 
+  /** One for each reader that has run at the same time as the others. */
+  private final Queue<ByteBuffer> idleBuffers = new ConcurrentLinkedQueue<>();
+
   private record Entry(SegmentDirectory log, long position, RecordBody body) {}
 
   /** Takes the range whose body is at {@code position} of {@code log}. */
@@ -26,6 +32,16 @@ final class RecentRecords {
       entries.set(nextIndex, new Entry(log, position, RecordBody.fromRange(range)));
       nextIndex = (nextIndex + 1) % CAPACITY;
     }
+  }
+
+  /** Returns a buffer for the records that are not here, which the caller must release. */
+  ByteBuffer acquireBuffer() {
+    ByteBuffer buffer = idleBuffers.poll();
+    return buffer != null ? buffer : ByteBuffer.allocate(RecordBody.MAX_BLOCK_BYTES);
+  }
+
+  void releaseBuffer(ByteBuffer buffer) {
+    idleBuffers.add(buffer);
   }
 
   @Nullable RecordBody findBody(SegmentDirectory log, long position) {

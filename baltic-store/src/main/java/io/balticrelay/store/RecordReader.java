@@ -7,6 +7,8 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
+import java.nio.Buffer;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,21 +72,31 @@ final class RecordReader {
   }
 
   /** Takes the body at {@code position}, which then needs no read. */
-  void cacheBody(long position, RecordBody body) {
+  void cacheBody(long position, @Nullable RecordBody body) {
     cachedPositions[0] = position;
     cachedBodies[0] = body;
+  }
+
+  /** Reads the body of {@code extent}. Its messages are valid until {@code buffer} is reused. */
+  void loadBody(Extent extent, ByteBuffer buffer) throws IOException {
+    ((Buffer) buffer).clear().limit(Math.min(extent.getBodyBytes(), buffer.capacity()));
+    cacheBody(extent.getPosition(), decodeBody(extent.getPosition(), buffer));
   }
 
   private @Nullable RecordBody readBody(int cacheIndex, long position, int bodyBytes)
       throws IOException {
     if (cachedPositions[cacheIndex] != position) {
       cachedBodies[cacheIndex] =
-          Blocks.decodeBlock(
-              directory.readBytes(files, position, Math.min(bodyBytes, RecordBody.MAX_BLOCK_BYTES)),
-              RecordBody::readFrom);
+          decodeBody(
+              position, ByteBuffer.allocate(Math.min(bodyBytes, RecordBody.MAX_BLOCK_BYTES)));
       cachedPositions[cacheIndex] = position;
     }
     return cachedBodies[cacheIndex];
+  }
+
+  private @Nullable RecordBody decodeBody(long position, ByteBuffer buffer) throws IOException {
+    directory.fillBuffer(files, position, buffer);
+    return Blocks.decodeBlock(buffer, RecordBody::readFrom);
   }
 
   private static @Nullable Message selectMessage(
@@ -135,7 +147,7 @@ final class RecordReader {
           range.firstSequence() + index,
           post.id(),
           post.header(),
-          post.payload(),
+          ByteBuffer.wrap(post.copyPayload()),
           body.hashes().getInt(index * Hash.BYTES),
           prefixHash);
     }

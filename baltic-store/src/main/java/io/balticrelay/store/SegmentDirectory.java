@@ -3,6 +3,7 @@ package io.balticrelay.store;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import java.io.IOException;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,20 +106,22 @@ final class SegmentDirectory {
     return getFilePath(startPosition, INDEX_SUFFIX);
   }
 
-  /** Reads from one segment, as {@link FileCache#readBytes} does. */
-  ByteBuffer readBytes(FileCache files, long position, int byteCount) throws IOException {
+  /** Reads from one segment, as {@link FileCache#fillBuffer} does. */
+  void fillBuffer(FileCache files, long position, ByteBuffer target) throws IOException {
+    int byteCount = target.limit();
     while (true) {
       Map.Entry<Long, SegmentFile> segment = segments.floorEntry(position);
       if (segment == null) {
-        return ByteBuffer.allocate(0);
+        ((Buffer) target).flip();
+        return;
       }
-      ByteBuffer bytes =
-          segment.getValue().readBytes(files, position - segment.getKey(), byteCount);
+      segment.getValue().fillBuffer(files, position - segment.getKey(), target);
       // Compression may have replaced the file during the read.
-      if (bytes.remaining() == byteCount
+      if (target.remaining() == byteCount
           || segment.getValue().equals(segments.get(segment.getKey()))) {
-        return bytes;
+        return;
       }
+      ((Buffer) target).clear().limit(byteCount);
     }
   }
 

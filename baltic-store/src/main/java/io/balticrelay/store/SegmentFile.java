@@ -8,8 +8,15 @@ import java.nio.file.Path;
 interface SegmentFile {
   Path getPath();
 
-  /** Reads from a position in the segment, as {@link FileCache#readBytes} does. */
-  ByteBuffer readBytes(FileCache files, long position, int byteCount) throws IOException;
+  /** Reads from a position in the segment, as {@link FileCache#fillBuffer} does. */
+  void fillBuffer(FileCache files, long position, ByteBuffer target) throws IOException;
+
+  /** Like {@link #fillBuffer}, with a new buffer of {@code byteCount} bytes. */
+  default ByteBuffer readBytes(FileCache files, long position, int byteCount) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+    fillBuffer(files, position, bytes);
+    return bytes;
+  }
 
   /** A segment as it was appended. */
   record Plain(Path path) implements SegmentFile {
@@ -19,8 +26,8 @@ interface SegmentFile {
     }
 
     @Override
-    public ByteBuffer readBytes(FileCache files, long position, int byteCount) throws IOException {
-      return files.readBytes(path, position, byteCount);
+    public void fillBuffer(FileCache files, long position, ByteBuffer target) throws IOException {
+      files.fillBuffer(path, position, target);
     }
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offset its index in this device's delivery order of the channel, from 1
  * @param header null in message format 1
- * @param payload a view of a buffer that it may share with other messages of the same read
+ * @param payload a whole array that the reader owns
  * @param shortHash the last component of its {@link ConversationPosition}
  * @param prefixHash the {@link ChannelReader#getPrefixHash} of its offset
  */
@@ -34,13 +34,5 @@ public record StoredMessage(
 
   public Post toPost() {
     return new Post(postId, header, payload);
-  }
-
-  /** Returns a copy that does not keep the buffer of its whole record alive. */
-  StoredMessage copyPayload() {
-    byte[] bytes = new byte[payload.remaining()];
-    payload.duplicate().get(bytes);
-    return new StoredMessage(
-        offset, author, sequence, postId, header, ByteBuffer.wrap(bytes), shortHash, prefixHash);
   }
 }

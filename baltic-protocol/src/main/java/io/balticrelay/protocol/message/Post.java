@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,16 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
   public void writeTo(WireWriter writer) {
     writer.writeLong(id);
     writer.writeBuffer(payload);
+  }
+
+  public byte[] copyPayload() {
+    if (payload.hasArray()) {
+      int start = payload.arrayOffset() + payload.position();
+      return Arrays.copyOfRange(payload.array(), start, start + payload.remaining());
+    }
+    byte[] bytes = new byte[payload.remaining()];
+    payload.duplicate().get(bytes);
+    return bytes;
   }
 
   public Post withHeader(@Nullable MessageHeader newHeader) {
