@@ -238,8 +238,9 @@ class CongestionTest {
         .isBetween(450_000L, 550_000L);
   }
 
-  @Test
-  void attributesQueueToItsDirectionAndNotToUplink() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void attributesQueueToItsDirectionAndNotToUplink(boolean hasTcpDownload) {
     Transfer transfer = new Transfer(1, 4, 4, 60);
     transfer.getDownlink().mbitPerSecond = 2;
     transfer.getDownlink().queueMillis = 2000;
@@ -247,7 +248,9 @@ class CongestionTest {
     for (int index = 0; index < 4; index++) {
       Transfer.fillQueue(transfer.connections.get(4 * index));
     }
-    transfer.startTcpDownload();
+    if (hasTcpDownload) {
+      transfer.startTcpDownload();
+    }
     Connection reverse = transfer.receivers.get(0).connected.get(0);
     reverse.sendFrame(TestFrame.createRandom(Lane.LIVE, 1, 1));
     transfer.clock.repeatTask(

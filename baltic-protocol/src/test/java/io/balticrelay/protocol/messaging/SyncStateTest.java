@@ -152,8 +152,10 @@ class SyncStateTest {
     assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
 
     link.filter = frame -> frame;
-    fleet.advanceTime(45_000);
+    fleet.advanceTime(5_000);
     assertThat(phone.getLog().getMessageCount()).isEqualTo(5_000);
+    // NOT_FOUND has dropped the offers, so a comparison must follow. Promise 2 allows 30 s.
+    fleet.advanceTime(fault == Fault.NOT_FOUND ? 25_000 : 0);
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 
