@@ -208,3 +208,38 @@ No test was checked by mutating the product.
 | `TestTransport.canPunch` is false by default | It keeps the old network for the old tests. |
 | The other QUIC tests | Apart from those of the library's own behavior, they have counterparts in the new suite (matched by name only). |
 | Store, node and HTTP tests | Additions, or changes that follow the formats and the stricter HTTP parsing. |
+
+## d823aec to 92a79b2
+
+Model-reviewed, by a model that wrote none of these changes. Read: every removed or altered line of the tests and of the
+checker, the ticket auditor and the simulated NAT. Where a row has figures, the old test ran on 92a79b2, or a sweep on both commits.
+
+### Refused
+
+| Change | Evidence | Required |
+| --- | --- | --- |
+| `ExperimentTest` pools three seeds for the share of repairs from shuffles (dd5f8c0) | The limit of a third was no noise. Seeds 1 to 8 give 37 to 46% on d823aec, and 30 to 45% on 92a79b2, where three are below it. | The limit for each seed again, and the cause. |
+| `HolePunchTest` allows a cone NAT 1,792 mappings in five minutes, not 896 (09d1ca6) | The test was not wrong: the limit followed the product, to pass seed 124160. The probes share a port, but the project's NAT counts pairs of socket and destination, 1,024 by default. Only a symmetric NAT is tested with mappings of 300 s. | The old limit, or a test of such a cone NAT. |
+| `DeviceStreamChecker` has no final gap check if an expected message arrives in the last 2 s (50f69b5) | It applies to simulations too, excuses any number of other messages, and is not counted. | Removal; the fleet waits for the replay instead. |
+| The features audit excuses the order of any private post whose author did not know of the reader's addition (5cce726) | The reason was that neither knew, but only the author's knowledge was checked. | Done: the reader's own status must also have lacked the addition when the overtaking post was made. |
+| `SyncStateTest` allows 45 s, not 5 s, after a refusing peer recovers (935ead5) | With each of the five faults, the messages arrive within 5 s. | Done: 5 s for the messages. Only the new row `NOT_FOUND` needs longer for `caughtUp`, and has the promise's 30 s. |
+| `CongestionTest.attributesQueue…` gained a TCP download (717d177) | The old case still passes. | Done: both rows. |
+
+### Accepted
+
+| Change | Reason |
+| --- | --- |
+| `SimulatedTransportTest`'s lower bound, 8,450 to 8,320 ms | The bound only rejects a simulator that is faster than the wire. With 52 bytes of headers in 1,500, that takes 8,287 ms. The upper limit is unchanged. |
+| `AeadSessionTest` steps by 32,001, not 5,000,001 | The packet number has 16 bits now. The step is 98% of the decodable distance, where it was 60%, and the sender stops at half of it. It still crosses key updates. |
+| `ConnectionTest`: periodic frames became redundant frames | No frame of d823aec was periodic, so the old test covered nothing that a device sent. The limit of 31 ms after a loss stays, and the timeout is new. |
+| `PathTest`'s nonce; the other changes of `PathTest`, `CongestionTest` and `TreeStabilityTest` | Another arbitrary value; added rows, tests and a second seed. |
+| `RootElectionTest` pools six seeds for the number of merges | The old limit was noise: d823aec misses it on 2 of 20 seeds, and 92a79b2 on 3, with a maximum of 5 on both. The mean may be 4, and the election is checked on each seed. |
+| `SyncStateTest` expects `current` 29 s after its only peer began to refuse | The promise now says that an announcement that cannot be verified expires. |
+| `FailureDetectionTest` retains links; `TicketTest` adds a symmetric target | The old versions fail in their premises (no link is left, no refusal occurs). The assertions are unchanged. |
+| `MembershipRecoveryTest` allows 3 to 8 links, not 3, and drops the clock frame | The design links to the raced contacts. It now also requires no timeout, no relay, and no link at the contact. |
+| `CatchUpTest`: a crowd gets no refusal | The mechanism is gone. `ServingTest` checks the refusal of a full queue and its retry delay. |
+| `HistoryFloorTest` waits 2 s, not 2 ms, before `since` | A message that its source may have received later is not to be excluded. |
+| `DiskStoreTest`: a failed sync of a full segment fails the sync, not the append | The failure is still reported, and no head is visible. |
+| `TicketAuditor` accepts an offer in a join | Only for the target that the same connection's first reply names, once, and never for the contact. Seven new rows test that. |
+| `LinkGraph` joins the parts of a link whose channels changed | Stricter: an isolation starts earlier. |
+| Deleted cases of `RetentionTest` and `MessageHeaderTest` | Moved to `FloorNegotiatorTest` and `ConversationOrderTest` (matched by name; `concurrentMessagesStayInTimeOrderAfterAWrongClock` has none of its name). |

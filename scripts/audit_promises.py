@@ -2,7 +2,7 @@
 """Audits the promises from outside, on 14 real node processes under seeded faults.
 
 A run takes about six minutes, in network and mount namespaces of its own. It needs root,
-iproute2 and nftables. It writes record.jsonl and the nodes' logs to the output directory.
+iproute2, nftables and a C compiler. It writes record.jsonl and the nodes' logs to the output directory.
 
 Exit codes: 0 no violation, 1 a violation (for `mutate`: an undetected mutation), 2 invalid usage.
 """
@@ -37,6 +37,11 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="10 nodes with retention, since, pausing, a private channel and wrong clocks; needs libfaketime",
     )
+    run_parser.add_argument(
+        "--old-launcher",
+        type=Path,
+        help="with --features: baltic of an earlier release, which the nodes run first and are upgraded from under load",
+    )
     cases_parser = commands.add_parser("cases", help="test single statements of the docs, each on a fleet of its own")
     cases_parser.add_argument("--case", action="append", choices=CASES, metavar="NAME", help="repeatable; default: all")
     for command_parser in (run_parser, cases_parser):
@@ -48,6 +53,8 @@ def parse_arguments() -> argparse.Namespace:
     for command_parser in commands.choices.values():
         command_parser.add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
+    if arguments.command == "run" and arguments.old_launcher and not arguments.features:
+        parser.error("--old-launcher requires --features")
     starts_nodes = arguments.command in ("run", "cases")
     if starts_nodes and arguments.output_directory.exists():
         parser.error(f"output_directory {arguments.output_directory} exists already")
@@ -73,8 +80,12 @@ def run_scenario(arguments: argparse.Namespace) -> None:
     output_directory.mkdir(parents=True)
     recorder = Recorder(output_directory / RECORD_NAME)
     try:
-        scenario_type = FeatureScenario if arguments.features else Scenario
-        scenario_type(arguments.seed, arguments.launcher.resolve(), output_directory, recorder).run_scenario()
+        launcher = arguments.launcher.resolve()
+        if arguments.features:
+            old_launcher = arguments.old_launcher and arguments.old_launcher.resolve()
+            FeatureScenario(arguments.seed, launcher, old_launcher, output_directory, recorder).run_scenario()
+        else:
+            Scenario(arguments.seed, launcher, output_directory, recorder).run_scenario()
     finally:
         recorder.close()
 

@@ -7,14 +7,19 @@ import functools
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 
 from .delivery_checks import DeliveryTimes, list_copies, list_online_holders
 from .findings import Findings
+from .link_checks import check_durations
 from .posts import Disk, Posts
 from .record import Event, select_events
-from .timeline import TICK_S, Timeline, is_online
+from .timeline import TICK_S, Tick, Timeline, is_online
 
 MAX_REACH_S = 30
+MAX_CLAIM_DELAY_S = 30
+# A post that was saved this recently counts as a live message in flight.
+IN_FLIGHT_S = 5
 # After a pause of this length every peer has closed its link.
 MIN_SUSPENSION_S = 10
 
@@ -70,6 +75,28 @@ class CaughtUpChecker:
         offsets = collect_offsets(events)
         for (node, channel, generation, join_time), samples in samples_by_session.items():
             self._check_session(samples, channel, join_time, offsets[node, channel, generation])
+        self._check_claim_delays(offsets)
+
+    def _check_claim_delays(self, offsets: Offsets) -> None:
+        """A member that has a working link and every saved post, apart from those in flight, must report caughtUp."""
+
+        @functools.cache
+        def list_required_counts(node: int, channel: str, generation: int) -> list[float]:
+            """Returns the messageCount that covers each prefix of the saved posts."""
+            post_offsets = (offsets[node, channel, generation].get(post.id or "", math.inf) for post in saved[channel])
+            return list(itertools.accumulate([0.0, *post_offsets], max))
+
+        def list_missing_claims(tick: Tick) -> Iterator[str]:
+            for node in {node for node, _ in tick.working_links}:
+                for channel, status in tick.statuses[node]["channels"].items():
+                    counts = list_required_counts(node, channel, tick.states[node]["generation"])
+                    index = bisect.bisect(saved[channel], tick.time - IN_FLIGHT_S, key=lambda post: post.saved_time)
+                    is_complete = status["messageCount"] >= counts[index] and not tick.states[node]["disk_full"]
+                    if is_complete and not status["caughtUp"]:
+                        yield f"node {node} is complete in {channel} and not caught up"
+
+        saved = self._posts.saved_by_channel
+        check_durations(self._timeline, self._findings, "late_caught_up", MAX_CLAIM_DELAY_S, list_missing_claims)
 
     def _report_violation(self, kind: str, sample: Event, channel: str, description: str) -> None:
         self._findings.add_violation(kind, f"node {sample['node']}, {channel}, {sample['time']} s: {description}")

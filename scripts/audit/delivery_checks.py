@@ -36,9 +36,19 @@ def list_sessions(timeline: Timeline, node: int, channel: str) -> Iterator[list[
             yield list(ticks)
 
 
+def is_damaged_replica(disk: Disk, post: Post, timeline: Timeline) -> bool:
+    """Promise 1 needs an intact log. A follower's readers find its damage, but nothing reads a replica's log."""
+    holder = disk[0]
+    return (
+        holder not in timeline.followers[post.channel]
+        and timeline.find_segment_damage_time(holder, post.channel, post.holder_times[disk]) is not None
+    )
+
+
 def list_copies(post: Post, timeline: Timeline, delivery_times: DeliveryTimes) -> dict[Disk, float]:
     """Returns the disks that are known to have the post, each with the time from which that is known."""
-    copies = {(post.node, generation): post.saved_time for generation in post.stored_generations} | post.holder_times
+    copies = {(post.node, generation): post.saved_time for generation in post.stored_generations}
+    copies |= {disk: time for disk, time in post.holder_times.items() if not is_damaged_replica(disk, post, timeline)}
     for node in timeline.followers[post.channel]:
         for generation, times in delivery_times[node, post.channel].items():
             if post.id in times:
@@ -57,11 +67,15 @@ def list_online_holders(tick: Tick, copies: dict[Disk, float]) -> list[int]:
 def find_deadline(post: Post, node: int, session: list[Tick], copies: dict[Disk, float]) -> float | None:
     """Returns the time in the session by which the node must have the post, or None if it is exempt."""
     is_catch_up = post.saved_time <= session[0].time
-    reach_s = linked_reach_s = 0.0
+    earliest_time = max(session[0].time, post.saved_time) + CATCH_UP_LIMIT_S
+    reach_s = consecutive_reach_s = linked_reach_s = 0.0
     has_stayed_connected = True
+    has_had_consecutive_reach = False
     for tick in session:
         online_holders = list_online_holders(tick, copies) if tick.time >= post.saved_time else []
         reachable_holders = {holder for holder in online_holders if tick.has_route(node, holder)}
+        consecutive_reach_s = consecutive_reach_s + TICK_S if reachable_holders else 0
+        has_had_consecutive_reach |= consecutive_reach_s > MIN_REACH_AFTER_CUT_S
         if reachable_holders:
             reach_s += TICK_S
             linked_reach_s += TICK_S * any(holder in reachable_holders for holder, _ in tick.working_links)
@@ -69,9 +83,20 @@ def find_deadline(post: Post, node: int, session: list[Tick], copies: dict[Disk,
             has_stayed_connected = False
         had_time = reach_s >= MIN_REACH_AFTER_CUT_S or (has_stayed_connected and linked_reach_s >= MIN_LINKED_REACH_S)
         is_catch_up_due = is_catch_up and tick.time - session[0].time == CATCH_UP_LIMIT_S and had_time
-        if is_catch_up_due or reach_s > CATCH_UP_LIMIT_S:
+        if is_catch_up_due or reach_s > CATCH_UP_LIMIT_S or (has_had_consecutive_reach and tick.time >= earliest_time):
             return tick.time
     return None
+
+
+def classify_exemption(post: Post, copies: dict[Disk, float], last_tick: Tick, delivery_time: float) -> str:
+    disks = {(node, state["generation"]) for node, state in last_tick.states.items()}
+    if delivery_time <= last_tick.time:
+        return "deliveries_exempt_deadline_moved_by_outage"
+    if disks.intersection(copies):
+        return "deliveries_exempt_no_copy_within_reach"
+    if disks.intersection(post.holder_times):
+        return "deliveries_exempt_only_copy_in_damaged_log"
+    return "deliveries_exempt_every_copy_erased"
 
 
 def check_session(
@@ -90,7 +115,7 @@ def check_session(
     copies = list_copies(post, timeline, delivery_times)
     deadline = find_deadline(post, node, session, copies)
     if deadline is None or delivery_time <= deadline:
-        findings.counts["deliveries_exempt_no_copy_within_reach"] += 1
+        findings.counts[classify_exemption(post, copies, session[-1], delivery_time)] += 1
         return
     findings.add_violation(
         "lost" if delivery_time == math.inf else "late",

@@ -254,6 +254,14 @@ def remove_links_while_caught_up(events: list[Event]) -> None:
     select_final_statuses(events, 10)[-1]["links"] = []
 
 
+def withhold_caught_up(events: list[Event]) -> None:
+    """Ends before the samples that the checkpoint's own check reads."""
+    checkpoint_time = select_events(events, "checkpoint")[0]["time"]
+    for sample in select_matches(events, "status", checkpoint_time - 45, node=NODE):
+        if sample["time"] < checkpoint_time - 6:
+            sample["body"]["channels"]["crew"]["caughtUp"] = False
+
+
 MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (drop_survivor_messages, "lost"),
     (delay_catch_up, "late"),
@@ -290,6 +298,7 @@ MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (refuse_device_cursor, "device_unstable_cursor"),
     (report_caught_up_with_empty_log, "false_caught_up"),
     (remove_links_while_caught_up, "caught_up_without_link"),
+    (withhold_caught_up, "late_caught_up"),
 ]
 
 

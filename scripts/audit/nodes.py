@@ -10,6 +10,7 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass
@@ -76,19 +77,20 @@ class Node:
         self.contacts = CONTACTS
         self.udp_port = UDP_PORT
         self.environment = dict(os.environ)
-        self._launcher = launcher
+        self.launcher = launcher
         self._output_directory = output_directory
         self._data_directory = output_directory / "data" / str(self.index)
         self._store_directory = self._data_directory / "store"
         self._backup_directory = output_directory / "data" / f"{self.index}-backup"
         self._process: subprocess.Popen[bytes] | None = None
         self._token = ""
+        self._state_lock = threading.Lock()
         self._damaged_log_directories: set[Path] = set()
 
     def enroll_device(self, authority_directory: Path) -> None:
         self._data_directory.mkdir(parents=True)
         self._mount_disk()
-        command = [str(self._launcher), "device", "enroll", "--deployment", str(authority_directory)]
+        command = [str(self.launcher), "device", "enroll", "--deployment", str(authority_directory)]
         command += ["--data", str(self._data_directory), "--class", self.config.device_class]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         self._token = (self._data_directory / "identity" / "api-token").read_text().strip()
@@ -98,12 +100,13 @@ class Node:
         subprocess.run(["mount", "-n", "-t", "tmpfs", "-o", mount_options, "tmpfs", self._data_directory], check=True)
 
     def update_state(self, **changes: Any) -> None:
-        self.state = NodeState(**asdict(self.state) | changes)
-        self.recorder.add_event("state", node=self.index, **asdict(self.state))
+        with self._state_lock:
+            self.state = NodeState(**asdict(self.state) | changes)
+            self.recorder.add_event("state", node=self.index, **asdict(self.state))
 
     def start_process(self, offline: bool = False) -> None:
         """Only the first start passes --follow, so later ones test that following is persistent."""
-        command = [str(self._launcher), "node", "run", "--data", str(self._data_directory)]
+        command = [str(self.launcher), "node", "run", "--data", str(self._data_directory)]
         command += ["--listen", f"{self.config.address}:{self.udp_port}", "--firewall", self.config.firewall]
         command += ["--http", f"127.0.0.1:{HTTP_BASE_PORT + self.index}"]
         for contact in self.contacts:

@@ -53,6 +53,7 @@ class Posts:
             elif event["kind"] == "poll":
                 self._add_poll(event)
         self._mark_received_posts(events)
+        self._add_holders_of_successors()
         findings.counts["posts_stored"] = len(self.by_id)
         findings.counts["posts_in_batches"] = sum(post.batch_size > 1 for post in self.by_id.values())
         findings.counts["posts_saved"] = sum(map(len, self.saved_by_channel.values()))
@@ -97,6 +98,15 @@ class Posts:
             keys.update((snapshot["channel"], message_id) for message_id in snapshot["ids"])
         for key, post in self.by_id.items():
             post.is_received = key in keys
+
+    def _add_holders_of_successors(self) -> None:
+        """A holder has the author's earlier messages too, so it holds the saved predecessor from the same disk."""
+        for (node, channel, index), post in sorted(self.by_key.items(), reverse=True):
+            predecessor = self.by_key.get((node, channel, index - 1))
+            if predecessor and len(post.attempt_generations | predecessor.attempt_generations) == 1:
+                if predecessor.saved_time < math.inf:
+                    for disk, time in post.holder_times.items():
+                        predecessor.holder_times[disk] = min(time, predecessor.holder_times.get(disk, math.inf))
 
     def _add_holders(self, post: Post, event: Event) -> None:
         if event["body"]["state"] != "saved":

@@ -18,6 +18,7 @@ from .directed_faults import damage_own_log, remove_backlog_sources
 from .network import drop_random_packets, partition_network
 from .nodes import CONFIGS, CONTACTS, Node
 from .record import Recorder
+from .suspension import enable_suspension, suspend_node
 
 FAULT_START_S = 5
 FAULT_END_S = 110
@@ -38,6 +39,7 @@ NODE_FAULT_KINDS = [
     "full_disk",
     "start_on_full_disk",
     "unfollow",
+    "suspend",
 ]
 FAULT_COUNT_PER_KIND = 3
 # Applies to all packets between nodes during the random faults, if the seed is divisible by 3.
@@ -114,6 +116,8 @@ def inject_fault(node: Node, fault: Fault, generator: random.Random) -> None:
         case "pause":
             with node.pause_process():
                 wait_for_end()
+        case "suspend":
+            suspend_node(node, fault.duration_s)
         case "disconnect":
             node.update_state(connected=False)
             node.send_command("POST", "/v1/disconnect")
@@ -210,6 +214,7 @@ class Scenario:
             [self._launcher, "deployment", "create", self._authority_directory], check=True, stdout=subprocess.DEVNULL
         )
         run_concurrently([partial(node.enroll_device, self._authority_directory) for node in self._nodes])
+        enable_suspension(self._nodes, self._authority_directory.parent)
         for node in self._nodes:
             node.start_process()
         for node in self._nodes:

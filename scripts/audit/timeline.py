@@ -29,7 +29,7 @@ class Tick:
     time: float
     states: dict[int, Event]
     side: list[int]
-    # These have only the nodes that are running, unpaused and connected.
+    # These have only the nodes that are running, unpaused, connected and not revoked.
     statuses: dict[int, Event]
     reported_links: dict[tuple[int, int], Event]
     working_links: dict[tuple[int, int], Event]
@@ -56,7 +56,7 @@ class Timeline:
                 self.followers[channel].append(index)
         self._histories: dict[tuple[str, int | None], list[Event]] = defaultdict(list)
         for event in events:
-            if event["kind"] in ("state", "status", "partition", "damage", "store_deletion"):
+            if event["kind"] in ("state", "status", "partition", "damage", "store_deletion", "revocation"):
                 self._histories[event["kind"], event.get("node")].append(event)
         # Only an overwrite can destroy a post and keep the next: a truncation or deletion destroys both.
         self.overwritten_outboxes = {
@@ -106,7 +106,9 @@ class Timeline:
 
     def _build_tick(self, time: float) -> Tick:
         states = {node: state for node in self.members if (state := self._find_latest("state", node, time))}
-        online_nodes = [node for node, state in states.items() if is_online(state)]
+        online_nodes = [
+            node for node, state in states.items() if is_online(state) and not self._find_latest("revocation", node, time)
+        ]
         partition = self._find_latest("partition", None, time)
         tick = Tick(time, states, partition["side"] if partition else [], {}, {}, {}, {})
         for node in online_nodes:

@@ -2,15 +2,22 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import json
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
-from .fleet import MESSAGES_PATH, CaseNode, Fleet, Violation, require_condition
+from ..delivery_checks import CATCH_UP_LIMIT_S
+from ..network import disable_segmentation_offload, shape_downlink
+from ..record import Event
+from .fleet import MESSAGES_PATH, CaseNode, Fleet, Violation, require_condition, wait_until
 
 MAX_PAYLOAD_SIZE = 65536
 MAX_UNSAVED_POST_COUNT = (32 << 20) // MAX_PAYLOAD_SIZE
+MAX_REQUEST_COUNT = 512
 
 
 def check_unsaved_post_limit(fleet: Fleet) -> str:
@@ -29,6 +36,37 @@ def check_unsaved_post_limit(fleet: Fleet) -> str:
     fleet.wait_until_complete(nodes)
     require_condition(len(nodes[0].read_ids()) == stored_count + 1, "a refused post has been delivered")
     return f"{stored_count} posts saved in {elapsed_s:.1f} s"
+
+
+def check_refusals_with_retry_delay(fleet: Fleet) -> str:
+    """A post beyond the limit of requests or of the outbox gets a retry delay, stores nothing, and succeeds later."""
+    nodes = fleet.add_laptops(4)
+    author = nodes[1]
+    refusals: list[Event] = []
+
+    def post_message(size: int, key: str) -> bool:
+        """Waits for the retry delay of a refusal, and returns whether the post was stored."""
+        result = fleet.try_post(author, size, key=key)
+        if result["status"] not in (200, 202):
+            require_condition(result["status"] in (429, 503) and int(result["retry_after"]) > 0, str(result))
+            refusals.append(result)
+            time.sleep(int(result["retry_after"]))
+        return result["status"] in (200, 202)
+
+    with contextlib.ExitStack() as readers:
+        for _ in range(MAX_REQUEST_COUNT):
+            readers.enter_context(author.open_request("GET", f"{MESSAGES_PATH}?follow=true"))
+        require_condition(not post_message(10, "first"), f"a post succeeded beside {MAX_REQUEST_COUNT} readers")
+    # Each attempt has another payload, so a refused post that was stored all the same gets 422.
+    wait_until(partial(post_message, 10, "first"), CATCH_UP_LIMIT_S, "a post after the readers have left")
+    with disable_segmentation_offload(), shape_downlink(nodes[3].index, 1500):
+        for post_index in range(MAX_UNSAVED_POST_COUNT + 100):
+            wait_until(partial(post_message, MAX_PAYLOAD_SIZE, f"key-{post_index}"), CATCH_UP_LIMIT_S, "a retry")
+    fleet.wait_until_complete(nodes)
+    require_condition(len(author.read_ids()) == len(fleet.posts_by_author[author.member_id]), "a refused post arrived")
+    codes = Counter(refusal["body"]["code"] for refusal in refusals)
+    require_condition(set(codes) == {"too_many_connections", "overloaded"}, f"the refusals were {codes}")
+    return str(dict(codes))
 
 
 def check_shutdown_responses(fleet: Fleet) -> str:

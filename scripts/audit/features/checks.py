@@ -5,7 +5,9 @@ from __future__ import annotations
 from collections import defaultdict
 
 from ..findings import Findings
+from ..link_checks import ISOLATION_LIMIT_S, check_half_done_links, check_isolation
 from ..record import Event, select_events
+from ..timeline import Timeline
 from .clients import DEVICE_STREAM, PRIVATE_PREFIX
 from .facts import Facts, Post
 from .stream_checks import StreamChecker
@@ -46,6 +48,18 @@ class QuietPeriodChecker:
                 self._compare_orders(first_pages.setdefault(history["channel"], history), history)
         for state in select_events(self._events, "final_state"):
             self._check_state(state)
+        if self._facts.times["revocation"] < self._start_time:
+            self._check_revocation()
+
+    def _check_revocation(self) -> None:
+        """Once every node has had the time to link and compare, the revoked device is neither a peer nor a holder."""
+        revoked_id = self._facts.member_ids[self._facts.roles["revoked"]]
+        for event in self._events:
+            if event.get("node") in self._nodes and event.get("start_time", 0) > self._start_time + ISOLATION_LIMIT_S:
+                if event["kind"] == "status" and any(link["peer"] == revoked_id for link in event["body"]["links"]):
+                    self._findings.add_violation("revoked_peer", f"node {event['node']} at {event['time']} s")
+                elif event["kind"] == "post" and event["status"] == 200 and revoked_id in event["body"]["holders"]:
+                    self._findings.add_violation("revoked_holder", str(event))
 
     def _select_owed(self, posts: list[Post], node: int, channel: str) -> list[Post]:
         if channel == self._facts.private_channel and not self._facts.is_member(node, self._deadline):
@@ -55,7 +69,7 @@ class QuietPeriodChecker:
             for post in posts
             if post.channel == channel
             and not self._facts.may_be_pruned(post, self._deadline)
-            and not self._facts.may_be_excluded(post, node)
+            and (self._facts.times["since_lowered"] < self._start_time or not self._facts.may_be_excluded(post, node))
         ]
 
     def _check_history(self, history: Event) -> None:
@@ -93,13 +107,15 @@ class QuietPeriodChecker:
                 self._findings.add_violation("history_order", f"{name} has {post.label} after a later one")
             last_indexes[post.get_disk()] = post.index
             # While all clocks step, more than one is wrong.
-            if post.node != self._facts.roles["fast_clock"] and post.start_time < self._facts.times["clock_step"]:
+            has_correct_clock = post.node != self._facts.roles["fast_clock"] and not post.is_format_1
+            if has_correct_clock and post.start_time < self._facts.times["clock_step"]:
                 if post.saved_time + ORDER_TOLERANCE_S < latest_start_time:
                     self._findings.add_violation("history_order", f"{name} has {post.label} after newer posts")
                 latest_start_time = max(latest_start_time, post.start_time)
 
     def _compare_orders(self, first: Event, second: Event) -> None:
         common_labels = set(first["labels"]) & set(second["labels"])
+        common_labels -= {label for label, post in self._facts.posts.items() if post.is_format_1}
         orders = [[label for label in history["labels"] if label in common_labels] for history in (first, second)]
         if orders[0] != orders[1]:
             description = f"nodes {first['node']} and {second['node']} in {first['channel']}"
@@ -157,6 +173,11 @@ def check_record(events: list[Event]) -> Findings:
     for start, end in zip(select_events(events, "quiet"), select_events(events, "quiet_end"), strict=True):
         QuietPeriodChecker(events[events.index(start) : events.index(end)], facts, streams, findings).check_period()
     check_files(events, facts, findings)
+    timeline = Timeline(events)
+    # The status is sampled only after the upgrade, during which the two releases cannot link.
+    timeline.ticks = timeline.get_ticks(facts.times["roles"], timeline.end_time)
+    check_isolation(timeline, findings)
+    check_half_done_links(timeline, findings)
     if not findings.counts["stream_errors_pruned"]:
         findings.add_violation("nothing_pruned", "the absent node's readers were told of no gap")
     return findings

@@ -29,11 +29,17 @@ def describe_message(message: Event) -> Event:
 
 
 class Application:
-    def __init__(self, node: Node, channels: list[str], seed: int, stop_event: threading.Event) -> None:
-        self.channels = channels
+    def __init__(self, node: Node, seed: int, stop_event: threading.Event) -> None:
+        self.channels: list[str] = []
         self._node = node
         self._generator = random.Random(f"{seed}/{node.index}")
         self._stop_event = stop_event
+
+    def add_stream(self, stream: str) -> None:
+        """Starts a reader, and includes a channel in the later posts."""
+        if stream != DEVICE_STREAM:
+            self.channels.append(stream)
+        threading.Thread(target=self._follow_stream, args=(stream,), daemon=True).start()
 
     def post_messages(self) -> None:
         """Sends one request at a time, so that post_index is the author's order across channels."""
@@ -71,7 +77,7 @@ class Application:
             )
         return result["status"] not in (None, 429, 503)
 
-    def follow_stream(self, stream: str) -> None:
+    def _follow_stream(self, stream: str) -> None:
         """Resumes from the stored cursor after each fault, and from the error's cursor after a gap."""
         path = "/v1/messages" if stream == DEVICE_STREAM else f"/v1/channels/{stream}/messages"
         add_event = self._node.recorder.add_event

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-from collections import defaultdict
 from dataclasses import dataclass, field
 
 from ..findings import Findings
@@ -23,6 +22,8 @@ class Post:
     # The author's roster just before its first attempt. The members are None if it was not read.
     members: list[str] | None
     former_members: list[str]
+    # Whether release 0.1.0 may have stored it, without a timestamp and without an order across channels.
+    is_format_1: bool
     id: str | None = None
     stored_time: float = math.inf
     saved_time: float = math.inf
@@ -45,19 +46,28 @@ class Facts:
         self._since_time = select_events(events, "since")[0]["since_time"]
         self._findings = findings
         self._states = select_events(events, "state")
-        # The last time at which a node's options or membership of a channel changed.
-        self.change_times: dict[tuple[int, str], float] = defaultdict(float)
-        for event in events:
-            if event["kind"] == "post":
-                self._add_request(event)
-            elif event["kind"] in ("channel_change", "roster_change"):
-                self.change_times[event["node"], event.get("channel", self.private_channel)] = event["time"]
+        self._roster_times = {event["node"]: event["time"] for event in select_events(events, "roster_change")}
+        self._format_2_times = {e["node"]: e["time"] for e in select_events(events, "upgrade") if e["is_format_1"]}
+        # The first sample in which the added node knows that it is a member.
+        self._addition_time = min(
+            (
+                sample["time"]
+                for sample in select_events(events, "status")
+                if sample["node"] == self.roles["added"]
+                and sample["body"]["channels"][self.private_channel]["access"] in ("readable", "awaiting_key")
+            ),
+            default=self.times["quiet"],
+        )
+        for event in select_events(events, "post"):
+            self._add_request(event)
         findings.counts["posts_stored"] = sum(post.id is not None for post in self.posts.values())
         findings.counts["posts_with_receipt"] = sum(post.saved_time < math.inf for post in self.posts.values())
 
     def _add_request(self, event: Event) -> None:
         fields = [event[name] for name in ("label", "node", "channel", "post_index", "payload_hash", "start_time")]
-        post = self.posts.setdefault(event["label"], Post(*fields, event["members"], event["former_members"]))
+        fields += [event["members"], event["former_members"]]
+        fields.append(event["start_time"] < self._format_2_times.get(event["node"], 0))
+        post = self.posts.setdefault(event["label"], Post(*fields))
         post.generations.update(event["generations"])
         self._findings.counts[f"post_status_{event['status']}"] += 1
         if event["status"] in (200, 202):
@@ -73,34 +83,44 @@ class Facts:
                 self._findings.add_violation("invalid_holders", str(event))
 
     def _is_refusal_expected(self, post: Post, event: Event) -> bool:
-        """A device learns of its addition with a delay, and again after the loss of its store."""
-        return (
-            event["status"] is None
-            or (event["status"] in (429, 503) and bool(event["retry_after"]))
-            or (event["status"] == 403 and post.channel == self.private_channel)
-            or (
-                event["status"] == 409
-                and event["body"]["code"] == "not_followed"
-                and post.node in (self.roles["since"], self.roles["pausing"])
-            )
-        )
+        if event["status"] == 403:
+            is_addition_unknown = post.node == self.roles["added"] and event["start_time"] < self._addition_time
+            is_excluded = is_addition_unknown or not self.is_member(post.node, event["time"])
+            return post.channel == self.private_channel and is_excluded
+        if event["status"] == 409:
+            is_excluded = post.channel in self.list_excluded_channels(post.node, event["start_time"], event["time"])
+            return is_excluded and event["body"]["code"] == "not_followed"
+        return event["status"] is None or (event["status"] in (429, 503) and bool(event["retry_after"]))
+
+    def list_excluded_channels(self, node: int, start_time: float, end_time: float) -> set[str]:
+        """Returns the channels that node had paused or did not follow at some time in the interval."""
+        states = [state for state in self._states if state["node"] == node and state["time"] <= end_time]
+        first_index = max(0, sum(state["time"] <= start_time for state in states) - 1)
+        return {state["unfollowed_channel"] for state in states[first_index:] if state["unfollowed_channel"]}
 
     def get_generation(self, node: int, time: float) -> int:
-        return max(state["generation"] for state in self._states if state["node"] == node and state["time"] <= time)
+        return max(int(state["generation"]) for state in self._states if state["node"] == node and state["time"] <= time)
 
     def is_member(self, node: int, time: float) -> bool:
-        is_removed = node == self.roles["removed"] and time > self.change_times[node, self.private_channel]
+        is_removed = node == self.roles["removed"] and time > self._roster_times[node]
         return node != self.roles["revoked"] and not is_removed
 
-    def precedes_addition(self, post: Post, node: int) -> bool:
-        """Returns whether the author wrote post before it had learned that node was added."""
-        return node == self.roles["added"] and post.members is not None and self.member_ids[node] not in post.members
+    def precedes_addition(self, post: Post, successor: Post, node: int) -> bool:
+        """Returns whether node's addition was unknown to the author at post, and to node itself at successor."""
+        return (
+            node == self.roles["added"]
+            and post.channel == self.private_channel
+            and self.member_ids[node] not in (post.members or [])
+            and successor.start_time < self._addition_time
+        )
 
     def may_be_pruned(self, post: Post, time: float) -> bool:
         return post.channel == EXPIRING_CHANNEL and post.start_time < self.times["days_pass"] < time
 
     def may_be_excluded(self, post: Post, node: int) -> bool:
-        return node == self.roles["since"] and post.channel == LASTING_CHANNEL and post.start_time < self._since_time
+        """Returns whether node's first `since` may exclude post."""
+        is_old = post.start_time < self._since_time and (post.stored_time > self._format_2_times.get(post.node, 0))
+        return node == self.roles["since"] and post.channel == LASTING_CHANNEL and is_old
 
     def is_hidden(self, post: Post, node: int) -> bool:
         """Returns whether node must never read post."""

@@ -61,6 +61,23 @@ def empty_claimed_histories(events: list[Event]) -> list[Event]:
     return [event | {"labels": []} if event.get("purpose") == "claim" else event for event in events]
 
 
+def change_last_statuses(change: Callable[[list[Event], str], list[Event]]) -> Mutation:
+    """Passes change the first contact's links in the last 40 s, and the id of the revoked device."""
+
+    def mutate(events: list[Event]) -> list[Event]:
+        (roles,) = select_events(events, "roles")
+        revoked_id = roles["member_ids"][roles["roles"]["revoked"]]
+        start_time = select_events(events, "quiet_end")[-1]["time"] - 40
+        return [
+            event | {"body": event["body"] | {"links": change(event["body"]["links"], revoked_id)}}
+            if event["kind"] == "status" and event["node"] == 0 and event["time"] > start_time
+            else event
+            for event in events
+        ]
+
+    return mutate
+
+
 MUTATIONS_BY_VIOLATION: dict[str, Mutation] = {
     "gap": drop_delivery,
     "duplicate": repeat_delivery,
@@ -69,6 +86,8 @@ MUTATIONS_BY_VIOLATION: dict[str, Mutation] = {
     "incomplete": change_last_history(lambda labels: labels[200:]),
     "history_order": change_last_history(lambda labels: labels[::-1]),
     "false_caught_up": empty_claimed_histories,
+    "isolation": change_last_statuses(lambda links, revoked_id: []),
+    "revoked_peer": change_last_statuses(lambda links, revoked_id: [link | {"peer": revoked_id} for link in links]),
 }
 
 

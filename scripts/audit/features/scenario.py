@@ -1,4 +1,4 @@
-"""One run: two phases of faults and changes, four days apart, each followed by a period without faults."""
+"""One run: an optional upgrade, then two phases of faults and changes, each followed by a period without faults."""
 
 from __future__ import annotations
 
@@ -9,15 +9,17 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
+from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
 from ..cases.fleet import CaseNode, wait_until
-from ..clients import sample_load
+from ..clients import sample_load, sample_status
 from ..network import partition_network
 from ..nodes import NodeConfig
 from ..record import Recorder
-from ..scenario import Fault, inject_fault, run_concurrently
+from ..scenario import Fault, connect_node, inject_fault, run_concurrently
+from ..suspension import enable_suspension
 from .clients import DEVICE_STREAM, Application
 
 LASTING_CHANNEL = "lasting"
@@ -27,6 +29,7 @@ DAY_S = 86_400
 CONTACT_COUNT = 2
 ROLES = ["administrator", "removed", "added", "since", "pausing", "fast_clock", "absent", "revoked"]
 PHASE_DURATION_S = 60
+OLD_RELEASE_DURATION_S = 20
 CLAIM_DELAY_S = 32
 QUIET_DURATION_S = 64
 PARTITION_DURATION_S = 20
@@ -35,16 +38,19 @@ SETTLE_DURATION_S = 10
 # A node prunes within this time of its start.
 PRUNING_DELAY_S = 22
 # With the absent or the revoked node, fewer copies fail in one phase than a saved post has.
-FAULT_KINDS = ["empty_disk", "old_disk", "kill", "kill", "kill", "kill", "pause", "pause", "disconnect"]
+FAULT_KINDS = ["empty_disk", "old_disk", "kill", "kill", "kill", "kill", "pause", "pause", "disconnect"] + ["suspend"] * 2
 
 # The seconds into a phase, and what happens then.
 Step = tuple[float, Callable[[], object]]
 
 
 class FeatureScenario:
-    def __init__(self, seed: int, launcher: Path, output_directory: Path, recorder: Recorder) -> None:
+    def __init__(
+        self, seed: int, launcher: Path, old_launcher: Path | None, output_directory: Path, recorder: Recorder
+    ) -> None:
         self._seed = seed
         self._launcher = launcher
+        self._first_launcher = old_launcher or launcher
         self._output_directory = output_directory
         self._recorder = recorder
         self._generator = random.Random(seed)
@@ -53,7 +59,7 @@ class FeatureScenario:
         for index in range(CONTACT_COUNT + len(ROLES)):
             firewall = "public" if index < CONTACT_COUNT else self._generator.choice(["cone", "cone", "symmetric"])
             config = NodeConfig(index, "phone" if index > 5 else "laptop", firewall, (EXPIRING_CHANNEL,))
-            self._nodes.append(CaseNode(config, launcher, output_directory, recorder))
+            self._nodes.append(CaseNode(config, self._first_launcher, output_directory, recorder))
         self._roles = dict(zip(ROLES, self._generator.sample(self._nodes[CONTACT_COUNT:], len(ROLES)), strict=True))
         self._applications: dict[CaseNode, Application] = {}
         self._private_channel = ""
@@ -64,7 +70,13 @@ class FeatureScenario:
         )
         try:
             self._start_nodes()
+            has_private_channel = self._add_private_channel()
             self._start_applications()
+            if self._first_launcher != self._launcher:
+                self._upgrade_nodes(is_format_1=not has_private_channel)
+            if not has_private_channel:
+                self._add_private_channel()
+            self._record_roles()
             self._run_first_phase()
             # The first pruning only closes the segment that the second deletes.
             self._skip_days(2)
@@ -79,7 +91,7 @@ class FeatureScenario:
 
     def _run_command(self, *arguments: str) -> None:
         """Runs a command of the authority through the first contact, which has no fault."""
-        options = ["--deployment", self._output_directory / "authority", "--data", self._nodes[0].data_directory]
+        options = [f"--deployment={self._output_directory / 'authority'}", f"--data={self._nodes[0].data_directory}"]
         subprocess.run([self._launcher, *arguments, *options], check=True, stdout=subprocess.DEVNULL)
 
     def _set_clock(self, node: CaseNode, day_count: int) -> None:
@@ -91,7 +103,8 @@ class FeatureScenario:
 
     def _start_nodes(self) -> None:
         authority_directory = self._output_directory / "authority"
-        subprocess.run([self._launcher, "deployment", "create", authority_directory], check=True, capture_output=True)
+        command = [str(self._first_launcher), "deployment", "create", str(authority_directory)]
+        subprocess.run(command, check=True, capture_output=True)
         run_concurrently([partial(node.enroll_device, authority_directory) for node in self._nodes])
         for node in self._nodes:
             node.contacts = [contact.config for contact in self._nodes[:CONTACT_COUNT]]
@@ -103,37 +116,74 @@ class FeatureScenario:
                 "FAKETIME_FORCE_MONOTONIC_FIX": "0",
             }
             self._set_clock(node, 0)
+        enable_suspension([*self._nodes], self._output_directory)
         run_concurrently([node.restart_process for node in self._nodes])
         for node in self._nodes:
             node.member_id = node.get_status()["id"]
+            self._applications[node] = Application(node, self._seed, self._stop_event)
+            if node is self._roles["since"]:
+                node.update_state(unfollowed_channel=LASTING_CHANNEL)
+            else:
+                node.send_command("PUT", f"/v1/channels/{LASTING_CHANNEL}")
+
+    def _add_private_channel(self) -> bool:
+        """Returns False if the nodes run release 0.1.0, which has neither private channels nor a device stream."""
         response = self._roles["administrator"].send_request("PUT", "/v1/private-channels/hr")
-        self._private_channel = response["body"]["channel"]
+        if response["status"] == 404:
+            return False
+        channel = self._private_channel = response["body"]["channel"]
+        members = [node for node in self._nodes if node not in (self._roles["added"], self._roles["revoked"])]
+        for node in self._nodes:
+            if node in members and node is not self._roles["administrator"]:
+                self._set_member(node, True)
+            node.send_command("PUT", f"/v1/channels/{channel}")
+
+        def knows_membership(node: CaseNode) -> bool:
+            roster = node.send_request("GET", f"/v1/channels/{channel}/members").get("body", {})
+            return node.member_id in roster.get("members", [])
+
+        wait_until(lambda: all(map(knows_membership, members)), CLAIM_DELAY_S, "each member has the roster")
+        for application in self._applications.values():
+            application.add_stream(channel)
+            application.add_stream(DEVICE_STREAM)
+        return True
+
+    def _start_applications(self) -> None:
+        threading.Thread(target=sample_load, args=(self._recorder, self._stop_event), daemon=True).start()
+        for application in self._applications.values():
+            application.add_stream(LASTING_CHANNEL)
+            application.add_stream(EXPIRING_CHANNEL)
+            threading.Thread(target=application.post_messages, daemon=True).start()
+
+    def _upgrade_nodes(self, is_format_1: bool) -> None:
+        """Stops or kills one node after the other under load. The readers keep their cursors."""
+        time.sleep(OLD_RELEASE_DURATION_S)
+        for node in self._generator.sample(self._nodes, len(self._nodes)):
+            self._generator.choice([node.kill_process, node.stop_process])()
+            self._recorder.add_event("upgrade", node=node.index, is_format_1=is_format_1)
+            node.launcher = self._launcher
+            node.restart_process()
+
+    def _record_roles(self) -> None:
         self._recorder.add_event(
             "roles",
             roles={role: node.index for role, node in self._roles.items()},
             member_ids=[node.member_id for node in self._nodes],
             private_channel=self._private_channel,
         )
-
-    def _start_applications(self) -> None:
-        tasks: list[Callable[[], None]] = [partial(sample_load, self._recorder, self._stop_event)]
-        channels = [LASTING_CHANNEL, EXPIRING_CHANNEL, self._private_channel]
         for node in self._nodes:
-            if node not in (self._roles["added"], self._roles["revoked"], self._roles["administrator"]):
-                self._set_member(node, True)
-            for channel in channels:
-                if node is not self._roles["since"] or channel != LASTING_CHANNEL:
-                    self._change_channel(node, channel, "PUT")
-            application = self._applications[node] = Application(node, channels, self._seed, self._stop_event)
-            tasks.append(application.post_messages)
-            tasks += [partial(application.follow_stream, stream) for stream in [*channels, DEVICE_STREAM]]
-        self._recorder.add_event("start")
-        for task in tasks:
-            threading.Thread(target=task, daemon=True).start()
+            channels = self._applications[node].channels
+            self._recorder.add_event("member", id=node.member_id, **asdict(node.config) | {"channels": channels})
+            threading.Thread(target=sample_status, args=(node, self._stop_event), daemon=True).start()
 
-    def _change_channel(self, node: CaseNode, channel: str, method: str, query: str = "") -> None:
-        node.send_command(method, f"/v1/channels/{channel}?{query}")
-        self._recorder.add_event("channel_change", node=node.index, channel=channel, method=method, query=query)
+    def _exclude_channel(self, channel: str, method: str, query: str = "") -> None:
+        """Pauses or unfollows the channel on the pausing node."""
+        self._roles["pausing"].update_state(unfollowed_channel=channel)
+        self._roles["pausing"].send_command(method, f"/v1/channels/{channel}?{query}")
+
+    def _include_channel(self, node: CaseNode, channel: str, query: str = "") -> None:
+        node.send_command("PUT", f"/v1/channels/{channel}?{query}")
+        node.update_state(unfollowed_channel=None)
 
     def _set_member(self, node: CaseNode, is_member: bool) -> None:
         path = f"/v1/channels/{self._private_channel}/members/{node.member_id}"
@@ -143,7 +193,16 @@ class FeatureScenario:
     def _follow_recent_history(self) -> None:
         age_s = 12
         self._recorder.add_event("since", since_time=self._recorder.get_time() - age_s)
-        self._change_channel(self._roles["since"], LASTING_CHANNEL, "PUT", f"since={int((time.time() - age_s) * 1000)}")
+        self._include_channel(self._roles["since"], LASTING_CHANNEL, f"since={int((time.time() - age_s) * 1000)}")
+
+    def _extend_history(self) -> None:
+        self._recorder.add_event("since_lowered")
+        self._include_channel(self._roles["since"], LASTING_CHANNEL, "since=0")
+
+    def _revoke_device(self) -> None:
+        self._recorder.add_event("revocation", node=self._roles["revoked"].index)
+        # Release 0.1.0 kept no roster of the devices that it enrolled.
+        self._run_command("device", "revoke", "--force", self._roles["revoked"].member_id)
 
     def _run_phase(self, steps: list[Step]) -> None:
         """Runs the steps in order, beside a partition and the faults of single nodes."""
@@ -173,7 +232,8 @@ class FeatureScenario:
                 self._recorder.sleep_until(base_time + start_time)
                 action()
 
-        sequences = [steps, [(self._generator.uniform(3, PHASE_DURATION_S - PARTITION_DURATION_S), inject_partition)]]
+        partition_time = self._generator.uniform(3, PHASE_DURATION_S - PARTITION_DURATION_S)
+        sequences: list[list[Step]] = [steps, [(partition_time, inject_partition)]]
         for node in candidates:
             node_faults = [fault for fault in faults if fault.node_index == node.index]
             sequences.append([(fault.start_time, partial(inject_node_fault, fault)) for fault in node_faults])
@@ -199,11 +259,11 @@ class FeatureScenario:
         pausing = self._roles["pausing"]
         self._run_phase(
             [
-                (10, partial(self._change_channel, pausing, LASTING_CHANNEL, "PUT", "priority=paused")),
+                (10, partial(self._exclude_channel, LASTING_CHANNEL, "PUT", "priority=paused")),
                 (20, self._roles["absent"].kill_process),
                 (25, partial(self._set_member, self._roles["added"], True)),
                 (30, self._follow_recent_history),
-                (45, partial(self._change_channel, pausing, LASTING_CHANNEL, "PUT", "priority=normal")),
+                (45, partial(self._include_channel, pausing, LASTING_CHANNEL, "priority=normal")),
             ]
         )
 
@@ -227,10 +287,11 @@ class FeatureScenario:
         pausing = self._roles["pausing"]
         self._run_phase(
             [
-                (5, partial(self._change_channel, pausing, EXPIRING_CHANNEL, "DELETE")),
-                (20, partial(self._change_channel, pausing, EXPIRING_CHANNEL, "PUT")),
-                (25, partial(self._run_command, "device", "revoke", self._roles["revoked"].member_id)),
+                (5, partial(self._exclude_channel, EXPIRING_CHANNEL, "DELETE")),
+                (20, partial(self._include_channel, pausing, EXPIRING_CHANNEL)),
+                (25, self._revoke_device),
                 (30, self._roles["absent"].start_process),
+                (35, self._extend_history),
             ]
         )
         time.sleep(SETTLE_DURATION_S)
@@ -243,12 +304,13 @@ class FeatureScenario:
 
     def _remove_member_unnoticed(self, author: CaseNode) -> None:
         """The author posts offline, and then reconnects to peers that know of the removal."""
+        author.update_state(connected=False)
         author.send_command("POST", "/v1/disconnect")
         self._set_member(self._roles["removed"], False)
         self._recorder.add_event("offline_posts_begin", node=author.index)
         time.sleep(SETTLE_DURATION_S)
         self._recorder.add_event("offline_posts_end")
-        author.send_command("POST", "/v1/connect")
+        connect_node(author)
 
     def _scan_files(self) -> None:
         """Records the labels that each disk has as plaintext."""

@@ -6,6 +6,7 @@ import bisect
 import math
 from collections import defaultdict
 
+from ..device_stream_checks import MAX_READER_LAG_S
 from ..findings import Findings
 from ..record import Event
 from .clients import DEVICE_STREAM
@@ -24,13 +25,15 @@ class StreamChecker:
         for post in facts.posts.values():
             if post.id is not None and post.get_disk() is not None:
                 self._feeds[post.get_disk(), post.channel].append(post)
+        self._delivery_time = 0.0
         self._start_over()
 
     def _start_over(self) -> None:
         self._labels: set[str] = set()
         self._generation: int | None = None
         self._feed_lengths: dict[object, int] = defaultdict(int)
-        self._newest_posts: dict[object, Post] = {}
+        # For each disk and scope, the delivered posts whose index was the highest so far.
+        self._newest_posts: dict[object, list[Post]] = defaultdict(list)
         # When the reader last learned that a channel's pruned messages are not coming.
         self._notified_times: dict[str, float] = {}
 
@@ -46,15 +49,16 @@ class StreamChecker:
     def _check_error(self, event: Event) -> None:
         code = event["body"]["code"]
         self._findings.counts[f"stream_errors_{code}"] += 1
-        roles = self._facts.roles
+        start_time = self._delivery_time - MAX_READER_LAG_S
+        excluded_channels = self._facts.list_excluded_channels(self._node, start_time, event["time"])
         if code == "pruned" and event["time"] > self._facts.times["days_pass"] and event["body"].get("cursor"):
-            self._notified_times = dict.fromkeys(self._notified_times, event["time"])
+            self._notified_times = dict.fromkeys(self._notified_times, float(event["time"]))
         elif code == "offset_mismatch":
-            has_skipped_channel = self._stream == DEVICE_STREAM and self._node == roles["pausing"]
+            has_skipped_channel = self._stream == DEVICE_STREAM and excluded_channels
             if event["generation"] == self._generation and not has_skipped_channel:
                 self._add_violation("false_mismatch", event, event["body"]["message"])
             self._start_over()
-        elif code != "closed" and not (code == "not_followed" and self._node in (roles["since"], roles["pausing"])):
+        elif code != "closed" and not (code == "not_followed" and self._stream in excluded_channels):
             self._add_violation("unexpected_response", event, str(event["body"]))
 
     def _check_delivery(self, event: Event) -> None:
@@ -76,7 +80,7 @@ class StreamChecker:
         if post.label in self._labels:
             self._add_violation("duplicate", event, post.label)
         self._labels.add(post.label)
-        self._generation = event["generation"]
+        self._generation, self._delivery_time = event["generation"], event["time"]
         self.delivery_times.setdefault(post.label, event["time"])
         self._notified_times.setdefault(post.channel, event["time"])
         if post.get_disk() is not None:
@@ -90,30 +94,47 @@ class StreamChecker:
         for earlier in feed[self._feed_lengths[key] : position]:
             if earlier.label in self._labels:
                 continue
-            if self._facts.may_be_excluded(earlier, self._node):
+            if self._facts.may_be_excluded(earlier, self._node) and not self._feed_lengths[key]:
                 self._findings.counts["gaps_exempt_since"] += 1
             elif self._facts.may_be_pruned(earlier, self._notified_times[post.channel]):
                 self._findings.counts["gaps_exempt_announced_pruning"] += 1
             else:
                 self._add_violation("gap", event, f"{post.label} without {earlier.label}")
-        self._feed_lengths[key] = max(self._feed_lengths[key], position)
+        self._feed_lengths[key] = max(self._feed_lengths[key], position + 1)
 
     def _check_order(self, post: Post, event: Event) -> None:
-        facts = self._facts
-        for scope in (post.channel, DEVICE_STREAM):
-            newest = self._newest_posts.setdefault((post.get_disk(), scope), post)
-            if newest.index <= post.index:
-                self._newest_posts[post.get_disk(), scope] = post
-            elif facts.may_be_excluded(post, self._node) or facts.may_be_pruned(post, event["time"]):
-                self._findings.counts["order_exempt_extended_history"] += 1
-            elif scope == DEVICE_STREAM and post.start_time < facts.change_times[self._node, post.channel]:
-                self._findings.counts["device_order_exempt_channel_not_fetched"] += 1
-            elif scope == DEVICE_STREAM and facts.precedes_addition(post, self._node):
-                self._findings.counts["device_order_exempt_addition_unknown_to_author"] += 1
-            elif scope == DEVICE_STREAM and self._may_be_released(post, event["time"]):
-                self._findings.counts["device_order_exempt_unsaved_post_of_lost_disk"] += 1
+        for scope in (post.channel,) if post.is_format_1 else (post.channel, DEVICE_STREAM):
+            successor = self._find_first_successor(post, scope)
+            if successor is None:
+                continue
+            if exemption := self._find_order_exemption(post, successor, scope, event["time"]):
+                self._findings.counts[exemption] += 1
             else:
-                self._add_violation("order", event, f"{post.label} after {newest.label}")
+                self._add_violation("order", event, f"{post.label} after {successor.label}")
+
+    def _find_first_successor(self, post: Post, scope: str) -> Post | None:
+        """Adds post to the scope, and returns the first delivered post that the same disk has stored after it."""
+        newest_posts = self._newest_posts[post.get_disk(), scope]
+        position = bisect.bisect(newest_posts, post.index, key=lambda other: other.index)
+        if position < len(newest_posts):
+            return newest_posts[position]
+        newest_posts.append(post)
+        return None
+
+    def _find_order_exemption(self, post: Post, successor: Post, scope: str, time: float) -> str | None:
+        facts = self._facts
+        if facts.may_be_excluded(post, self._node) and facts.times["since_lowered"] < time:
+            is_ordered = scope == DEVICE_STREAM or self._find_first_successor(post, "extended history") is None
+            return "order_exempt_extended_history" if is_ordered else None
+        if scope != DEVICE_STREAM:
+            return None
+        if post.channel in facts.list_excluded_channels(self._node, successor.start_time, time):
+            return "device_order_exempt_channel_not_fetched"
+        if facts.precedes_addition(post, successor, self._node):
+            return "device_order_exempt_addition_unknown"
+        if self._may_be_released(post, time):
+            return "device_order_exempt_unsaved_post_of_lost_disk"
+        return None
 
     def _may_be_released(self, post: Post, time: float) -> bool:
         return post.saved_time == math.inf and self._facts.get_generation(post.node, time) > min(post.generations)
