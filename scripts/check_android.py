@@ -29,9 +29,10 @@ from loopback_node import find_free_address, require_condition
 REPOSITORY = Path(__file__).resolve().parent.parent
 CLI_JAR = REPOSITORY / "baltic-cli/target/baltic/lib/baltic.jar"
 JAVA = ["java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
-R8_ARTIFACT = "com.android.tools:r8:9.6.3"
-# The Linux build of the newest version that is published for Android.
-CONSCRYPT_ARTIFACT = "org.conscrypt:conscrypt-openjdk-uber:2.7.0"
+R8_ARTIFACT = "com.android.tools:r8:9.6.3:jar"
+# The newest version that is published for Android. Its native library needs Android's C library, so ART gets the Linux build's.
+CONSCRYPT_ANDROID_ARTIFACT = "org.conscrypt:conscrypt-android:2.7.0:aar"
+CONSCRYPT_LINUX_ARTIFACT = "org.conscrypt:conscrypt-openjdk-uber:2.7.0:jar"
 MIN_API_LEVEL = 29
 NATIVE_LIBRARY_PATTERN = re.compile(r".*conscrypt.*linux-x86_64\.so|linux/amd64/libzstd.*\.so")
 # These describe the input jars, so they are invalid in the merged one. Android's packager drops them too.
@@ -117,12 +118,12 @@ def run_maven(*arguments: str) -> None:
     subprocess.run(["mvn", "-q", "-B", "-Dquick", *arguments], check=True, cwd=REPOSITORY)
 
 
-def fetch_jar(artifact: str, output_directory: Path) -> Path:
-    _, name, version = artifact.split(":")
-    jar = output_directory / f"{name}-{version}.jar"
-    if not jar.exists():
+def fetch_artifact(artifact: str, output_directory: Path) -> Path:
+    _, name, version, extension = artifact.split(":")
+    path = output_directory / f"{name}-{version}.{extension}"
+    if not path.exists():
         run_maven("-N", "dependency:copy", f"-Dartifact={artifact}", f"-DoutputDirectory={output_directory}")
-    return jar
+    return path
 
 
 def get_library_jars() -> list[str]:
@@ -132,24 +133,38 @@ def get_library_jars() -> list[str]:
     return [str(node_jar), *(target / "classpath").read_text().split(os.pathsep)]
 
 
+def build_framework(r8_jar: Path, output_directory: Path) -> None:
+    """Writes framework.jar, the dex of android/framework: the classes that Conscrypt needs and a bare runtime lacks."""
+    class_directory = output_directory / "framework"
+    sources = (REPOSITORY / "scripts/android/framework").glob("*.java")
+    subprocess.run(["javac", "--release", "8", "-d", class_directory, *sources], check=True)
+    d8_command = ["java", "-cp", r8_jar, "com.android.tools.r8.D8", "--min-api", str(MIN_API_LEVEL)]
+    subprocess.run([*d8_command, "--output", output_directory / "framework.jar", *class_directory.rglob("*.class")], check=True)
+
+
 def build_application(runtime_directory: Path | None, output_directory: Path) -> None:
     """Writes ScriptedNode.class, shrunk.jar and the native libraries in jni/ to output_directory."""
     classpath_arguments = ["dependency:build-classpath", "-DincludeScope=runtime", "-Dmdep.outputFile=target/classpath"]
     run_maven("-Dmaven.test.skip", "-Drelease.skip", "package", *classpath_arguments)
-    r8_jar = fetch_jar(R8_ARTIFACT, output_directory)
+    r8_jar = fetch_artifact(R8_ARTIFACT, output_directory)
     jars = [jar for jar in get_library_jars() if not Path(jar).name.startswith("conscrypt")]
-    jars.append(str(fetch_jar(CONSCRYPT_ARTIFACT, output_directory)))
+    jars.append(str(fetch_artifact(CONSCRYPT_LINUX_ARTIFACT, output_directory)))
     source = REPOSITORY / "scripts/android/ScriptedNode.java"
     subprocess.run(["javac", "--release", "17", "-cp", os.pathsep.join(jars), "-d", output_directory, source], check=True)
     rules = output_directory / "application.pro"
     # An application is compiled against Android's framework, which core-classes.jar lacks.
     rules.write_text("-keep class ScriptedNode { public static void main(java.lang.String[]); }\n-dontwarn android.**\n")
     r8_command = ["java", "-cp", r8_jar, "com.android.tools.r8.R8", "--release", "--pg-conf", rules]
+    program_jars = jars
     if runtime_directory:
+        with zipfile.ZipFile(fetch_artifact(CONSCRYPT_ANDROID_ARTIFACT, output_directory)) as archive:
+            program_jars = [*jars[:-1], archive.extract("classes.jar", output_directory)]
+            r8_command += ["--pg-conf", archive.extract("proguard.txt", output_directory)]
         r8_command += ["--min-api", str(MIN_API_LEVEL), "--lib", runtime_directory / "core-classes.jar"]
+        build_framework(r8_jar, output_directory)
     else:
         r8_command += ["--classfile", "--lib", Path(shutil.which("javac")).resolve().parent.parent]
-    subprocess.run([*r8_command, "--output", output_directory / "r8.jar", output_directory / "ScriptedNode.class", *jars], check=True)
+    subprocess.run([*r8_command, "--output", output_directory / "r8.jar", output_directory / "ScriptedNode.class", *program_jars], check=True)
     with zipfile.ZipFile(output_directory / "r8.jar") as r8_output, zipfile.ZipFile(output_directory / "shrunk.jar", "w") as shrunk:
         for entry in r8_output.infolist():
             if not STALE_ENTRY_PATTERN.fullmatch(entry.filename):
@@ -158,7 +173,8 @@ def build_application(runtime_directory: Path | None, output_directory: Path) ->
     for jar in jars:
         with zipfile.ZipFile(jar) as archive:
             for name in filter(NATIVE_LIBRARY_PATTERN.fullmatch, archive.namelist()):
-                (output_directory / "jni" / Path(name).name).write_bytes(archive.read(name))
+                file_name = "libconscrypt_jni.so" if runtime_directory and "conscrypt" in name else Path(name).name
+                (output_directory / "jni" / file_name).write_bytes(archive.read(name))
 
 
 def check_catch_up(phone: NodeProcess) -> None:
@@ -221,8 +237,9 @@ def check_private_channel(phone: NodeProcess, member: NodeProcess) -> None:
 def run_checks(runtime_directory: Path | None, output_directory: Path, repeat_count: int) -> None:
     jvm_command = [*JAVA, "-Xmx256m", "-cp", os.pathsep.join([str(output_directory), *get_library_jars()])]
     with tempfile.TemporaryDirectory() as work_directory, ExitStack() as processes:
+        jar_names = ["shrunk.jar", "framework.jar"] if runtime_directory else ["shrunk.jar"]
         shrunk_command = [str(runtime_directory / "dalvikvm.sh")] if runtime_directory else [*JAVA, "-Xmx256m"]
-        shrunk_command += ["-cp", str(output_directory / "shrunk.jar")]
+        shrunk_command += ["-cp", os.pathsep.join(str(output_directory / name) for name in jar_names)]
         shrunk_command += [f"-Djava.io.tmpdir={work_directory}", f"-Djava.library.path={output_directory / 'jni'}"]
         run_cli("deployment", "create", Path(work_directory, "authority"))
         contact = find_free_address()
