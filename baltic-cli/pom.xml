@@ -271,6 +271,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <!-- One test class at a time for every eight cores: each runs a fleet of processes. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <baltic.launcher>${project.build.directory}/baltic/bin/baltic</baltic.launcher>
             <baltic.release>${project.build.directory}/baltic-${project.version}.tar.gz</baltic.release>

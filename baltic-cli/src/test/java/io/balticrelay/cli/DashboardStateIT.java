@@ -5,34 +5,23 @@ import static io.balticrelay.cli.TestBrowser.waitForText;
 import static io.balticrelay.cli.TestClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.cli.ProcessFleet.Node;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.WindowType;
-import org.openqa.selenium.remote.RemoteWebDriver;
 
 /** What the dashboard shows of unsaved posts, failed nodes, drafts and long histories. */
-class DashboardStateIT {
-  private ProcessFleet fleet;
-  private RemoteWebDriver browser;
-  private Node contact;
+class DashboardStateIT extends DashboardFixture {
   private String url;
 
   @BeforeEach
-  void openDashboard(@TempDir Path directory) throws Exception {
-    fleet = new ProcessFleet(directory);
-    browser = TestBrowser.startBrowser();
-    contact = fleet.startNode("contact", "--firewall", "public", "--follow", CHANNEL);
+  void openDashboard() throws Exception {
     url = fleet.runSuccessfully("dashboard", "--data", "contact");
     browser.get(url);
     waitUntil(
@@ -40,14 +29,6 @@ class DashboardStateIT {
         () ->
             findElement("post-button").isEnabled()
                 && findElement("channel-name").getText().equals(CHANNEL));
-  }
-
-  @AfterEach
-  void closeBrowserAndFleet() {
-    fleet.close();
-    if (browser != null) {
-      browser.quit();
-    }
   }
 
   private WebElement findElement(String id) {

@@ -15,37 +15,15 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
-import org.openqa.selenium.remote.RemoteWebDriver;
 
 /** How an open dashboard follows new messages, a catch-up, fast typing and changes of access. */
-class DashboardUpdateIT {
-  private ProcessFleet fleet;
-  private RemoteWebDriver browser;
-  private Node contact;
-
-  @BeforeEach
-  void startContact(@TempDir Path directory) throws Exception {
-    fleet = new ProcessFleet(directory);
-    browser = TestBrowser.startBrowser();
-    contact = fleet.startNode("contact", "--firewall", "public", "--follow", CHANNEL);
-  }
-
-  @AfterEach
-  void closeBrowserAndFleet() {
-    fleet.close();
-    if (browser != null) {
-      browser.quit();
-    }
-  }
+class DashboardUpdateIT extends DashboardFixture {
 
   @Test
   void opensAtTheNewestMessageAndFollowsUnlessTheUserScrollsUp() throws Exception {

@@ -17,25 +17,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Bounded resources, and faults in the checkpoint and its runs. */
-class CheckpointTest {
-  @TempDir Path directory;
-  private TestStore store;
-
-  @BeforeEach
-  void openStore() throws IOException {
-    store = new TestStore(directory.resolve("store"), TestStore.SMALL_LIMITS);
-  }
-
-  @AfterEach
-  void closeStore() throws IOException {
-    store.close();
-  }
+class CheckpointTest extends SmallStoreFixture {
 
   @Test
   void startsWithoutReadingTheHistory() throws IOException {

@@ -22,25 +22,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Pruning, and feeds that start at a floor. */
-class FloorTest {
-  @TempDir Path directory;
-  private TestStore store;
-
-  @BeforeEach
-  void openStore() throws IOException {
-    store = new TestStore(directory.resolve("store"), TestStore.SMALL_LIMITS);
-  }
-
-  @AfterEach
-  void closeStore() throws IOException {
-    store.close();
-  }
+class FloorTest extends SmallStoreFixture {
 
   private final List<TestMessage> feed = TestMessage.createTimedFeed(CAROL, 30);
 

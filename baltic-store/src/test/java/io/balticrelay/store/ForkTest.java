@@ -20,25 +20,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The identity and order of messages in forked feeds. */
-class ForkTest {
-  @TempDir Path directory;
-  private TestStore store;
-
-  @BeforeEach
-  void openStore() throws IOException {
-    store = new TestStore(directory.resolve("store"), TestStore.SMALL_LIMITS);
-  }
-
-  @AfterEach
-  void closeStore() throws IOException {
-    store.close();
-  }
+class ForkTest extends SmallStoreFixture {
 
   @Test
   void deliversBothPayloadsWithEqualIdSizeAndChecksum() throws IOException {

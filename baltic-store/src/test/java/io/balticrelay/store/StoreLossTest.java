@@ -7,27 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A sync fails if another program has removed what it would acknowledge. */
-class StoreLossTest {
-  @TempDir Path directory;
-  private TestStore store;
-
-  @BeforeEach
-  void openStore() throws IOException {
-    store = new TestStore(directory.resolve("store"), TestStore.SMALL_LIMITS);
-  }
-
-  @AfterEach
-  void closeStore() throws IOException {
-    store.close();
-  }
+class StoreLossTest extends SmallStoreFixture {
 
   private final List<TestMessage> feed = TestMessage.createTimedFeed(ALICE, 3);
 

@@ -51,12 +51,14 @@ public record ContactList(List<Entry> entries) implements ControlFrame {
 
   public static ContactList readFrom(WireReader reader) {
     DiscoverySchema.ContactList proto = reader.readProto(DiscoverySchema.ContactList.parser());
-    WireReader.requireCount("the number of entries", proto.getEntriesCount(), MAX_ENTRY_COUNT);
-    List<Entry> entries = new ArrayList<>();
-    for (DiscoverySchema.ContactList.Entry entry : proto.getEntriesList()) {
-      entries.add(
-          new Entry(ContactRecord.decodeRecord(entry.getRecord()), entry.getConfirmedAddresses()));
-    }
+    List<Entry> entries =
+        WireReader.decodeRepeated(
+            "entries",
+            proto.getEntriesList(),
+            MAX_ENTRY_COUNT,
+            entry ->
+                new Entry(
+                    ContactRecord.decodeRecord(entry.getRecord()), entry.getConfirmedAddresses()));
     return new ContactList(entries);
   }
 

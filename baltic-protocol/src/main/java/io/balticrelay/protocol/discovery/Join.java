@@ -6,7 +6,6 @@ import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.DiscoverySchema;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -32,13 +31,11 @@ public record Join(Purpose purpose, int refusalCount, List<Offer> offers, int li
 
   public static Join readFrom(WireReader reader) {
     DiscoverySchema.Join proto = reader.readProto(DiscoverySchema.Join.parser());
-    WireReader.requireCount("the number of offers", proto.getOffersCount(), MAX_OFFER_COUNT);
-    List<Offer> offers = new ArrayList<>();
-    proto.getOffersList().forEach(offer -> offers.add(Offer.fromProto(offer)));
     return new Join(
         WireReader.decodeEnum(proto.getPurposeValue(), Purpose.values()),
         WireReader.requireCount("refusal_count", proto.getRefusalCount(), Offer.MAX_REFUSAL_COUNT),
-        offers,
+        WireReader.decodeRepeated(
+            "offers", proto.getOffersList(), MAX_OFFER_COUNT, Offer::fromProto),
         WireReader.requireCount("links_per_channel", proto.getLinksPerChannel(), MAX_OFFER_COUNT));
   }
 

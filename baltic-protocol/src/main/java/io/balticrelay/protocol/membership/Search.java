@@ -8,7 +8,6 @@ import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -58,16 +57,19 @@ public record Search(
 
   public static Search readFrom(WireReader reader) {
     MembershipSchema.Search fields = reader.readProto(MembershipSchema.Search.parser());
-    WireReader.requireCount("the number of queries", fields.getQueriesCount(), MAX_QUERY_COUNT);
-    List<Query> queries = new ArrayList<>();
-    for (MembershipSchema.Search.Query query : fields.getQueriesList()) {
-      queries.add(
-          new Query(
-              new ChannelId(query.getChannel()),
-              new MemberId(query.getRoot()),
-              WireReader.decodePacked(
-                  query.getVisitedArchiveIds(), Query.MAX_VISITED_COUNT, WireReader::readLong)));
-    }
+    List<Query> queries =
+        WireReader.decodeRepeated(
+            "queries",
+            fields.getQueriesList(),
+            MAX_QUERY_COUNT,
+            query ->
+                new Query(
+                    new ChannelId(query.getChannel()),
+                    new MemberId(query.getRoot()),
+                    WireReader.decodePacked(
+                        query.getVisitedArchiveIds(),
+                        Query.MAX_VISITED_COUNT,
+                        WireReader::readLong)));
     return new Search(
         new ChannelId(fields.getDirectory()),
         PeerDescriptor.fromProto(fields.getOrigin()).withChannels(List.of()),

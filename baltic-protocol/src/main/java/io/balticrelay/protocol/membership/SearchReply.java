@@ -8,7 +8,6 @@ import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -44,15 +43,16 @@ public record SearchReply(
 
   public static SearchReply readFrom(WireReader reader) {
     MembershipSchema.SearchReply fields = reader.readProto(MembershipSchema.SearchReply.parser());
-    WireReader.requireCount("the number of entries", fields.getEntriesCount(), MAX_ENTRY_COUNT);
-    List<Entry> entries = new ArrayList<>();
-    for (MembershipSchema.SearchReply.Entry entry : fields.getEntriesList()) {
-      entries.add(
-          new Entry(
-              new ChannelId(entry.getChannel()),
-              Paths.decodeRoute(entry.getRoute()),
-              entry.getArchiveId()));
-    }
+    List<Entry> entries =
+        WireReader.decodeRepeated(
+            "entries",
+            fields.getEntriesList(),
+            MAX_ENTRY_COUNT,
+            entry ->
+                new Entry(
+                    new ChannelId(entry.getChannel()),
+                    Paths.decodeRoute(entry.getRoute()),
+                    entry.getArchiveId()));
     return new SearchReply(
         new ChannelId(fields.getDirectory()),
         Paths.decodePath(fields.getPath()),

@@ -57,10 +57,7 @@ public record PeerDescriptor(
 
   public static List<PeerDescriptor> fromProtos(
       List<OverlaySchema.PeerDescriptor> field, int maxCount) {
-    WireReader.requireCount("the number of descriptors", field.size(), maxCount);
-    List<PeerDescriptor> descriptors = new ArrayList<>(field.size());
-    field.forEach(descriptor -> descriptors.add(fromProto(descriptor)));
-    return descriptors;
+    return WireReader.decodeRepeated("descriptors", field, maxCount, PeerDescriptor::fromProto);
   }
 
   public OverlaySchema.PeerDescriptor toProto() {

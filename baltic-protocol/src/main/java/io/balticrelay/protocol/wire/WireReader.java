@@ -54,6 +54,20 @@ public final class WireReader {
     return items;
   }
 
+  /** Converts each element of the repeated protobuf field {@code name}. */
+  public static <P, T> List<T> decodeRepeated(
+      String name, List<P> field, int maxSize, Function<P, T> decoder) {
+    if (field.size() > maxSize) {
+      throw new MalformedDataException(
+          name + " must have at most " + maxSize + " elements, got " + field.size());
+    }
+    List<T> items = new ArrayList<>(field.size());
+    for (P element : field) {
+      items.add(decoder.apply(element));
+    }
+    return items;
+  }
+
   public static List<InetSocketAddress> decodeAddresses(ByteString field, int maxCount) {
     return decodePacked(field, maxCount, WireReader::readAddress);
   }

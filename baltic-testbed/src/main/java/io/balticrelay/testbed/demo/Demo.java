@@ -26,8 +26,8 @@ public final class Demo {
   private static final int MAX_DURATION_SECONDS = 3_600;
   private static final int MIN_WARM_UP_SECONDS = 8;
 
-  /** The CPU time that starting and joining all processes may take. */
-  private static final int WARM_UP_CORE_SECONDS = 32;
+  /** The CPU time of starting and joining all processes, and of their replays of the history. */
+  private static final int WARM_UP_CORE_SECONDS = 72;
 
   private final int httpPort;
   private final PrintWriter output;

@@ -40,7 +40,6 @@ public final class RepairExperiment {
   private static final double CHURN_SECONDS = 60;
   private static final double DURATION_SECONDS = 100;
   private static final int DEVICES_PER_CHANNEL = 100;
-  private static final int CHANNELS_PER_DEVICE = 3;
 
   /**
    * The outcome.
@@ -109,16 +108,9 @@ public final class RepairExperiment {
 
   /** Adds the devices and their failures, and returns the survivors. */
   private static List<Integer> addDevices(Scenario scenario, int deviceCount, Random random) {
-    int channelCount = Math.max(CHANNELS_PER_DEVICE + 1, deviceCount / DEVICES_PER_CHANNEL);
     List<Integer> survivors = new ArrayList<>();
     for (int device = 0; device < deviceCount; device++) {
-      String[] channels =
-          random
-              .ints(0, channelCount)
-              .distinct()
-              .limit(CHANNELS_PER_DEVICE)
-              .mapToObj(index -> "c" + index)
-              .toArray(String[]::new);
+      String[] channels = ChannelDraw.drawChannels(deviceCount / DEVICES_PER_CHANNEL, random);
       boolean isContact = device % 50 == 0;
       if (device % 2 == 0) {
         scenario.addLaptop(isContact ? NatType.PUBLIC : NatType.CONE, channels);
@@ -148,6 +140,6 @@ public final class RepairExperiment {
         simulation.getDevice(device).getMembership().getLinks().stream()
             .flatMap(link -> link.channels().stream())
             .collect(Collectors.groupingBy(channel -> channel, Collectors.counting()));
-    return degrees.size() < CHANNELS_PER_DEVICE ? 0 : Collections.min(degrees.values());
+    return degrees.size() < ChannelDraw.CHANNELS_PER_DEVICE ? 0 : Collections.min(degrees.values());
   }
 }

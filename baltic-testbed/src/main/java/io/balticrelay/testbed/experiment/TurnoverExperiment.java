@@ -18,7 +18,6 @@ public final class TurnoverExperiment {
   private static final double SESSION_SECONDS = 60;
   private static final double DURATION_SECONDS = TURNOVER_COUNT * SESSION_SECONDS;
   private static final int DEVICES_PER_CHANNEL = 200;
-  private static final int CHANNELS_PER_DEVICE = 3;
 
   /**
    * The outcome.
@@ -48,15 +47,8 @@ public final class TurnoverExperiment {
   public static Result runExperiment(int deviceCount, long seed, int threadCount) {
     Scenario scenario = new Scenario("turnover", seed, DURATION_SECONDS);
     Random random = new Random(seed);
-    int channelCount = Math.max(CHANNELS_PER_DEVICE + 1, deviceCount / DEVICES_PER_CHANNEL);
     for (int device = 0; device < deviceCount; device++) {
-      String[] channels =
-          random
-              .ints(0, channelCount)
-              .distinct()
-              .limit(CHANNELS_PER_DEVICE)
-              .mapToObj(index -> "c" + index)
-              .toArray(String[]::new);
+      String[] channels = ChannelDraw.drawChannels(deviceCount / DEVICES_PER_CHANNEL, random);
       NatType natType = random.nextInt(5) == 0 ? NatType.SYMMETRIC : NatType.CONE;
       if (device % 5 == 0) {
         boolean isContact = device % 100 == 0 || device < 15;
