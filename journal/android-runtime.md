@@ -48,7 +48,25 @@ network namespace. The ART node had read the other's ten messages 8.5 s after it
 An app's release build runs R8, which refused the library for 30 missing optional classes, and then removed fields that Netty and
 protobuf find by name. The rules name each missing package; `-dontwarn **` would hide an app's own errors. Netty is kept whole,
 because its reflection is spread over many classes. The first run of a private channel on ART failed: `Cipher.getInstance` chose the
-platform's Bouncy Castle, which Android refuses for AES-GCM. Private channels now name Conscrypt. Conscrypt's Android classes were not run.
+platform's Bouncy Castle, which Android refuses for AES-GCM. Private channels now name Conscrypt.
+
+## Conscrypt's Android classes
+
+The earlier runs used Conscrypt's desktop classes, on the guess that the Android ones need a phone. They need only three framework
+members (`Build.VERSION.SDK_INT`, `Log.w` and `SystemClock.elapsedRealtime`), which `scripts/android/framework` supplies, and they
+accept the Linux build of the same version's native library. The archive's own library needs Android's C library and was not run.
+The whole check passes with them.
+
+A review had found that these classes use reflection for each packet's `GCMParameterSpec`. Encrypting 1,400 bytes on ART, four
+alternating runs of 50,000 packets each:
+
+| Nonce | ns for each packet |
+| --- | --- |
+| `GCMParameterSpec` | 4,185 to 4,822 |
+| `IvParameterSpec`, which skips two of the three lookups | 3,343 to 3,502 |
+| Either, on the JVM with the desktop classes | 876 to 1,097 |
+
+The gain would be about 30 ms of the 9 s of CPU time in a catch-up on 36,000 messages (calculated), so the nonce stays as it is.
 
 ## Windows
 

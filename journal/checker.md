@@ -131,3 +131,12 @@ Two faults of the checker turned up on the way:
 
 Simulated `faults --devices 900 --seed 31` has 12 `partly_reachable_holder` and no violation. Its slowest returns began
 while all contacts were down, and had their first link after 40 to 55 s.
+
+## A replay that the run's end interrupts
+
+On two cores the demo's devices were still replaying their initial history through the device stream when the run ended, which was
+reported as a `gap`. The first remedy skipped the final check of any stream that delivered an expected message in the last 2 s. A second
+reading refused it: a stream that held messages without cause and let one out passed, and nothing was counted. Now the runner waits
+while a stream delivers history from before the run, and the whole check follows.
+
+The same replays delayed the demo's return on two cores: 27.0 s after a warm-up of 16 s, and 18.1 s after 36 s (one run each).

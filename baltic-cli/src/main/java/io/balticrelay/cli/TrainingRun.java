@@ -1,6 +1,6 @@
 package io.balticrelay.cli;
 
-import io.balticrelay.cli.device.NodeExercise;
+import io.balticrelay.cli.device.TrainingNodes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -29,7 +29,7 @@ public final class TrainingRun {
     CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .execute(() -> System.exit(ExitCodes.FAILURE));
     BalticCommand.createCommandLine().parseArgs("node", "run", "--data", ".", "--firewall", "cone");
-    NodeExercise.runNodes(Path.of(arguments[0]));
+    TrainingNodes.runNodes(Path.of(arguments[0]));
     Path jar = Path.of(System.getProperty("java.class.path"));
     loadProjectClasses(jar);
     loadProjectClasses(jar.resolveSibling("baltic-testbed.jar"));

@@ -33,6 +33,34 @@ public record ChannelProgress(
     List<MemberId> eagerPeers,
     List<MemberId> lazyPeers,
     ChannelAccess access) {
+  /** The progress of a readable channel. */
+  public ChannelProgress(
+      long messageCount,
+      long floorOffset,
+      long missingCount,
+      long heldCount,
+      long unsavedCount,
+      long savedCount,
+      SyncState syncState,
+      @Nullable Long confirmedAgeMillis,
+      FetchPriority priority,
+      List<MemberId> eagerPeers,
+      List<MemberId> lazyPeers) {
+    this(
+        messageCount,
+        floorOffset,
+        missingCount,
+        heldCount,
+        unsavedCount,
+        savedCount,
+        syncState,
+        confirmedAgeMillis,
+        priority,
+        eagerPeers,
+        lazyPeers,
+        ChannelAccess.READABLE);
+  }
+
   /** The constructor of release 0.1.0. */
   public ChannelProgress(
       long messageCount,
@@ -52,8 +80,7 @@ public record ChannelProgress(
         null,
         FetchPriority.NORMAL,
         eagerPeers,
-        lazyPeers,
-        ChannelAccess.READABLE);
+        lazyPeers);
   }
 
   /** Returns whether the state is {@link SyncState#CURRENT}. */

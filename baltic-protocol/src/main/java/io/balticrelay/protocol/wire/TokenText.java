@@ -23,6 +23,9 @@ public final class TokenText {
   public static <T> T parseToken(
       String description, String prefix, String text, Function<WireReader, T> decoder) {
     String token = text.replaceAll("[^!-~]", "");
+    if (token.isEmpty()) {
+      throw new IllegalArgumentException("the " + description + " is empty");
+    }
     if (!token.startsWith(prefix)) {
       throw new IllegalArgumentException(
           "the " + description + " must start with '" + prefix + "'");

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.UUID;
 
 /** A short run of the main job on loopback, for {@link io.balticrelay.cli.TrainingRun}. */
-public final class NodeExercise {
+public final class TrainingNodes {
   private static final String ANY_PORT = "127.0.0.1:0";
   private static final String CHANNEL = "training";
   private static final int MESSAGE_COUNT = 200;
@@ -26,27 +26,27 @@ public final class NodeExercise {
   private final List<BalticNode> nodes = new ArrayList<>();
   private final List<String> contacts = new ArrayList<>();
 
-  private NodeExercise(Path directory) throws IOException {
+  private TrainingNodes(Path directory) throws IOException {
     this.directory = directory;
     this.authority = Authority.createKey(directory.resolve("authority"));
   }
 
   /** Saves messages on four nodes, and lets a fifth catch up, restart and serve its API. */
   public static void runNodes(Path directory) throws IOException {
-    NodeExercise exercise = new NodeExercise(directory);
+    TrainingNodes training = new TrainingNodes(directory);
     try {
-      exercise.saveMessages();
+      training.saveMessages();
       ChildExercise child =
           new ChildExercise(
-              exercise.enrollDevice("child"), Addresses.parse(exercise.contacts.get(0)), CHANNEL);
-      BalticNode phone = exercise.startNode("phone", NatBehavior.CONE);
+              training.enrollDevice("child"), Addresses.parse(training.contacts.get(0)), CHANNEL);
+      BalticNode phone = training.startNode("phone", NatBehavior.CONE);
       phone.awaitMessageCount(CHANNEL, MESSAGE_COUNT + 1).join();
       child.sampleDevice();
       phone.close();
-      callApi(exercise.startNode("phone", NatBehavior.CONE));
+      callApi(training.startNode("phone", NatBehavior.CONE));
       child.stopDevice();
     } finally {
-      exercise.nodes.forEach(BalticNode::close);
+      training.nodes.forEach(BalticNode::close);
     }
   }
 
