@@ -17,7 +17,7 @@ the control loops had been replaced it had 31,891, and most of the list was stil
 | No defaults for fakes in `Connection`, `Transport`, `Overlay`, `Neighbor` and `Authenticator` | A decorator that omits a method no longer compiles. |
 | `WireReader.decodeRepeated`; three unused decoders deleted | |
 
-Together they removed about 450 lines from the protocol, against the review's 2,000 for these rows. No packet or stored byte changed.
+Together they removed 246 lines from the protocol, against the review's estimate of about 900 for these rows. No packet or stored byte changed.
 
 Unused members were found in the bytecode, by listing those that no other product code references. Beside public API and record
 accessors there were only four, so dead code was not the cause of the size.
@@ -30,7 +30,7 @@ accessors there were only four, so dead code was not the cause of the size.
 | A table from class to type number, in place of `getType` (about 250 lines) | It would load all frame classes before the first packet. Not measured. |
 | Compatibility with 0.1.0; `DeviceStreamIndex` | Released stores have these formats. |
 | `LastWriterWinsMap`, the builder's hooks, the relaying of digests | Released documents describe them. |
-| `SharedLog` | It needs seven of the store's internal classes, which would have to become public. R8 removes it from an app. |
+| `SharedLog` | It needs several of the store's internal classes, which would have to become public. R8 removes it from an app. |
 | `Authority.fromSeed` | The node's own tests and the released fixtures derive their keys with it. |
 | One `addJitter` | The spreads differ on purpose: up to twice the delay for refused joiners, and 1.5 times for a push timeout. They now have two names. |
 | The hand-written `equals` and `hashCode` | The library's artifacts are not rewritten, and a member id's hash code is on the wire. |
