@@ -332,6 +332,7 @@ public final class BalticNode implements AutoCloseable {
 
   private CompletableFuture<Void> runIfFollowed(String channel, Runnable call) {
     return engine.calls.runCall(
+        engine.createLogGate(resolveName(channel)),
         () -> {
           engine.followedChannels.checkFollowed(resolveName(channel));
           call.run();
@@ -470,7 +471,9 @@ public final class BalticNode implements AutoCloseable {
   private CompletableFuture<Void> changeRoster(String channel, Consumer<PrivateChannel> change) {
     String name = resolveName(channel);
     return syncAfter(
-            engine.calls.runCall(() -> change.accept(engine.privateChannels.getChannel(name))))
+            engine.calls.runCall(
+                engine.createLogGate(name),
+                () -> change.accept(engine.privateChannels.getChannel(name))))
         .thenRunAsync(
             () -> engine.privateChannels.writeRosterFile(name), engine.runtime.getDiskExecutor());
   }
@@ -478,12 +481,15 @@ public final class BalticNode implements AutoCloseable {
   /** Returns the roster of a followed private channel. */
   public CompletableFuture<ChannelMembers> getChannelMembers(String channel) {
     String name = resolveName(channel);
-    return engine.calls.supplyResult(() -> engine.privateChannels.getChannel(name).getMembers());
+    return engine.calls.supplyResult(
+        engine.createLogGate(name), () -> engine.privateChannels.getChannel(name).getMembers());
   }
 
   /** Returns where the history of a followed channel starts on this device. */
   public CompletableFuture<HistoryFloor> getHistoryFloor(String channel) {
-    return engine.calls.supplyResult(() -> RetentionPolicies.readFloor(engine, messaging, channel));
+    return engine.calls.supplyResult(
+        engine.createLogGate(resolveName(channel)),
+        () -> RetentionPolicies.readFloor(engine, messaging, channel));
   }
 
   /** Applies and spreads a revocation. Fails unless the deployment's authority signed it. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A followed channel's catch-up progress and broadcast tree.
  *
- * @param messageCount the durable messages, which is the last offset that a subscription can read
+ * @param messageCount the durable messages, which is the last offset that a subscription can read;
+ *     0 while a start rebuilds the index
  * @param floorOffset the last offset that retention has removed, or 0
  * @param missingCount the messages that are known to exist and are not yet durable here
  * @param heldCount the messages that the device stream holds back for their authors' earlier ones

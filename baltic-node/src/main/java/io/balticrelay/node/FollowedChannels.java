@@ -65,6 +65,11 @@ final class FollowedChannels {
     return namesById.get(channel);
   }
 
+  /** Returns the id of the channel with exactly {@code name}, or null if it is not followed. */
+  @Nullable ChannelId findId(String name) {
+    return idsByName.get(name);
+  }
+
   /** Returns a snapshot, ordered by id. */
   Map<ChannelId, String> getNames() {
     return new TreeMap<>(namesById);

@@ -31,6 +31,7 @@ final class HistoryReader {
     return engine
         .calls
         .supplyResult(
+            engine.createLogGate(name),
             () -> {
               engine.followedChannels.checkFollowed(name);
               boolean isCaughtUp = messaging.getChannelStatus(channel).isCaughtUp();

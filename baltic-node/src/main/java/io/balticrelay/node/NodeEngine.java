@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 final class NodeEngine {
   private static final int MAX_CRYPTO_THREAD_COUNT = 4;
   private static final int FINAL_SYNC_TIMEOUT_SECONDS = 5;
+  private static final int OPEN_RETRY_MILLIS = 10_000;
 
   final DeviceIdentity identity;
   final NodeRuntime runtime;
@@ -221,11 +223,39 @@ final class NodeEngine {
     }
   }
 
-  /** Tells the protocol to follow {@code name} with its options. Runs on the protocol thread. */
+  /**
+   * Tells the protocol to follow {@code name} with its options, once its log is open. Runs on the
+   * protocol thread.
+   */
   void applyChannel(String name) {
-    followedChannels.applyChannel(name, protocol.getMessaging());
-    attachChannel(name);
-    privateChannels.runIfPrivate(name, PrivateChannel::invalidateState);
+    privateChannels.addName(name);
+    ChannelId channel = ChannelId.fromName(name);
+    store.prepareLog(
+        channel,
+        () -> {
+          try {
+            if (followedChannels.findName(channel) != null) {
+              followedChannels.applyChannel(name, protocol.getMessaging());
+              attachChannel(name);
+              privateChannels.runIfPrivate(name, PrivateChannel::invalidateState);
+            }
+          } catch (StoreException e) {
+            storeMonitor.recordFailure(e);
+            scheduler.schedule(OPEN_RETRY_MILLIS, () -> applyChannel(name));
+          }
+        });
+  }
+
+  /** Returns the gate of a call that waits for the log of {@code name}, if that is followed. */
+  Executor createLogGate(String name) {
+    return task -> {
+      ChannelId channel = followedChannels.findId(name);
+      if (channel == null) {
+        task.run();
+      } else {
+        store.prepareLog(channel, task);
+      }
+    };
   }
 
   /**
@@ -287,6 +317,8 @@ final class NodeEngine {
 
   private void startProtocol(NodeBuilder settings) {
     store.setDeliveryListener(subscriptions::onChannelChanged);
+    // The first join names all channels, except those whose index is being rebuilt.
+    followedChannels.getNames().keySet().forEach(store::getReader);
     followedChannels.getAll().keySet().forEach(this::applyChannel);
     setMetered(settings.isMetered);
     if (!settings.isOffline) {

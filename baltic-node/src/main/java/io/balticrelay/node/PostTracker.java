@@ -46,6 +46,7 @@ final class PostTracker {
   private final DiskStore store;
   private final ProtocolCalls calls;
   private final FollowedChannels followedChannels;
+  private final PostQueue queue;
   private final Semaphore unstoredBytes = new Semaphore(MAX_UNSTORED_BYTES);
 
   /** The promises of saved, by channel and post id. Confined to the protocol thread. */
@@ -65,6 +66,7 @@ final class PostTracker {
     this.store = engine.store;
     this.calls = engine.calls;
     this.followedChannels = engine.followedChannels;
+    this.queue = new PostQueue(store, messaging);
   }
 
   /** Stores {@code requests} in order, and stops at the first that is refused. */
@@ -75,7 +77,9 @@ final class PostTracker {
     CompletableFuture<Void> stored =
         unstoredBytes.tryAcquire(byteCount)
             ? calls
-                .<Void>submitCall(submission::storePosts)
+                .<Void>submitCall(
+                    task -> queue.addTask(engine.createLogGate(channelName), task),
+                    submission::storePosts)
                 .whenComplete((result, failure) -> unstoredBytes.release(byteCount))
             : ProtocolCalls.createFailedFuture(
                 new BalticException(

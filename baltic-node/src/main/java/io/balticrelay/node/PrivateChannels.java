@@ -50,10 +50,13 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     rosterFiles.getNames().forEach(this::addName);
   }
 
-  private void addName(String name) {
-    knownChannels.put(
-        ChannelId.fromName(name),
-        new KnownChannel(name, PrivateChannelNames.computeAlias(name, self)));
+  /** Makes other channels' posts use the alias of {@code name}, if that is private. */
+  void addName(String name) {
+    if (PrivateChannelNames.isPrivate(name)) {
+      knownChannels.put(
+          ChannelId.fromName(name),
+          new KnownChannel(name, PrivateChannelNames.computeAlias(name, self)));
+    }
   }
 
   void attachChannel(String name, StatementSet statements) {

@@ -37,11 +37,21 @@ final class ProtocolCalls {
 
   /** Returns the result of {@code call}, which runs on the protocol thread. */
   <T> CompletableFuture<T> supplyResult(Supplier<T> call) {
-    return submitCall(promise -> promise.setResult(call.get()));
+    return supplyResult(Runnable::run, call);
+  }
+
+  /** Like {@link #submitCall(Executor, Consumer)}, for a call that returns its result. */
+  <T> CompletableFuture<T> supplyResult(Executor gate, Supplier<T> call) {
+    return submitCall(gate, promise -> promise.setResult(call.get()));
   }
 
   CompletableFuture<Void> runCall(Runnable call) {
+    return runCall(Runnable::run, call);
+  }
+
+  CompletableFuture<Void> runCall(Executor gate, Runnable call) {
     return submitCall(
+        gate,
         promise -> {
           call.run();
           promise.setResult(null);
@@ -50,20 +60,26 @@ final class ProtocolCalls {
 
   /** Runs {@code call} on the protocol thread. It completes the promise then or later. */
   <T> CompletableFuture<T> submitCall(Consumer<Promise<T>> call) {
+    return submitCall(Runnable::run, call);
+  }
+
+  /** Passes the call to {@code gate} on the protocol thread, which runs it there then or later. */
+  <T> CompletableFuture<T> submitCall(Executor gate, Consumer<Promise<T>> call) {
     Promise<T> promise = new Promise<>();
     pendingPromises.add(promise);
     if (isClosed) {
       pendingPromises.remove(promise);
       return createFailedFuture(createClosedException());
     }
-    protocolExecutor.execute(
+    Runnable task =
         () -> {
           try {
             call.accept(promise);
           } catch (RuntimeException e) {
             promise.setFailure(e);
           }
-        });
+        };
+    protocolExecutor.execute(() -> gate.execute(task));
     return promise.future;
   }
 

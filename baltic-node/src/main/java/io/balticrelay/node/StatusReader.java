@@ -47,9 +47,10 @@ final class StatusReader {
   private static ChannelProgress readProgress(NodeEngine engine, String name, ChannelId channel) {
     Messaging.ChannelStatus status = engine.protocol.getMessaging().getChannelStatus(channel);
     ChannelReader reader = engine.store.getReader(channel);
+    boolean isRebuilding = engine.store.isRebuilding(channel);
     return new ChannelProgress(
-        reader.getMessageCount(),
-        reader.getFloorOffset(),
+        isRebuilding ? 0 : reader.getMessageCount(),
+        isRebuilding ? 0 : reader.getFloorOffset(),
         status.missingCount(),
         engine.deviceStream.getHeldCount(channel),
         engine.store.countPendingPosts(channel),

@@ -55,10 +55,10 @@ final class Subscriptions {
     String name = followedChannels.resolveFollowedName(channelName);
     ChannelId channel = ChannelId.fromName(name);
     // Compared now, because catch-up may pass afterOffset before the first read.
-    long lastOffset =
-        isClosed || afterOffset == 0 ? afterOffset : store.getReader(channel).getMessageCount();
+    long knownOffset = isClosed || afterOffset == 0 ? afterOffset : findLastOffset(channel);
     Consumer<ChannelReader> startCheck =
         reader -> {
+          long lastOffset = knownOffset < 0 ? reader.getInitialMessageCount() : knownOffset;
           if (afterOffset > lastOffset) {
             throw MessageSource.createMismatchException(
                 "offset " + afterOffset + " is beyond the last offset " + lastOffset);
@@ -72,6 +72,12 @@ final class Subscriptions {
         getSubscriptions(channel),
         new ChannelSource(name, () -> store.getReader(channel), messageFactory, startCheck),
         new Cursor(afterOffset, 0));
+  }
+
+  /** Returns -1 while the log is not open because its index is being rebuilt. */
+  private long findLastOffset(ChannelId channel) {
+    ChannelReader reader = store.getReader(channel);
+    return store.isRebuilding(channel) ? -1 : reader.getMessageCount();
   }
 
   CompletableFuture<Void> awaitMessageCount(String name, long messageCount) {

@@ -38,6 +38,11 @@ public final class ChannelReader {
     return logSupplier.get().getOpenLog().getDurableEnd().lastOffset();
   }
 
+  /** Returns what {@link #getMessageCount} was when the log was opened. */
+  public long getInitialMessageCount() {
+    return logSupplier.get().getInitialOffset();
+  }
+
   /**
    * Returns whether a read has failed on a damaged index. The delivery listener runs once that is
    * rebuilt.

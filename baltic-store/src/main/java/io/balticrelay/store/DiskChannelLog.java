@@ -38,6 +38,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
 
   private final ChannelId channel;
   private final StoreContext context;
+  private final long initialOffset;
   private volatile OpenLog log;
   private volatile boolean isClosed;
 
@@ -58,6 +59,12 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     this.channel = channel;
     this.context = context;
     log = OpenLog.recoverLog(channel, context, this::requestCommit, progressListener);
+    initialOffset = log.getDurableEnd().lastOffset();
+  }
+
+  /** Returns the last offset at the opening. Thread-safe. */
+  long getInitialOffset() {
+    return initialOffset;
   }
 
   /** Returns the result of the last recovery. Thread-safe. */

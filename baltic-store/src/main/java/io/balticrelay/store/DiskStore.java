@@ -21,8 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +42,7 @@ public final class DiskStore implements MessageStore, Closeable {
   /** The logs that close after their next sync. */
   private final Set<ChannelId> releasedLogs = new HashSet<>();
 
-  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private final LogLoader loader;
   private volatile boolean isClosed;
   private volatile Consumer<ChannelId> deliveryListener = channel -> {};
   private volatile Consumer<ChannelId> damageListener = channel -> {};
@@ -75,6 +73,7 @@ public final class DiskStore implements MessageStore, Closeable {
             new GroupCommitter(protocolExecutor, diskExecutor, lock, events::onFailure),
             events);
     channelStates = new ChannelStates(context, logs::containsKey);
+    loader = new LogLoader(context, logs);
     try {
       outbox = new DiskOutbox(context, events);
       state = StateMap.openDeviceState(context);
@@ -136,14 +135,28 @@ public final class DiskStore implements MessageStore, Closeable {
   }
 
   /**
-   * Returns the application's view of {@code channel}, and opens its log if necessary. Any thread
-   * may call it.
+   * Returns the application's view of {@code channel}, and opens its log if necessary, but waits
+   * for no rebuild. Any thread may call it.
    *
    * @throws StoreException if the log cannot be opened
    */
   public ChannelReader getReader(ChannelId channel) {
-    getLog(channel);
-    return new ChannelReader(context, () -> getLog(channel));
+    try {
+      loader.getLog(channel);
+    } catch (StoreException e) {
+      if (!ChannelReader.isIndexDamage(e)) {
+        throw e;
+      }
+    }
+    return new ChannelReader(context, () -> loader.getLog(channel));
+  }
+
+  /**
+   * Returns whether the log is not open yet because its index is being rebuilt. Its reader's
+   * methods then fail with {@link ChannelReader#isIndexDamage}. Any thread may call it.
+   */
+  public boolean isRebuilding(ChannelId channel) {
+    return loader.isRebuilding(channel);
   }
 
   /**
@@ -167,6 +180,11 @@ public final class DiskStore implements MessageStore, Closeable {
   public ChannelLog openLog(ChannelId channel) {
     releasedLogs.remove(channel);
     return getLog(channel);
+  }
+
+  @Override
+  public void prepareLog(ChannelId channel, Runnable task) {
+    loader.prepareLog(channel, task);
   }
 
   @Override
@@ -273,18 +291,14 @@ public final class DiskStore implements MessageStore, Closeable {
   @Override
   public void close() throws IOException {
     context.committer().close();
-    closeLock.writeLock().lock();
-    try {
-      isClosed = true;
-      logs.values().forEach(DiskChannelLog::close);
-      channelStates.close();
-      state.close();
-      outbox.close();
-      context.files().close();
-      context.lock().close();
-    } finally {
-      closeLock.writeLock().unlock();
-    }
+    isClosed = true;
+    loader.close();
+    logs.values().forEach(DiskChannelLog::close);
+    channelStates.close();
+    state.close();
+    outbox.close();
+    context.files().close();
+    context.lock().close();
   }
 
   ChannelStates getChannelStates() {
@@ -296,17 +310,7 @@ public final class DiskStore implements MessageStore, Closeable {
   }
 
   DiskChannelLog getLog(ChannelId channel) {
-    DiskChannelLog log = logs.get(channel);
-    if (log != null) {
-      return log;
-    }
-    // Recovery writes files, so it must end before the directory's lock is released.
-    closeLock.readLock().lock();
-    try {
-      return logs.computeIfAbsent(channel, this::loadLog);
-    } finally {
-      closeLock.readLock().unlock();
-    }
+    return loader.awaitLog(channel);
   }
 
   /**
@@ -343,22 +347,6 @@ public final class DiskStore implements MessageStore, Closeable {
       context.lock().finishMigration();
     }
     listener.onProgress(totalBytes, totalBytes);
-  }
-
-  private DiskChannelLog loadLog(ChannelId channel) {
-    if (isClosed) {
-      throw new StoreException(
-          "the store in " + context.getDirectory() + " is closed", false, null);
-    }
-    try {
-      DiskChannelLog log = new DiskChannelLog(channel, context, position -> {});
-      if (log.getOpenLog().getRetainedWeight() > 0) {
-        context.committer().scheduleTask(context.listener()::onMemtableGrowth);
-      }
-      return log;
-    } catch (IOException e) {
-      throw context.reportFailure("open the log of channel " + channel, context.getDirectory(), e);
-    }
   }
 
   private long measureSegments(ChannelId channel) {

@@ -12,6 +12,7 @@ import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,30 @@ class FaultIsolationTest {
 
     store.assertDelivered(feed);
     assertThat(store.protocolSyncCount).isZero();
+  }
+
+  @Test
+  void rebuildsIndexAtOpeningInBackground() throws IOException {
+    store.appendSingly(feed);
+    store.rebuildIndex();
+    store.deliveryCount = 0;
+    ChannelReader reader = store.store.getReader(CHANNEL);
+    assertThat(store.store.isRebuilding(CHANNEL)).isTrue();
+    assertThatThrownBy(reader::getMessageCount)
+        .isInstanceOfSatisfying(
+            StoreException.class, e -> assertThat(ChannelReader.isIndexDamage(e)).isTrue());
+    List<String> calls = new ArrayList<>();
+    store.store.prepareLog(CHANNEL, () -> calls.add("first " + store.getLog().getMessageCount()));
+    store.store.prepareLog(CHANNEL, () -> calls.add("second"));
+    store.store.prepareLog(OTHER_CHANNEL, () -> calls.add("other"));
+
+    store.runTasks();
+
+    assertThat(calls).containsExactly("other", "first " + feed.size(), "second");
+    assertThat(store.store.isRebuilding(CHANNEL)).isFalse();
+    assertThat(store.deliveryCount).isPositive();
+    assertThat(store.protocolSyncCount).isZero();
+    store.assertDelivered(feed);
   }
 
   @Test

@@ -103,6 +103,7 @@ final class TestStore implements Closeable {
   }
 
   ChannelReader getReader() {
+    getLog(); // Waits for a rebuild.
     return store.getReader(CHANNEL);
   }
 

@@ -62,6 +62,9 @@ public interface Messaging {
   /** Returns the holders of an own post (empty until it is saved), or null if it is unknown. */
   @Nullable List<MemberId> getHolders(ChannelId channel, long postId);
 
+  /** Returns the channels whose logs the next post reads, for the device's order across them. */
+  List<ChannelId> getUnrecordedChannels();
+
   /** Returns the own posts that are not yet saved, by channel, and within each oldest first. */
   List<UnsavedPost> getUnsavedPosts();
 

@@ -155,6 +155,11 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
+  public List<ChannelId> getUnrecordedChannels() {
+    return shared.publisher().getUnrecordedChannels();
+  }
+
+  @Override
   public List<UnsavedPost> getUnsavedPosts() {
     return shared.publisher().getUnsavedPosts();
   }

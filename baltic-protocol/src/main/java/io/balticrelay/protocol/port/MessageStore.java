@@ -11,8 +11,19 @@ import org.jspecify.annotations.Nullable;
  * failed write throws {@link StoreException}, changes nothing, and may be retried.
  */
 public interface MessageStore {
-  /** Returns the log of {@code channel}, which is empty if it is new. Repeated calls are cheap. */
+  /**
+   * Returns the log of {@code channel}, which is empty if it is new. Repeated calls are cheap, but
+   * the first blocks for a recovery unless a task of {@link #prepareLog} makes it.
+   */
   ChannelLog openLog(ChannelId channel);
+
+  /**
+   * Runs {@code task} once {@link #openLog} returns or fails without waiting for the disk: at once,
+   * or else later on the protocol thread. The tasks of one channel run in the order of the calls.
+   */
+  default void prepareLog(ChannelId channel, Runnable task) {
+    task.run();
+  }
 
   /** Releases the memory of a log that the protocol no longer references. It deletes nothing. */
   void closeLog(ChannelId channel);

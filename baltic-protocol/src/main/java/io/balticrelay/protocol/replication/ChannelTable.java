@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.HolderScopes;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
@@ -51,6 +52,11 @@ public final class ChannelTable implements LogPruner.Host {
 
   private final Map<Link, Set<ChannelId>> advertisedArchives = new HashMap<>();
 
+  /** For each archive whose log is being opened, the last request of each type from each link. */
+  private final Map<ChannelId, Map<RequestKey, Runnable>> deferredRequests = new HashMap<>();
+
+  private boolean isRestored;
+
   /** Creates and destroys the rest of an open channel. */
   public interface Sessions {
     /**
@@ -66,6 +72,8 @@ public final class ChannelTable implements LogPruner.Host {
     void openPeer(ChannelId channel, Link link);
   }
 
+  private record RequestKey(Link link, int frameType) {}
+
   private record Quota(int replicaCount, long bytes) {}
 
   public ChannelTable(NodeContext context, Sessions sessions) {
@@ -80,16 +88,33 @@ public final class ChannelTable implements LogPruner.Host {
     storedReplicas.readEntries(
         reader -> {
           ChannelId id = ChannelId.readFrom(reader);
-          if (reader.readByte() == STORED_REPLICA && trySetRole(id, Channel.Role.REPLICA)) {
-            recruiters.put(id, context.getSelf());
+          if (reader.readByte() == STORED_REPLICA) {
+            restoreRole(id, Channel.Role.REPLICA);
           }
         });
     for (ChannelId id : context.getStore().getOutbox().getPendingChannels()) {
-      if (!isCarried(id)) {
-        setRole(id, Channel.Role.FORMER_FOLLOWER);
-      }
+      restoreRole(id, Channel.Role.FORMER_FOLLOWER);
     }
+    isRestored = true;
     publishChannels();
+  }
+
+  /** The channel is archived until its log is open, unless it is followed meanwhile. */
+  private void restoreRole(ChannelId id, Channel.Role role) {
+    context
+        .getStore()
+        .prepareLog(
+            id,
+            () -> {
+              if (!isCarried(id) && trySetRole(id, role)) {
+                if (role == Channel.Role.REPLICA) {
+                  recruiters.put(id, context.getSelf());
+                }
+                if (isRestored) {
+                  publishChannels();
+                }
+              }
+            });
   }
 
   public boolean isFollowed(ChannelId id) {
@@ -136,6 +161,7 @@ public final class ChannelTable implements LogPruner.Host {
 
   public void removeLink(Link link) {
     advertisedArchives.remove(link);
+    deferredRequests.values().forEach(keys -> keys.keySet().removeIf(key -> key.link == link));
     openChannels.values().forEach(channel -> channel.getArchives().removeLink(link));
   }
 
@@ -145,10 +171,39 @@ public final class ChannelTable implements LogPruner.Host {
       if (isCarried(id)) {
         Objects.requireNonNull(openChannels.get(id)).getArchives().onAdvertisement(link);
       }
-    } else if (openChannels.containsKey(id)
+    } else {
+      runRequest(link, frame, () -> serveArchive(link, id));
+    }
+  }
+
+  private void serveArchive(Link link, ChannelId id) {
+    if (openChannels.containsKey(id)
         || (archivedBytes.containsKey(id) && trySetRole(id, Channel.Role.ARCHIVE))) {
       context.incrementCounter(Counter.ARCHIVES_SERVED);
       sessions.openPeer(id, link);
+    }
+  }
+
+  /** Runs {@code handler} at once or, if {@code frame} is for an archive, once its log is open. */
+  private void runRequest(Link link, ChannelFrame frame, Runnable handler) {
+    ChannelId id = frame.channel();
+    if (isOpen(id) || !archivedBytes.containsKey(id)) {
+      handler.run();
+      return;
+    }
+    boolean isFirst = !deferredRequests.containsKey(id);
+    Map<RequestKey, Runnable> handlers =
+        deferredRequests.computeIfAbsent(id, unused -> new LinkedHashMap<>());
+    handlers.put(new RequestKey(link, frame.getType()), handler);
+    if (isFirst) {
+      context
+          .getStore()
+          .prepareLog(
+              id,
+              () -> {
+                deferredRequests.remove(id);
+                handlers.values().forEach(Runnable::run);
+              });
     }
   }
 
@@ -160,6 +215,10 @@ public final class ChannelTable implements LogPruner.Host {
   }
 
   public void onRecruit(Link link, RecruitFrame recruit) {
+    runRequest(link, recruit, () -> answerRecruit(link, recruit));
+  }
+
+  private void answerRecruit(Link link, RecruitFrame recruit) {
     ChannelId id = recruit.channel();
     if (!isCarried(id)) {
       long newBytes = Math.max(0, recruit.payloadBytes() - archivedBytes.getOrDefault(id, 0L));

@@ -167,6 +167,11 @@ public final class Publisher {
     return channels;
   }
 
+  /** Returns what the next {@link #takeUnrecordedChannels} returns. */
+  public List<ChannelId> getUnrecordedChannels() {
+    return unrecordedChannels;
+  }
+
   RateLimiter getRecruitLimiter() {
     return recruitLimiter;
   }
@@ -195,6 +200,7 @@ public final class Publisher {
   }
 
   void onOwnRangeFetched(ChannelId channel, MessageRange range) {
+    order.markUnrecorded(channel);
     auditor.resolveDependencies(channel, range);
     auditor.addDependencies(channel, range.posts());
     auditor.flush();

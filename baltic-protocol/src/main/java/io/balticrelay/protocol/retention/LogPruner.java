@@ -127,16 +127,25 @@ public final class LogPruner {
     if (!host.isOpen(channel) && store.getLogBytes(channel) == 0) {
       return;
     }
-    RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
-    long periodMillis = policy == null ? 0 : policy.getPeriodMillis();
-    if (periodMillis == 0 && !host.isOpen(channel)) {
-      return;
+    if (host.isOpen(channel) || getPeriodMillis(channel) > 0) {
+      store.prepareLog(channel, () -> context.tryStoreOperation(() -> pruneOpenLog(channel)));
     }
+  }
+
+  private long getPeriodMillis(ChannelId channel) {
+    RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
+    return policy == null ? 0 : policy.getPeriodMillis();
+  }
+
+  private void pruneOpenLog(ChannelId channel) {
+    long periodMillis = getPeriodMillis(channel);
     ChannelLog log = store.openLog(channel);
+    HoldingTimes times = getHoldingTimes(channel);
     if (!host.isOpen(channel)) {
       openArchives.add(channel);
+      timesByChannel.remove(channel);
+      lastRunMillis = context.getTimeMillis();
     }
-    HoldingTimes times = getHoldingTimes(channel);
     times.recordPosition(log.getAppendPosition());
     long expiredPosition = periodMillis == 0 ? 0 : times.findPositionHeldFor(periodMillis);
     if (expiredPosition > 0) {

@@ -158,6 +158,7 @@ final class BenchFixture implements AutoCloseable {
     int[] lastSequences = new int[authors.size()];
     try (DiskStore store =
         DiskStore.open(dataDirectory.resolve("store"), authors.get(0), task -> {}, task -> {})) {
+      store.openLog(ChannelId.fromName(CHANNEL));
       ChannelReader reader = store.getReader(ChannelId.fromName(CHANNEL));
       if (reader.getMessageCount() != expected.getCount()) {
         throw new IOException(
