@@ -26,9 +26,11 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class NodeEngine {
   private static final int MAX_CRYPTO_THREAD_COUNT = 4;
   private static final int FINAL_SYNC_TIMEOUT_SECONDS = 5;
+  private static final int PRELOAD_THREAD_COUNT = 4;
   private static final int OPEN_RETRY_MILLIS = 10_000;
 
   final DeviceIdentity identity;
@@ -141,7 +144,10 @@ final class NodeEngine {
         .channels
         .values()
         .forEach(options -> options.checkSince(scheduler.getWallTimeMillis()));
-    runtime.getDiskExecutor().execute(() -> preloadLogs(channelNames));
+    Queue<String> unopenedNames = new ConcurrentLinkedQueue<>(channelNames);
+    for (int index = 0; index < Math.min(channelNames.size(), PRELOAD_THREAD_COUNT); index++) {
+      runtime.getDiskExecutor().execute(() -> preloadLogs(unopenedNames));
+    }
     MembershipConfig membershipConfig =
         new MembershipConfig(
             identity.getDeviceClass(),
@@ -281,9 +287,11 @@ final class NodeEngine {
   }
 
   /** Opens the logs while the socket is bound. The protocol thread waits for any that is late. */
-  private void preloadLogs(Set<String> channelNames) {
+  private void preloadLogs(Queue<String> names) {
     try {
-      channelNames.forEach(name -> store.getReader(ChannelId.fromName(name)));
+      for (String name = names.poll(); name != null; name = names.poll()) {
+        store.getReader(ChannelId.fromName(name));
+      }
     } catch (StoreException e) {
       LoggerFactory.getLogger(BalticNode.class).debug("the protocol will open the log again", e);
     }

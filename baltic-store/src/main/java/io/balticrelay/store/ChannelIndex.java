@@ -163,9 +163,12 @@ final class ChannelIndex {
 
   /** Reads the heads of all feeds. No message may be lost yet. */
   synchronized void buildVector() throws IOException {
-    RowCursor rows = feeds.scanRows();
+    RowCursor rows = feeds.scanUnchangedRows();
     for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
       addToVector(Feed.fromRow(row));
+    }
+    for (Feed feed : feeds.listChangedFeeds()) {
+      addToVector(feed);
     }
   }
 

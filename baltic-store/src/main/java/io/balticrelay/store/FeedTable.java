@@ -3,6 +3,7 @@ package io.balticrelay.store;
 import io.balticrelay.protocol.identity.MemberId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,14 +53,26 @@ final class FeedTable {
     }
   }
 
-  /** Returns the current row of every feed. */
-  RowCursor scanRows() throws IOException {
-    return runs.mergeRows(
-        0,
-        List.of(
-            RowCursor.iterateRows(encodeFeeds(frozenFeeds)),
-            RowCursor.iterateRows(encodeFeeds(modifiedFeeds))),
-        KEY_LENGTH);
+  /** Returns the rows of the feeds that are unchanged since the runs were written. */
+  RowCursor scanUnchangedRows() throws IOException {
+    RowCursor rows = runs.mergeRows(0, List.of(), KEY_LENGTH);
+    return () -> {
+      long[] row = rows.readRow();
+      while (row != null && isChanged(new MemberId(row[0]))) {
+        row = rows.readRow();
+      }
+      return row;
+    };
+  }
+
+  Collection<Feed> listChangedFeeds() {
+    Map<MemberId, Feed> feeds = new HashMap<>(frozenFeeds);
+    feeds.putAll(modifiedFeeds);
+    return feeds.values();
+  }
+
+  private boolean isChanged(MemberId author) {
+    return modifiedFeeds.containsKey(author) || frozenFeeds.containsKey(author);
   }
 
   /** Returns the sorted rows that the runs lack. */

@@ -48,28 +48,28 @@ final class LogRecovery {
       RecordConsumer consumer)
       throws IOException {
     long lastStart = directory.getStartPositions().last();
-    Long previousStart = directory.getStartPositions().lower(lastStart);
-    if (previousStart != null
-        && lastStart > checkpoint.position()
-        && !hasSyncedRecord(context, directory, lastStart)) {
-      LogRecovery previous =
-          new LogRecovery(
-              context, directory, previousStart, checkpoint, (header, end, bytes) -> {});
-      previous.replaySegment(false);
-      if (previousStart + previous.getRecordBytes() < lastStart) {
-        directory.discardLastSegment(context);
-        lastStart = previousStart;
-      } else if (!previous.unindexedRecords.isEmpty()) {
-        context.files().syncFile(directory.getSegmentPath(previousStart));
-      }
-    }
     for (long start :
-        directory
-            .getStartPositions()
-            .subSet(directory.findStartPosition(checkpoint.position()), lastStart)) {
-      new LogRecovery(context, directory, start, checkpoint, consumer).replaySealedSegment();
+        new ArrayList<>(
+            directory
+                .getStartPositions()
+                .subSet(directory.findStartPosition(checkpoint.position()), lastStart))) {
+      LogRecovery recovery = new LogRecovery(context, directory, start, checkpoint, consumer);
+      boolean mayBeTorn =
+          directory.findEndPosition(start) == lastStart
+              && !hasSyncedRecord(context, directory, lastStart);
+      recovery.replaySegment(!mayBeTorn);
+      if (mayBeTorn && start + recovery.getRecordBytes() < lastStart) {
+        directory.discardLastSegment(context);
+        return recovery.activateSegment();
+      }
+      if (mayBeTorn && !recovery.unindexedRecords.isEmpty()) {
+        context.files().syncFile(directory.getSegmentPath(start));
+      }
+      recovery.completeIndexFile();
     }
-    return new LogRecovery(context, directory, lastStart, checkpoint, consumer).replayLastSegment();
+    LogRecovery last = new LogRecovery(context, directory, lastStart, checkpoint, consumer);
+    last.replaySegment(false);
+    return last.activateSegment();
   }
 
   /** Returns whether a sync of the segment has finished, which proves its predecessor durable. */
@@ -97,11 +97,6 @@ final class LogRecovery {
         : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
   }
 
-  private void replaySealedSegment() throws IOException {
-    replaySegment(true);
-    completeIndexFile();
-  }
-
   private void completeIndexFile() {
     if (!unindexedRecords.isEmpty()) {
       try {
@@ -113,8 +108,8 @@ final class LogRecovery {
     }
   }
 
-  private ActiveSegment replayLastSegment() throws IOException {
-    replaySegment(false);
+  /** Makes the replayed segment the log's last. */
+  private ActiveSegment activateSegment() throws IOException {
     long recordBytes = getRecordBytes();
     if (segmentFileBytes < recordBytes) {
       completeIndexFile();
