@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Verifies ranges on worker threads, and a lone message on the protocol thread. The ranges of one
@@ -117,15 +118,18 @@ public final class DeviceAuthenticator implements Authenticator {
   }
 
   private void verifyBatch(List<Verification> submitted, Runnable onDone) {
-    try {
-      for (Verification verification : submitted) {
+    for (Verification verification : submitted) {
+      try {
         verification.result =
             identity.verifyRange(verification.channel, verification.range, verification.author);
+      } catch (RuntimeException e) {
+        // The other ranges would count as forged, and they may be from other peers.
+        LoggerFactory.getLogger(DeviceAuthenticator.class)
+            .error("cannot verify a range of author {}", verification.range.author(), e);
       }
-    } finally {
-      submitted.forEach(verification -> verification.isDone = true);
-      onDone.run();
+      verification.isDone = true;
     }
+    onDone.run();
   }
 
   private void scheduleReport() {

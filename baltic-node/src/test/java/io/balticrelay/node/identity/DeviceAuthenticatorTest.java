@@ -115,6 +115,22 @@ class DeviceAuthenticatorTest {
   }
 
   @Test
+  void verifiesRestOfBatchAfterException() {
+    MessageRange range = author.signRange(CHANNEL, 1, Hash.ZERO, posts).range();
+    MessageRange empty =
+        new MessageRange(range.author(), 1, Hash.ZERO, null, List.of(), range.signature());
+    List<Boolean> results = new ArrayList<>();
+    for (MessageRange next : List.of(empty, range)) {
+      authenticator.verifyRange(
+          CHANNEL, next, author.getCredential(), result -> results.add(result != null));
+    }
+    protocolTasks.remove().run();
+    workerTasks.remove().run();
+    protocolTasks.remove().run();
+    assertThat(results).containsExactly(false, true);
+  }
+
+  @Test
   void providersAgree() {
     Assumptions.assumeTrue(ConscryptProvider.isAvailable());
     byte[] message = {1, 2, 3};
