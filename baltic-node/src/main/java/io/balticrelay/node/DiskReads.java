@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.ChannelReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -50,7 +51,10 @@ final class DiskReads {
     try {
       return read.get();
     } catch (StoreException e) {
-      monitor.recordFailure(e);
+      // The store reports a damaged index itself, and a rebuild at the opening is no failure.
+      if (!ChannelReader.isIndexDamage(e)) {
+        monitor.recordFailure(e);
+      }
       throw e;
     } finally {
       permits.release();

@@ -236,6 +236,9 @@ final class NodeEngine {
   void applyChannel(String name) {
     privateChannels.addName(name);
     ChannelId channel = ChannelId.fromName(name);
+    if (store.isRebuilding(channel)) {
+      LoggerFactory.getLogger(BalticNode.class).warn("rebuilding the index of channel '{}'", name);
+    }
     store.prepareLog(
         channel,
         () -> {

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a {@link NodeStatus} on the protocol thread. */
 final class StatusReader {
@@ -37,11 +38,20 @@ final class StatusReader {
         membership.getPendingHandshakeCount(),
         Collections.unmodifiableMap(channels),
         Collections.unmodifiableMap(counters),
-        engine.storeMonitor.createStatus(usage),
+        engine.storeMonitor.createStatus(usage, describeRebuild(engine)),
         engine.isMetered(),
         membership.isRevoked(engine.identity.getMemberId()),
         membership.getDuplicateIdentityReporter(),
         Collections.unmodifiableList(problems));
+  }
+
+  private static @Nullable String describeRebuild(NodeEngine engine) {
+    for (Map.Entry<ChannelId, String> channel : engine.followedChannels.getNames().entrySet()) {
+      if (engine.store.isRebuilding(channel.getKey())) {
+        return "the index of channel '" + channel.getValue() + "' is being rebuilt";
+      }
+    }
+    return null;
   }
 
   private static ChannelProgress readProgress(NodeEngine engine, String name, ChannelId channel) {

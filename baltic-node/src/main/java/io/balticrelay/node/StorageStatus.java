@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param usableBytes the free space of the store's file system
  * @param failureCount the failed reads, writes and syncs since the node started
- * @param recentFailure the message of the last failure within the past minute, or null
+ * @param recentFailure the message of the last failure within the past minute, or of a rebuild in
+ *     progress, or null
  */
 public record StorageStatus(
     long storeBytes,

@@ -46,13 +46,14 @@ final class StoreMonitor {
     }
   }
 
-  synchronized StorageStatus createStatus(DiskUsage usage) {
+  /** Reports {@code notice} as the recent failure if there is no other. */
+  synchronized StorageStatus createStatus(DiskUsage usage, @Nullable String notice) {
     boolean isRecent = scheduler.getTimeMillis() - lastFailureMillis < RECENT_FAILURE_MILLIS;
     return new StorageStatus(
         usage.storeBytes(),
         usage.usableBytes(),
         usage.growthBytesPerDay(),
         failureCount,
-        lastFailure != null && isRecent ? lastFailure.getMessage() : null);
+        lastFailure != null && isRecent ? lastFailure.getMessage() : notice);
   }
 }

@@ -146,9 +146,7 @@ final class LogLoader {
       throw context.reportFailure("open the log of channel " + channel, context.getDirectory(), e);
     } catch (CancellationException e) {
       context.committer().scheduleTask(() -> prepareLog(channel, () -> {}));
-      StoreException failure = createRefusal(channel);
-      context.listener().onFailure(failure);
-      throw failure;
+      throw createRefusal(channel);
     } finally {
       notifyWaiters(() -> loadingChannels.remove(channel));
     }
