@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,21 +109,26 @@ class FleetIT {
     Files.writeString(directory.resolve("hosts"), "127.0.0.1\r\n127.0.0.1\r\n");
     int firstPort = 5_000 + new Random().nextInt(4_000);
     List<String> shards = new ArrayList<>();
+    Instant preparationStart = Instant.now();
     for (int shard = 0; shard < 2; shard++) {
       shards.add(
           "fleet run workload --hosts hosts --trace --warm-up-s 6 --first-port %d --shard %d --out out%d"
               .formatted(firstPort, shard, shard));
       expectExit(0, startCommand(shards.get(shard) + " --prepare-only"));
     }
-    long startEpochSeconds = Instant.now().getEpochSecond() + 10;
+    // The preparation shows how long this machine needs to start two runners.
+    long preparationSeconds = Duration.between(preparationStart, Instant.now()).toSeconds();
+    long startEpochSeconds = Instant.now().getEpochSecond() + 10 + preparationSeconds;
     String startOption = " --start-at " + startEpochSeconds;
     Process first = startCommand(shards.get(0) + startOption);
     Process second = startCommand(shards.get(1) + startOption);
     TestClient.waitUntil(
         "the shard has children after t = 2",
         () ->
-            Instant.now().getEpochSecond() > startEpochSeconds + 1
-                && second.children().count() > 1);
+            !second.isAlive()
+                || (Instant.now().getEpochSecond() > startEpochSeconds + 1
+                    && second.children().count() > 1));
+    assertThat(second.isAlive()).as("the shard runs, after this output:%n%s", readLogs()).isTrue();
 
     List<ProcessHandle> children = second.children().toList();
     second.destroyForcibly().waitFor();

@@ -24,7 +24,13 @@ public final class ProtocolNode {
       RevocationStore revocations,
       Membership.Listener membershipListener,
       Messaging.Listener messagingListener) {
-    this(config, ports, revocations, membershipListener, messagingListener, EagerPeerPolicy.ROOTED);
+    this(
+        config,
+        ports,
+        revocations,
+        membershipListener,
+        messagingListener,
+        EagerPeerPolicy.Factory.ROOTED);
   }
 
   /** Creates a node whose broadcast trees follow {@code treePolicy}, for experiments. */

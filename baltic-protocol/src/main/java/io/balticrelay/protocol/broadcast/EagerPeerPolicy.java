@@ -8,11 +8,12 @@ import io.balticrelay.protocol.channel.ChannelPeer;
  * is not pushed is announced and then requested.
  */
 public interface EagerPeerPolicy {
-  /** The policy of every device. The testbed's experiments compare it with the paper's. */
-  Factory ROOTED = SpanningTree::new;
 
   /** Creates the policy of each channel. All members of a deployment must use the same. */
   interface Factory {
+    /** The policy of every device. The testbed's experiments compare it with the paper's. */
+    Factory ROOTED = SpanningTree::new;
+
     EagerPeerPolicy createPolicy(Channel channel, EagerPeers eagerPeers);
   }
 

@@ -21,7 +21,7 @@ public enum TreeMode implements EagerPeerPolicy.Factory {
   @Override
   public EagerPeerPolicy createPolicy(Channel channel, EagerPeers eagerPeers) {
     return this == ROOTED
-        ? EagerPeerPolicy.ROOTED.createPolicy(channel, eagerPeers)
+        ? EagerPeerPolicy.Factory.ROOTED.createPolicy(channel, eagerPeers)
         : new PaperPolicy(channel, eagerPeers, this == PAPER_WITH_HOP_OPTIMIZATION);
   }
 }
