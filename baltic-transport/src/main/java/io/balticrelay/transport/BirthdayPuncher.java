@@ -31,9 +31,6 @@ final class BirthdayPuncher {
   /** The time that the peer needs for all its probes. */
   private static final long STAGE_MICROS = TICK_MICROS * MAX_PROBE_COUNT / PROBES_PER_TICK;
 
-  /** Before a link is established, the peer starts when the answer has crossed the broker. */
-  private static final long BROKER_DELAY_MICROS = 500_000;
-
   private static final int FIRST_PORT = 1024;
   private static final int PORT_COUNT = 65_536 - FIRST_PORT;
 
@@ -81,8 +78,7 @@ final class BirthdayPuncher {
     for (Punch punch : new ArrayList<>(punches)) {
       boolean isNeeded =
           punch.connection.isEstablished()
-              ? punch.connection.getPath().kind() != Candidate.Kind.DIRECT
-              : punch.connection.isOpen();
+              && punch.connection.getPath().kind() != Candidate.Kind.DIRECT;
       if (!isNeeded || !punch.advancePunch(nowMicros)) {
         punches.remove(punch);
         punch.closeUnusedSockets();
@@ -167,12 +163,7 @@ final class BirthdayPuncher {
           return false;
         }
         stageCount++;
-        stageEndMicros =
-            nowMicros
-                + STAGE_MICROS
-                + (connection.isEstablished()
-                    ? 2000L * connection.getRoundTripMillis()
-                    : BROKER_DELAY_MICROS);
+        stageEndMicros = nowMicros + STAGE_MICROS + 2000L * connection.getRoundTripMillis();
         for (int index = 0; index < SOCKETS_PER_STAGE; index++) {
           Network.Socket socket = transport.network.openUdpSocket();
           if (socket == null) {

@@ -75,6 +75,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   private Security.@Nullable Session session;
   private @Nullable Failure failure;
+  private @Nullable Tunnel tunnel;
   private Object closeReason = "";
   private boolean isClosedByPeer;
   private boolean isKnownToListener;
@@ -224,6 +225,24 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   }
 
   @Override
+  public void addTunnel(Connection carrier) {
+    if (isOpen()) {
+      paths.addTunnel(((PacedConnection) carrier).getTunnel(), getTimeMicros());
+      transport.scheduler.requestTurn(this);
+    }
+  }
+
+  @Override
+  public boolean isCarryingTunnel() {
+    return tunnel != null && getTimeMicros() - tunnel.receivedMicros < RelayTable.EXPIRY_MICROS;
+  }
+
+  Tunnel getTunnel() {
+    tunnel = tunnel == null ? new Tunnel(this) : tunnel;
+    return tunnel;
+  }
+
+  @Override
   public void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {
     transport.puncher.openSockets(this, conePeer, lease);
   }
@@ -261,7 +280,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   void onSocketClosed(Network.Socket socket, @Nullable Failure cause) {
     if (isEstablished() && socket.equals(paths.getCurrent().socket)) {
-      failConnection("its TCP connection closed");
+      failConnection("its TCP connection or its tunnel closed");
     } else if (state == State.CONNECTING && cause != null && paths.usesSocket(socket)) {
       // A server of another kind at the TCP port says less than an answer over UDP.
       failure = cause == Failure.INTERCEPTED && failure != null ? failure : cause;
@@ -592,6 +611,9 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     } finally {
       sender.discardFrames();
       ownedSockets.forEach(Network.Socket::close);
+      if (tunnel != null) {
+        transport.onSocketClosed(tunnel, null);
+      }
       transport.onTerminated(this, closeReason);
       if (isKnownToListener) {
         transport.getListener().onClosed(this);

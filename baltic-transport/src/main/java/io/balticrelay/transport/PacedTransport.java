@@ -12,6 +12,7 @@ import io.balticrelay.transport.packet.EchoPacket;
 import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.PunchPacket;
+import io.balticrelay.transport.packet.TunnelPacket;
 import io.balticrelay.transport.packet.VersionPacket;
 import io.balticrelay.transport.recovery.Downlink;
 import java.net.InetAddress;
@@ -220,14 +221,6 @@ public abstract class PacedTransport implements Transport {
   }
 
   @Override
-  public final void openMapping(InetSocketAddress peer) {
-    sendPacket(
-        new PunchPacket(ConnectionIds.toPeerId(createSignalingId())),
-        network.getMainSocket(),
-        peer);
-  }
-
-  @Override
   public final void closeRelays() {
     relays.closeRelays();
   }
@@ -249,8 +242,19 @@ public abstract class PacedTransport implements Transport {
     } else if (packet instanceof EchoPacket || udpMonitor.isForbidden(source.getAddress())) {
       return;
     }
+    dispatchPacket(packet, socket, source);
+  }
+
+  private void dispatchPacket(Packet packet, Network.Socket socket, InetSocketAddress source) {
     PacedConnection connection = connections.getById(packet.receiverId());
-    if (connection != null) {
+    if (connection != null && packet instanceof TunnelPacket outer) {
+      // Nobody can open a connection without a ticket through a tunnel.
+      if (connection.isEstablished() && ConnectionIds.isLink(outer.content().receiverId())) {
+        Tunnel tunnel = connection.getTunnel();
+        tunnel.receivedMicros = network.getTimeMicros();
+        dispatchPacket(outer.content(), tunnel, tunnel.address);
+      }
+    } else if (connection != null) {
       if (!(packet instanceof HandshakePacket flight) || hasValidTag(flight)) {
         connection.receivePacket(packet, socket, source);
       }

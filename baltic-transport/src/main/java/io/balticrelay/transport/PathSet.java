@@ -63,8 +63,9 @@ final class PathSet {
 
   private boolean isRoutable(Path path) {
     InetAddress host = path.candidate.address().getAddress();
-    return (path.isLearned || transport.network.canReach(host))
-        && (path.candidate.isTcp() || !transport.udpMonitor.isForbidden(host));
+    return path.socket instanceof Tunnel
+        || ((path.isLearned || transport.network.canReach(host))
+            && (path.candidate.isTcp() || !transport.udpMonitor.isForbidden(host)));
   }
 
   boolean usesSocket(Network.Socket socket) {
@@ -104,6 +105,14 @@ final class PathSet {
         hasUdpRoute |= !candidate.isTcp() && isRoutable(path);
       }
     }
+    allowPrompts();
+    restartSchedule(nowMicros);
+  }
+
+  void addTunnel(Tunnel tunnel, long nowMicros) {
+    Path path = findOrLearnPath(tunnel, tunnel.address);
+    path.isLearned = false;
+    startProbing(path, nowMicros);
     allowPrompts();
     restartSchedule(nowMicros);
   }
@@ -159,10 +168,10 @@ final class PathSet {
     if (learned.size() >= MAX_LEARNED_COUNT) {
       paths.remove(learned.get(0));
     }
+    Candidate.Kind kind = socket.isTcp() ? Candidate.Kind.TCP : Candidate.Kind.DIRECT;
     Path path =
         addPath(
-            new Candidate(socket.isTcp() ? Candidate.Kind.TCP : Candidate.Kind.DIRECT, source),
-            socket);
+            new Candidate(socket instanceof Tunnel ? Candidate.Kind.TUNNEL : kind, source), socket);
     path.isLearned = true;
     return path;
   }
@@ -264,7 +273,7 @@ final class PathSet {
     // Last, because a relay answers at the source of the newest packet.
     if (current != null
         && isProbing
-        && (needsComparison || current.candidate.kind() == Candidate.Kind.RELAY_TCP)) {
+        && (needsComparison || current.candidate.kind().compareTo(Candidate.Kind.RELAY_TCP) >= 0)) {
       if (current.unansweredCount++ == 0) {
         current.firstUnansweredMicros = nowMicros;
       }

@@ -154,7 +154,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     }
   }
 
-  /** Applies the punches' timeouts, and the links' present priorities. */
+  /** Applies the punches' timeouts, and the links' present urgency. */
   public void advancePunches() {
     tickets.advancePunches();
   }

@@ -37,7 +37,7 @@ public final class SessionTable {
 
     default void onSessionClosed(Session session) {}
 
-    /** Returns whether an auxiliary session must outlive its idle timeout. */
+    /** Returns whether {@code session} must stay open although it is idle or surplus. */
     default boolean isInUse(Session session) {
       return false;
     }
@@ -150,6 +150,12 @@ public final class SessionTable {
     return link != null && link.isAlive();
   }
 
+  /** Returns whether a handshake, a dial or another link depends on {@code session}. */
+  public boolean isInUse(Session session) {
+    return session.getConnection().isCarryingTunnel()
+        || listeners.stream().anyMatch(listener -> listener.isInUse(session));
+  }
+
   /** Returns a live view, which closing a session modifies. */
   public Collection<Session> getAll() {
     return sessionsByConnection.values();
@@ -169,8 +175,7 @@ public final class SessionTable {
           || session.getConnection().getQueuedBytes(Lane.CONTROL) > MAX_CONTROL_QUEUE_BYTES) {
         self.incrementCounter(Counter.LEASES_EXPIRED);
         closeSession(session);
-      } else if (session.isIdle()
-          && listeners.stream().noneMatch(listener -> listener.isInUse(session))) {
+      } else if (session.isIdle() && !isInUse(session)) {
         closeSession(session);
       }
     }

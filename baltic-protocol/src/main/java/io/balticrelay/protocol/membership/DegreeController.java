@@ -10,7 +10,6 @@ import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
-import io.balticrelay.protocol.signaling.LinkPriority;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.Refusal;
 import io.balticrelay.protocol.signaling.Route;
@@ -165,7 +164,7 @@ final class DegreeController {
     }
   }
 
-  /** Like {@link #requestLinks}, and gives the links of {@code channel} the priority CATCH_UP. */
+  /** Like {@link #requestLinks}, and makes the punches of the links of {@code channel} urgent. */
   void requestSources(ChannelId channel, int linkCount) {
     if (!catchUpChannels.contains(channel)) {
       repairRequester.run();
@@ -174,17 +173,11 @@ final class DegreeController {
     requestLinks(channel, linkCount);
   }
 
-  /** Returns the highest priority of the scopes that {@code peer} shares. */
-  LinkPriority getLinkPriority(PeerDescriptor peer) {
-    List<ChannelId> channels = Scopes.getSharedChannels(self.getDescriptor(), peer);
-    if (!activeView.hasAliveLink(Scopes.MEMBERSHIP)
-        || !channels.stream().allMatch(activeView::hasAliveLink)) {
-      return LinkPriority.ISOLATED;
-    }
-
-    return channels.stream().anyMatch(catchUpChannels::contains)
-        ? LinkPriority.CATCH_UP
-        : LinkPriority.UPGRADE;
+  /**
+   * Returns whether {@code peer} carries a channel for which sources have lately been requested.
+   */
+  boolean isCatchUpPeer(PeerDescriptor peer) {
+    return peer.channels().stream().anyMatch(catchUpChannels::contains);
   }
 
   private int getRequestedCount(ChannelId scope) {
@@ -306,13 +299,16 @@ final class DegreeController {
 
   /**
    * Orders the passive entries of {@code scope} by the rank of their members, then by their routes,
-   * and otherwise at random.
+   * and otherwise at random. Suspected neighbors come last: most are dead, and still in others'
+   * views.
    */
   private List<PassiveView.Entry> rankEntries(ChannelId scope, boolean isUrgent) {
     List<PassiveView.Entry> entries = passiveView.listEntries(scope);
     Collections.shuffle(entries, self.getRandom());
     entries.sort(
-        Comparator.comparing((PassiveView.Entry entry) -> rankCandidate(scope, entry.getMember()))
+        Comparator.comparing(
+                (PassiveView.Entry entry) -> activeView.findLink(entry.getMember().id()) != null)
+            .thenComparing(entry -> rankCandidate(scope, entry.getMember()))
             .thenComparingInt(entry -> getRouteCost(entry, isUrgent)));
     return entries;
   }
@@ -431,7 +427,10 @@ final class DegreeController {
     }
     releasable.sort(
         Comparator.comparing(link -> link.origin == null ? LinkOrigin.NEIGHBOR_VIEW : link.origin));
-    return releasable.stream().filter(this::isRedundant).findFirst().orElse(null);
+    return releasable.stream()
+        .filter(link -> isRedundant(link) && !sessions.isInUse(link.session))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns whether the link leaves the LAN, and its peer has two others in every shared scope. */

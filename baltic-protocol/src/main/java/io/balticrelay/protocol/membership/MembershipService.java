@@ -21,7 +21,6 @@ import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RevocationStore;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.UplinkStatus;
-import io.balticrelay.protocol.signaling.LinkPriority;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.Refusal;
 import io.balticrelay.protocol.signaling.RouteDialer;
@@ -515,8 +514,8 @@ public final class MembershipService implements Membership, Overlay {
     }
 
     @Override
-    public LinkPriority getLinkPriority(PeerDescriptor peer) {
-      return degrees.getLinkPriority(peer);
+    public boolean isCatchUpPeer(PeerDescriptor peer) {
+      return degrees.isCatchUpPeer(peer);
     }
 
     @Override

@@ -13,7 +13,9 @@ public record Candidate(Kind kind, InetSocketAddress address) {
     /** TCP to the peer's own address. */
     TCP,
     /** TCP to a member that has opened a relay for the ticket. */
-    RELAY_TCP
+    RELAY_TCP,
+    /** The path of another connection, whose peer has opened a relay for the ticket. */
+    TUNNEL
   }
 
   public static Candidate createDirect(InetSocketAddress address) {
@@ -21,7 +23,7 @@ public record Candidate(Kind kind, InetSocketAddress address) {
   }
 
   public boolean isRelayed() {
-    return kind == Kind.RELAY || kind == Kind.RELAY_TCP;
+    return kind == Kind.RELAY || kind == Kind.RELAY_TCP || kind == Kind.TUNNEL;
   }
 
   public boolean isTcp() {

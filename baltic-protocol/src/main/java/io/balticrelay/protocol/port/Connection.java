@@ -60,6 +60,15 @@ public interface Connection {
   void addCandidates(List<Candidate> candidates);
 
   /**
+   * Races the path of {@code carrier}, whose peer has opened a relay for this link. The link fails
+   * if {@code carrier} closes while the link uses its path.
+   */
+  void addTunnel(Connection carrier);
+
+  /** Returns whether another link has lately used this connection as its tunnel. */
+  boolean isCarryingTunnel();
+
+  /**
    * Starts the symmetric end's half of a birthday punch: sends to {@code conePeer} from many new
    * sockets. The connection moves if a probe of the peer reaches one. The transport bounds the
    * sockets, the rate and the duration, charges each socket to {@code lease}, and releases it.

@@ -62,14 +62,11 @@ public interface Transport {
   /**
    * Forwards packets between the two ends of the ticket with {@code nonce}, within the transport's
    * byte budget, until they fall silent. Each end may use any address of this device, over UDP or
-   * TCP.
+   * TCP, or a {@linkplain Connection#addTunnel tunnel}.
    *
    * @return false if the relay has no capacity left
    */
   boolean openRelay(long nonce);
-
-  /** Sends one packet that {@code peer} ignores, so that this device's NAT admits the peer's. */
-  void openMapping(InetSocketAddress peer);
 
   /** Stops forwarding the packets of every link that {@link #openRelay} has opened. */
   void closeRelays();

@@ -9,7 +9,6 @@ import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
-import java.net.InetSocketAddress;
 import java.util.List;
 
 /**
@@ -65,16 +64,9 @@ final class Broker {
   }
 
   void onRelayRequest(Session source, RelayRequest request) {
-    InetSocketAddress peerAddress = request.peerAddress();
-    if ((peerAddress == null
-            ? self.getDescriptor().isPublic()
-            : PathSelector.isUnicast(peerAddress) && !peerAddress.getAddress().isLoopbackAddress())
-        && source.tryAcquireRequest(self.getTimeMillis())
+    if (source.tryAcquireRequest(self.getTimeMillis())
         && self.getTransport().openRelay(request.nonce())) {
       self.incrementCounter(Counter.RELAYS_OPENED);
-      if (peerAddress != null) {
-        self.getTransport().openMapping(peerAddress);
-      }
       sessions.keepOpen(source);
     } else {
       source.sendFrame(

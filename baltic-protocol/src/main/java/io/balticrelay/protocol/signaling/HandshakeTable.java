@@ -44,7 +44,6 @@ final class HandshakeTable {
   private final LocalMember self;
   private final SessionTable sessions;
   private final PathSelector paths;
-  private final HolePuncher puncher;
   private final Map<Long, Handshake> handshakesByNonce = new LinkedHashMap<>();
   private int refusalCount;
   private long smoothedMillis;
@@ -52,11 +51,10 @@ final class HandshakeTable {
   private long roundStartMillis;
   private long roundEndMillis;
 
-  HandshakeTable(LocalMember self, SessionTable sessions, PathSelector paths, HolePuncher puncher) {
+  HandshakeTable(LocalMember self, SessionTable sessions, PathSelector paths) {
     this.self = self;
     this.sessions = sessions;
     this.paths = paths;
-    this.puncher = puncher;
   }
 
   int getSize() {
@@ -184,7 +182,6 @@ final class HandshakeTable {
       self.incrementCounter(Counter.HANDSHAKES_REFUSED);
       refusalCount = Math.min(Offer.MAX_REFUSAL_COUNT, refusalCount + 1);
     }
-    puncher.onHandshakeEnded(handshake, null);
     if (handshake.session != null) {
       sessions.closeSession(handshake.session);
     } else if (handshake.connection != null) {

@@ -5,24 +5,21 @@ import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
-import io.balticrelay.protocol.port.Connection;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.MappingLease;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens direct paths for relayed links, and for tickets that get no relay. Either end leases
- * mappings and says so; the other does the same, or rejects. Invariant: an end creates mappings
- * only once both hold a lease, and only towards the addresses in the ticket.
+ * Opens direct paths for relayed links. Either end leases mappings and says so; the other does the
+ * same, or rejects. Invariant: an end creates mappings only once both hold a lease, and only
+ * towards the addresses in the ticket.
  */
 final class HolePuncher implements SessionTable.Listener {
   private static final Backoff BACKOFF = new Backoff(15_000, 300_000);
@@ -31,24 +28,24 @@ final class HolePuncher implements SessionTable.Listener {
   // The least that is worth the other end's mappings: together they succeed 32 times in 100.
   private static final int LEASED_PROBE_COUNT = 256;
   private static final int LEASED_SOCKET_COUNT = 96;
-  private static final int IMPOSSIBLE = Short.MAX_VALUE;
 
   /** Idle without a lease, proposed with one, and then started. */
   private final class Punch {
-    final Handshake handshake;
+    final Session link;
+    final Endpoint remote;
     final List<InetAddress> ownHosts = paths.getMappedHosts();
-    @Nullable Session link;
     @Nullable MappingLease lease;
     boolean isStarted;
     int attemptCount;
 
-    /** The end of the lease or the backoff. A higher priority than the last ends a backoff. */
+    /** The end of the lease or the backoff. A first urgent attempt ends a backoff. */
     long deadlineMillis;
 
-    LinkPriority lastPriority = LinkPriority.UPGRADE;
+    boolean wasUrgent;
 
-    Punch(Handshake handshake) {
-      this.handshake = handshake;
+    Punch(Session link, Endpoint remote) {
+      this.link = link;
+      this.remote = remote;
     }
 
     void startBackoff() {
@@ -61,171 +58,118 @@ final class HolePuncher implements SessionTable.Listener {
           self.getTimeMillis() + BACKOFF.getDelayMillis(attemptCount, self.getRandom());
     }
 
-    boolean tryLease(LinkPriority priority) {
-      lease = budget.tryLease(getCost(), priority);
+    /** A tunnel loads a member that is not public, and ends with the connections to it. */
+    boolean isUrgent() {
+      return link.getConnection().getPath().kind() == Candidate.Kind.TUNNEL
+          || isCatchUpPeer.test(link.requireDescriptor());
+    }
+
+    boolean isBirthdayPunch() {
+      return PathSelector.needsRelay(self.getDescriptor(), link.requireDescriptor());
+    }
+
+    boolean tryLease(boolean isUrgent) {
+      boolean isSymmetric = self.getDescriptor().isSymmetric();
+      // After a change of this device's address, the peer would send to the former one.
+      if (paths.isUdpBlocked()
+          || !paths.getMappedHosts().containsAll(ownHosts)
+          || (isBirthdayPunch()
+              && (isSymmetric == link.requireDescriptor().isSymmetric()
+                  || paths.findNatAddress(remote) == null))) {
+        return false;
+      }
+      int mappingCount = isSymmetric ? LEASED_SOCKET_COUNT : LEASED_PROBE_COUNT;
+      lease = budget.tryLease(isBirthdayPunch() ? mappingCount : 0, isUrgent);
       if (lease != null) {
         attemptCount++;
-        lastPriority = priority;
+        wasUrgent = isUrgent;
         deadlineMillis = self.getTimeMillis() + TIMEOUT_MILLIS;
       }
       return lease != null;
     }
 
-    void sendLeaseState() {
-      boolean isSymmetric = self.getDescriptor().isSymmetric();
-      long nonce = handshake.offer.nonce();
-      Objects.requireNonNull(link == null ? handshake.broker : link)
-          .sendFrame(
-              new PunchFrame(nonce, getPeer().id(), lease != null, lastPriority, isSymmetric));
-    }
-
-    /** Returns the mappings that this end leases, which is 0 for an ordinary punch. */
-    int getCost() {
-      PeerDescriptor own = self.getDescriptor();
-      // After a change of this device's address, the peer would send to the former one.
-      if (paths.isUdpBlocked() || !paths.getMappedHosts().containsAll(ownHosts)) {
-        return IMPOSSIBLE;
-      } else if (!PathSelector.needsRelay(own, getPeer())) {
-        return link == null ? IMPOSSIBLE : 0;
-      } else if (own.isSymmetric() == getPeer().isSymmetric() || findNatAddress() == null) {
-        return IMPOSSIBLE;
+    void advancePunch() {
+      boolean isDue = self.getTimeMillis() >= deadlineMillis;
+      if (lease != null && isDue) {
+        startBackoff();
+      } else if (lease == null
+          && link.isAlive()
+          && (isDue || (!wasUrgent && isUrgent()))
+          && tryLease(isUrgent())) {
+        link.sendFrame(new PunchFrame(true, wasUrgent));
       }
-      return own.isSymmetric() ? LEASED_SOCKET_COUNT : LEASED_PROBE_COUNT;
     }
 
-    /** Returns the higher of the two ends' priorities. The ends of a link are not isolated. */
-    LinkPriority getPriority(LinkPriority peerPriority) {
-      LinkPriority priority =
-          link == null && handshake.offer.purpose() != Offer.Purpose.LOW_PRIORITY
-              ? LinkPriority.ISOLATED
-              : Collections.max(List.of(peerPriority, priorities.apply(getPeer())));
-      return link == null ? priority : Collections.min(List.of(priority, LinkPriority.CATCH_UP));
-    }
-
-    PeerDescriptor getPeer() {
-      return Objects.requireNonNull(link == null ? handshake.peer : link.getDescriptor());
-    }
-
-    @Nullable InetSocketAddress findNatAddress() {
-      return paths.findNatAddress(Objects.requireNonNull(handshake.remote));
+    void startPunch(MappingLease held) {
+      self.incrementCounter(Counter.UPGRADES_STARTED);
+      isStarted = true;
+      InetSocketAddress address = paths.findNatAddress(remote);
+      if (address == null || !isBirthdayPunch()) {
+        link.getConnection().addCandidates(paths.getDirectCandidates(remote));
+      } else if (self.getDescriptor().isSymmetric()) {
+        link.getConnection().openPunchSockets(address, held);
+      } else {
+        link.getConnection().probePorts(address.getAddress(), held);
+      }
     }
   }
 
   private final LocalMember self;
   private final PathSelector paths;
-  private final Function<PeerDescriptor, LinkPriority> priorities;
+  private final Predicate<PeerDescriptor> isCatchUpPeer;
   private final MappingBudget budget;
-  private final Map<Long, Punch> punchesByNonce = new LinkedHashMap<>();
+  private final Map<Session, Punch> punches = new LinkedHashMap<>();
 
-  HolePuncher(
-      LocalMember self, PathSelector paths, Function<PeerDescriptor, LinkPriority> priorities) {
+  HolePuncher(LocalMember self, PathSelector paths, Predicate<PeerDescriptor> isCatchUpPeer) {
     this.self = self;
     this.paths = paths;
-    this.priorities = priorities;
-    budget = new MappingBudget(self.getScheduler(), () -> self.getDescriptor().isSymmetric());
+    this.isCatchUpPeer = isCatchUpPeer;
+    budget = new MappingBudget(self.getScheduler());
   }
 
-  /** Returns whether a punch can replace the relay of a pending ticket, or is under way. */
-  boolean canPunch(Handshake handshake) {
-    Punch punch = punchesByNonce.getOrDefault(handshake.offer.nonce(), new Punch(handshake));
-    return punch.attemptCount > 0
-        ? punch.lease != null
-        : budget.canAdd(punch.getCost(), punch.getPriority(LinkPriority.UPGRADE));
-  }
-
-  void requestPunch(Handshake handshake) {
-    advancePunch(findOrAddPunch(handshake));
-  }
-
-  private Punch findOrAddPunch(Handshake handshake) {
-    return punchesByNonce.computeIfAbsent(handshake.offer.nonce(), unused -> new Punch(handshake));
-  }
-
-  /** Takes the end of {@code handshake}, and the link that it has opened, if any. */
-  void onHandshakeEnded(Handshake handshake, @Nullable Session link) {
-    if (link == null || !link.isRelayed()) {
-      removePunch(punch -> punch.handshake.equals(handshake));
-      return;
-    }
-    Punch punch = findOrAddPunch(handshake);
-    punch.link = link;
-    if (punch.lease == null) {
-      punch.startBackoff(); // Many links are released within seconds.
-      advancePunch(punch);
-    }
+  /** Takes a relayed link, and the peer's endpoint in its ticket. */
+  void addLink(Session link, Endpoint remote) {
+    Punch punch = new Punch(link, remote);
+    punches.put(link, punch);
+    punch.startBackoff(); // Many links are released within seconds.
+    punch.advancePunch();
   }
 
   @Override
   public void onPathChanged(Session session) {
-    if (!session.isRelayed() && removePunch(punch -> session.equals(punch.link))) {
+    if (!session.isRelayed() && punches.containsKey(session)) {
       self.incrementCounter(Counter.LINKS_UPGRADED);
+      onSessionClosed(session);
     }
   }
 
   @Override
   public void onSessionClosed(Session session) {
-    removePunch(punch -> session.equals(punch.link));
-  }
-
-  private boolean removePunch(Predicate<Punch> filter) {
-    punchesByNonce.values().stream().filter(filter).forEach(Punch::startBackoff);
-    return punchesByNonce.values().removeIf(filter);
-  }
-
-  /** Applies the timeouts and the present priorities. */
-  void advancePunches() {
-    punchesByNonce.values().forEach(this::advancePunch);
-  }
-
-  private void advancePunch(Punch punch) {
-    LinkPriority priority = punch.getPriority(LinkPriority.UPGRADE);
-    boolean isDue = self.getTimeMillis() >= punch.deadlineMillis;
-    if (punch.lease != null && isDue) {
+    Punch punch = punches.remove(session);
+    if (punch != null) {
       punch.startBackoff();
-    } else if (punch.lease == null
-        && (isDue || priority.compareTo(punch.lastPriority) > 0)
-        && (punch.link == null || punch.link.isAlive())
-        && punch.tryLease(priority)) {
-      punch.sendLeaseState();
     }
   }
 
-  /** Takes a frame for this member. {@code pending} is the handshake of its nonce, if any. */
-  void onFrame(Session source, PunchFrame frame, @Nullable Handshake pending) {
-    Punch punch = punchesByNonce.get(frame.nonce());
-    if (pending != null && pending.connection != null && source.equals(pending.broker)) {
-      punch = findOrAddPunch(pending);
-      pending.peer = frame.isSymmetric() ? punch.getPeer().asSymmetric() : pending.peer;
-    } else if (punch == null
-        || !(source.equals(punch.link) || source.equals(punch.handshake.broker))) {
+  /** Applies the timeouts and the links' present urgency. */
+  void advancePunches() {
+    punches.values().forEach(Punch::advancePunch);
+  }
+
+  void onPunchFrame(Session source, PunchFrame frame) {
+    Punch punch = punches.get(source);
+    if (punch == null || punch.isStarted) {
       return;
     }
     if (frame.hasLease() && punch.lease == null) {
-      punch.tryLease(punch.getPriority(frame.priority()));
-      punch.sendLeaseState();
+      boolean isUrgent = frame.isUrgent() || punch.isUrgent();
+      source.sendFrame(new PunchFrame(punch.tryLease(isUrgent), isUrgent));
     }
-    if (punch.lease != null && !punch.isStarted && frame.hasLease()) {
-      startPunch(punch, punch.lease);
-    } else if (punch.lease != null && !punch.isStarted) {
+    if (punch.lease != null && frame.hasLease()) {
+      punch.startPunch(punch.lease);
+    } else if (punch.lease != null) {
       punch.startBackoff();
       advancePunches();
-    }
-  }
-
-  private void startPunch(Punch punch, MappingLease lease) {
-    self.incrementCounter(Counter.UPGRADES_STARTED);
-    punch.isStarted = true;
-    InetSocketAddress address = punch.findNatAddress();
-    Connection connection =
-        Objects.requireNonNull(
-            punch.link == null ? punch.handshake.connection : punch.link.getConnection());
-    if (address == null || !PathSelector.needsRelay(self.getDescriptor(), punch.getPeer())) {
-      connection.addCandidates(
-          paths.getDirectCandidates(Objects.requireNonNull(punch.handshake.remote)));
-    } else if (self.getDescriptor().isSymmetric()) {
-      connection.openPunchSockets(address, lease);
-    } else {
-      connection.probePorts(address.getAddress(), lease);
     }
   }
 }

@@ -193,7 +193,7 @@ public final class NatDiscovery implements SessionTable.Listener {
         // Until the peer has been heard, the path may be an assumption.
         PeerDescriptor peer = session.getHello() == null ? null : session.getDescriptor();
         hasTcp |= path.isTcp();
-        hasUdp |= !path.isTcp();
+        hasUdp |= !path.isTcp() && path.kind() != Candidate.Kind.TUNNEL;
         hasFailedPunch |= path.isRelayed() && peer != null && peer.natType() == NatType.CONE;
       }
     }

@@ -15,8 +15,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives an answered ticket the paths that it races: its direct ones, a relay if the NAT types call
- * for one or the connection is overdue, and a birthday punch if no relay works.
+ * Gives an answered ticket the paths that it races: its direct ones, and a relay if the NAT types
+ * call for one or the connection is overdue. The relay of last resort is the ticket's broker, which
+ * both ends reach in any case, so whatever can be brokered can be linked.
  */
 final class PathNegotiator {
   private static final int MAX_RELAY_COUNT = 4;
@@ -24,14 +25,11 @@ final class PathNegotiator {
   private final LocalMember self;
   private final HandshakeTable handshakes;
   private final PathSelector paths;
-  private final HolePuncher puncher;
 
-  PathNegotiator(
-      LocalMember self, HandshakeTable handshakes, PathSelector paths, HolePuncher puncher) {
+  PathNegotiator(LocalMember self, HandshakeTable handshakes, PathSelector paths) {
     this.self = self;
     this.handshakes = handshakes;
     this.paths = paths;
-    this.puncher = puncher;
   }
 
   /** Starts to race the direct paths and the relays of an answered ticket. */
@@ -55,6 +53,7 @@ final class PathNegotiator {
             handshake.isOfferer,
             handshake.early);
     handshake.connection = self.getTransport().openLink(ticket);
+    handshake.relays.values().forEach(relay -> addTunnelIfNeeded(handshake, relay));
   }
 
   /**
@@ -93,6 +92,16 @@ final class PathNegotiator {
         && handshake.relays.putIfAbsent(relay.member(), relay) == null
         && handshake.connection != null) {
       handshake.connection.addCandidates(paths.getRelayCandidates(relay));
+      addTunnelIfNeeded(handshake, relay);
+    }
+  }
+
+  private static void addTunnelIfNeeded(Handshake handshake, Relay relay) {
+    Session broker = handshake.broker;
+    if (broker != null
+        && broker.getPeer().equals(relay.member())
+        && !PathSelector.isPublicSession(broker)) {
+      Objects.requireNonNull(handshake.connection).addTunnel(broker.getConnection());
     }
   }
 
@@ -103,19 +112,21 @@ final class PathNegotiator {
         && PathSelector.needsRelay(self.getDescriptor(), handshake.peer);
   }
 
-  /** Returns whether a ticket that lacks a relay may connect without one. */
-  boolean hasAlternative(Handshake handshake) {
-    return paths.mayBypassNat(Objects.requireNonNull(handshake.remote))
-        || puncher.canPunch(handshake);
-  }
-
   /** Adds a relay unless the handshake ends within {@code delayMillis}; at once if it cannot. */
   void scheduleRelay(Handshake handshake, long delayMillis) {
-    if (lacksRelay(handshake)) {
+    if (lacksRelay(handshake) || isBrokerTunneled(handshake)) {
       offerRelay(handshake);
     } else {
       setRelayTimer(handshake, delayMillis);
     }
+  }
+
+  /**
+   * Whatever has blocked all other paths to one hop of a walk probably blocks those to the next.
+   */
+  private static boolean isBrokerTunneled(Handshake handshake) {
+    return Objects.requireNonNull(handshake.broker).getConnection().getPath().kind()
+        == Candidate.Kind.TUNNEL;
   }
 
   private void setRelayTimer(Handshake handshake, long delayMillis) {
@@ -124,48 +135,40 @@ final class PathNegotiator {
   }
 
   /** Allocates a further relay for an answered ticket. The paths that it has keep racing. */
-  private void offerRelay(Handshake handshake) {
+  void offerRelay(Handshake handshake) {
     Session broker = Objects.requireNonNull(handshake.broker);
     long nonce = handshake.offer.nonce();
     Set<MemberId> excluded = new HashSet<>(handshake.relays.keySet());
     excluded.add(handshake.getPeerId());
-
-    // A public member comes first, unless one has failed or the broker itself needs a fallback.
-    boolean prefersFallback = broker.isRelayed() || !handshake.relays.isEmpty();
-    Relay relay = prefersFallback ? allocateFallbackRelay(handshake, excluded) : null;
+    long expectedMillis = handshakes.getExpectedMillis(broker);
+    boolean prefersPublic = handshake.relays.isEmpty() && !isBrokerTunneled(handshake);
+    Relay relay = prefersPublic ? allocateRelay(nonce, handshake.remote, excluded) : null;
+    if (prefersPublic
+        && relay == null
+        && lacksRelay(handshake)
+        && paths.requestRelay()
+        && self.getTimeMillis() - handshake.startMillis < expectedMillis) {
+      setRelayTimer(handshake, HandshakeTable.RETRANSMISSION_MILLIS / 4);
+      return;
+    }
+    if (relay == null && !excluded.contains(broker.getPeer())) {
+      relay = paths.allocateRelay(nonce, broker);
+    }
     relay = relay != null ? relay : allocateRelay(nonce, handshake.remote, excluded);
-    boolean isRelayExpected = relay == null && paths.requestRelay();
-    relay = relay != null ? relay : allocateFallbackRelay(handshake, excluded);
     if (relay != null) {
       self.incrementCounter(Counter.RELAY_FALLBACKS);
       addRelay(handshake, relay);
       broker.sendFrame(new RelayOffer(nonce, handshake.getPeerId(), relay));
-      if (!isRelayExpected) {
-        return;
+      if (handshake.relays.size() == 1 && !relay.member().equals(broker.getPeer())) {
+        setRelayTimer(handshake, expectedMillis);
       }
-    }
-    if (!isRelayExpected
-        || self.getTimeMillis() - handshake.startMillis > handshakes.getExpectedMillis(broker)) {
-      puncher.requestPunch(handshake);
-    }
-    if (!isRelayExpected && lacksRelay(handshake) && !hasAlternative(handshake)) {
+    } else if (lacksRelay(handshake)
+        && !paths.mayBypassNat(Objects.requireNonNull(handshake.remote))) {
       // The other end would keep its slot until the timeout.
       Refusal refusal = paths.createRelayRefusal(nonce, handshake.getPeerId());
       broker.sendFrame(refusal);
       handshakes.failHandshake(handshake, refusal);
-    } else if (isRelayExpected || lacksRelay(handshake)) {
-      setRelayTimer(handshake, HandshakeTable.RETRANSMISSION_MILLIS / (isRelayExpected ? 4 : 1));
     }
-  }
-
-  private @Nullable Relay allocateFallbackRelay(Handshake handshake, Set<MemberId> excluded) {
-    return PathSelector.needsRelay(self.getDescriptor(), Objects.requireNonNull(handshake.peer))
-        ? null
-        : paths.allocateFallbackRelay(
-            handshake.offer.nonce(),
-            Objects.requireNonNull(handshake.broker),
-            Objects.requireNonNull(handshake.remote),
-            excluded);
   }
 
   void onRelayRefused(Handshake handshake, MemberId relay, int retryAfterMillis) {

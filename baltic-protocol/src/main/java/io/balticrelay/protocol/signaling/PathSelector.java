@@ -5,7 +5,6 @@ import io.balticrelay.protocol.link.ExpiringSet;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
-import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Candidate;
 import java.net.Inet4Address;
@@ -19,9 +18,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses the candidate paths of a ticket, and allocates its relays at connected public members.
- */
+/** Chooses the candidate paths of a ticket, and allocates its relays. */
 public final class PathSelector {
   static final int RELAY_RETRY_MILLIS = 2000;
   private static final int MAX_AVOIDED_COUNT = 64;
@@ -203,38 +200,16 @@ public final class PathSelector {
     return relay == null ? null : allocateRelay(nonce, relay);
   }
 
-  /** Asks the peer of {@code relay}, a public member, to relay {@code nonce}. */
-  Relay allocateRelay(long nonce, Session relay) {
-    return sendRelayRequest(relay, new RelayRequest(nonce, null));
-  }
-
-  /**
-   * Asks the laptop behind a cone NAT that is, or relays, the first hop to {@code broker}. Where a
-   * partition cuts an end off from the public members, that laptop probably reaches both.
-   */
-  @Nullable Relay allocateFallbackRelay(
-      long nonce, Session broker, Endpoint remote, Set<MemberId> excluded) {
-    InetSocketAddress peerAddress = findNatAddress(remote);
-    for (Session session : sessions.getAll()) {
-      PeerDescriptor member = session.getDescriptor();
-      if (peerAddress != null
-          && broker.getConnection().getRemoteAddress().equals(NatDiscovery.getUdpAddress(session))
-          && member != null
-          && member.isLaptop()
-          && member.natType() == NatType.CONE
-          && !excluded.contains(member.id())
-          && !fullRelays.contains(member.id())) {
-        return sendRelayRequest(session, new RelayRequest(nonce, peerAddress));
-      }
+  /** Asks the peer of {@code relay} to relay {@code nonce}. Returns null if it has just refused. */
+  @Nullable Relay allocateRelay(long nonce, Session relay) {
+    if (fullRelays.contains(relay.getPeer())) {
+      return null;
     }
-    return null;
-  }
-
-  private Relay sendRelayRequest(Session relay, RelayRequest request) {
     // One relayed link is seldom the last.
     relay.keepOpenUntil(self.getTimeMillis() + Offer.MAX_TIMEOUT_MILLIS);
-    relay.sendFrame(request);
-    return new Relay(relay.getPeer(), getRelayAddresses(relay));
+    relay.sendFrame(new RelayRequest(nonce));
+    return new Relay(
+        relay.getPeer(), isPublicSession(relay) ? getRelayAddresses(relay) : List.of());
   }
 
   /**

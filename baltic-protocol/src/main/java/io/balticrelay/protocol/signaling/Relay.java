@@ -8,7 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 
 /**
- * A public member that forwards the packets of one ticket.
+ * A public member, or the broker, that forwards the packets of one ticket.
  *
  * @param addresses where the sender knows it; the receiver prefers the addresses that it knows
  */

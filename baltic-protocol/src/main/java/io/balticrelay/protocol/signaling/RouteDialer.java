@@ -51,8 +51,10 @@ public final class RouteDialer {
   private final Predicate<MemberId> isBlocked;
   private final ExpiringSet<MemberId> avoidedMembers;
 
-  /** They have refused an offer of low priority, and would accept one of high priority. */
-  private final ExpiringSet<MemberId> fullMembers;
+  /**
+   * They are full, or their brokers have lost them: only an offer of high priority is worthwhile.
+   */
+  private final ExpiringSet<MemberId> unpromisingMembers;
 
   private final Map<MemberId, Integer> failureCounts = new HashMap<>();
 
@@ -72,7 +74,7 @@ public final class RouteDialer {
     this.brokers = brokers;
     this.isBlocked = isBlocked;
     avoidedMembers = new ExpiringSet<>(self.getScheduler(), MAX_AVOIDED_COUNT);
-    fullMembers = new ExpiringSet<>(self.getScheduler(), MAX_AVOIDED_COUNT);
+    unpromisingMembers = new ExpiringSet<>(self.getScheduler(), MAX_AVOIDED_COUNT);
   }
 
   /** Returns whether {@code member} is neither linked, nor being linked, nor backed off. */
@@ -80,7 +82,7 @@ public final class RouteDialer {
     return !member.equals(self.getId())
         && !sessions.isLinked(member)
         && !avoidedMembers.contains(member)
-        && !(purpose == Offer.Purpose.LOW_PRIORITY && fullMembers.contains(member))
+        && !(purpose == Offer.Purpose.LOW_PRIORITY && unpromisingMembers.contains(member))
         && !isBlocked.test(member)
         && !isLinking(member);
   }
@@ -122,7 +124,7 @@ public final class RouteDialer {
   /** Ends all backoffs, because the network has changed. */
   public void forgetFailures() {
     avoidedMembers.clear();
-    fullMembers.clear();
+    unpromisingMembers.clear();
     failureCounts.clear();
   }
 
@@ -298,16 +300,22 @@ public final class RouteDialer {
       }
       attempts.remove(this);
       if (refusal != null) {
-        (refusal.reason() == Refusal.Reason.FULL ? fullMembers : avoidedMembers)
+        (refusal.reason() == Refusal.Reason.FULL ? unpromisingMembers : avoidedMembers)
             .add(target, Math.max(Refusal.MIN_RETRY_MILLIS, refusal.retryAfterMillis()));
-      } else if (!isSuperseded()) {
-        if (failureCounts.size() >= MAX_AVOIDED_COUNT) {
-          failureCounts.clear();
+        if (refusal.reason() == Refusal.Reason.NO_ROUTE && purpose == Offer.Purpose.LOW_PRIORITY) {
+          unpromisingMembers.add(target, advanceBackoff());
         }
-        int failureCount = failureCounts.merge(target, 1, Integer::sum);
-        avoidMember(target, BACKOFF.getDelayMillis(failureCount, self.getRandom()));
+      } else if (!isSuperseded()) {
+        avoidMember(target, advanceBackoff());
       }
       callback.onFailed(refusal);
+    }
+
+    private long advanceBackoff() {
+      if (failureCounts.size() >= MAX_AVOIDED_COUNT) {
+        failureCounts.clear();
+      }
+      return BACKOFF.getDelayMillis(failureCounts.merge(target, 1, Integer::sum), self.getRandom());
     }
 
     private boolean isSuperseded() {

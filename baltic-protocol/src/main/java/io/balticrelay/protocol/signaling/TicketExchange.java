@@ -36,8 +36,8 @@ public final class TicketExchange implements SessionTable.Listener {
     /** Returns null if the active view can accept {@code offer}. */
     @Nullable Refusal checkOffer(Offer offer);
 
-    /** Returns how much this member needs a direct path to {@code peer}. */
-    LinkPriority getLinkPriority(PeerDescriptor peer);
+    /** Returns whether a relay would limit a catch-up from {@code peer}. */
+    boolean isCatchUpPeer(PeerDescriptor peer);
 
     /**
      * Reports a new link, at either end.
@@ -74,9 +74,9 @@ public final class TicketExchange implements SessionTable.Listener {
     this.paths = paths;
     this.listener = listener;
     broker = new Broker(self, sessions);
-    puncher = new HolePuncher(self, paths, listener::getLinkPriority);
-    handshakes = new HandshakeTable(self, sessions, paths, puncher);
-    negotiator = new PathNegotiator(self, handshakes, paths, puncher);
+    puncher = new HolePuncher(self, paths, listener::isCatchUpPeer);
+    handshakes = new HandshakeTable(self, sessions, paths);
+    negotiator = new PathNegotiator(self, handshakes, paths);
     answeredNonces =
         new ExpiringSet<>(
             self.getScheduler(), OFFERS_PER_SECOND * HandshakeTable.MEMORY_MILLIS / 1000);
@@ -88,7 +88,7 @@ public final class TicketExchange implements SessionTable.Listener {
     dispatcher.registerHandler(Refusal.class, this::onRefusal);
     dispatcher.registerHandler(LinkOpen.class, this::onLinkOpen);
     dispatcher.registerHandler(RelayOffer.class, this::onRelayOffer);
-    dispatcher.registerHandler(PunchFrame.class, this::onPunchFrame);
+    dispatcher.registerHandler(PunchFrame.class, puncher::onPunchFrame);
     dispatcher.registerHandler(RelayRequest.class, broker::onRelayRequest);
   }
 
@@ -107,7 +107,7 @@ public final class TicketExchange implements SessionTable.Listener {
         .size();
   }
 
-  /** Applies the punches' timeouts, and the links' present priorities. */
+  /** Applies the punches' timeouts, and the links' present urgency. */
   public void advancePunches() {
     puncher.advancePunches();
   }
@@ -226,23 +226,19 @@ public final class TicketExchange implements SessionTable.Listener {
     Handshake handshake = new Handshake(offer, false, source);
     negotiator.addRelay(handshake, offer.endpoint().relay());
     Refusal refusal = checkOffer(source, offer, reusesConnection);
-    Relay relay = null;
-    if (refusal == null
-        && isJoin
-        && (negotiator.lacksRelay(handshake) || offer.endpoint().mayBeSymmetric())
-        && PathSelector.isPublicSession(source)) {
-      // A joiner learns its NAT type only while the offer is on its way.
-      relay = paths.allocateRelay(offer.nonce(), source);
-    } else if (refusal == null && !reusesConnection && negotiator.lacksRelay(handshake)) {
-      relay = negotiator.allocateRelay(offer.nonce(), offer.endpoint(), Set.of(peer));
-      if (relay == null && !paths.requestRelay() && !negotiator.hasAlternative(handshake)) {
-        refusal = paths.createRelayRefusal(offer.nonce(), peer);
-      }
-    }
     if (refusal != null) {
       self.incrementCounter(Counter.OFFERS_REFUSED_AS_TARGET);
       source.sendFrame(refusal);
       return;
+    }
+    Relay relay = null;
+    if (isJoin
+        && (negotiator.lacksRelay(handshake) || offer.endpoint().mayBeSymmetric())
+        && PathSelector.isPublicSession(source)) {
+      // A joiner learns its NAT type only while the offer is on its way.
+      relay = paths.allocateRelay(offer.nonce(), source);
+    } else if (!reusesConnection && negotiator.lacksRelay(handshake)) {
+      relay = negotiator.allocateRelay(offer.nonce(), offer.endpoint(), Set.of(peer));
     }
     answeredNonces.add(offer.nonce(), HandshakeTable.MEMORY_MILLIS);
     if (isJoin) {
@@ -272,9 +268,8 @@ public final class TicketExchange implements SessionTable.Listener {
             self.getDescriptor(),
             peer,
             paths.createEndpoint(relay, reusesConnection).withFlight(handshake.early)));
-    if (!reusesConnection) {
-      // The offerer adds a relay first.
-      negotiator.scheduleRelay(handshake, offer.timeoutMillis() / 3);
+    if (!reusesConnection && negotiator.lacksRelay(handshake)) {
+      negotiator.offerRelay(handshake);
     }
   }
 
@@ -345,15 +340,7 @@ public final class TicketExchange implements SessionTable.Listener {
     return false;
   }
 
-  // Relays, punches and refusals, at both ends.
-
-  private void onPunchFrame(Session source, PunchFrame frame) {
-    if (frame.target().equals(self.getId())) {
-      puncher.onFrame(source, frame, handshakes.findHandshake(frame.nonce()));
-    } else {
-      broker.forwardFrame(source, frame.target(), frame);
-    }
-  }
+  // Relays and refusals, at both ends.
 
   private void onRelayOffer(Session source, RelayOffer offer) {
     Handshake handshake = handshakes.findHandshake(offer.nonce());
@@ -475,7 +462,9 @@ public final class TicketExchange implements SessionTable.Listener {
 
   private void completeHandshake(Handshake handshake, Session session) {
     handshakes.recordSuccess(handshake, session);
-    puncher.onHandshakeEnded(handshake, handshake.isTransit() ? null : session);
+    if (!handshake.isTransit() && session.isRelayed()) {
+      puncher.addLink(session, Objects.requireNonNull(handshake.remote));
+    }
     if (handshake.callback != null) {
       handshake.callback.onConnected(session);
     }

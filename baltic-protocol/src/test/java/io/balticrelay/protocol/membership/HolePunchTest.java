@@ -10,15 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.port.MappingLease;
-import io.balticrelay.protocol.signaling.LinkPriority;
 import io.balticrelay.protocol.signaling.PunchFrame;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,12 +34,6 @@ class HolePunchTest {
     return LongStream.rangeClosed(1, 12);
   }
 
-  private void addContacts(boolean isRelayFull) {
-    network
-        .addMembers(2, PUBLIC, LAPTOP)
-        .forEach(contact -> contact.transport.isRelayFull = isRelayFull);
-  }
-
   private TestMember addMember(NatType natType) {
     TestMember member = network.addMember(natType, natType == CONE ? LAPTOP : PHONE, "alpha");
     network.runFor(2000);
@@ -59,34 +50,79 @@ class HolePunchTest {
     return mappingCount;
   }
 
-  @Test
-  void punchesForAPendingTicketThatGetsNoRelay() {
-    addContacts(true);
-    TestMember laptop = addMember(CONE);
+  /** Links a further laptop to a symmetric phone through its broker, and returns the two. */
+  private List<TestMember> addTunneledPair() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    addMember(CONE);
     TestMember phone = addMember(SYMMETRIC);
+    network.members.stream()
+        .filter(member -> member.natType == PUBLIC)
+        .forEach(contact -> contact.transport.isRelayFull = true);
+    return List.of(addMember(CONE), phone);
+  }
 
-    assertThat(laptop.transport.probedHosts).containsExactly(phone.address.getAddress());
-    assertThat(phone.transport.socketPunchCount).isOne();
+  @Test
+  void linksThroughTheBrokerAndPunchesAtOnceIfNoPublicMemberRelays() {
+    List<TestMember> ends = addTunneledPair();
+    network.runFor(6000);
+
+    assertThat(ends.get(0).getPeers()).contains(ends.get(1).id);
+    assertThat(ends.get(0).transport.probedHosts).containsExactly(ends.get(1).address.getAddress());
   }
 
   @ParameterizedTest
   @EnumSource(names = {"CONE", "SYMMETRIC"})
   void punchesOnlyIfBothEndsHaveALease(NatType exhaustedType) {
-    addContacts(true);
+    network.addMembers(2, PUBLIC, LAPTOP);
     TestMember laptop = addMember(CONE);
     TestMember phone = addMember(SYMMETRIC);
+    runCatchUp(phone, 1);
     exhaustLease(exhaustedType == CONE ? laptop : phone);
 
-    network.runFor(25_000);
+    runCatchUp(phone, 25);
     assertThat(List.of(laptop, phone)).allMatch(end -> end.transport.startedPunches.size() == 1);
-    network.runFor(20_000);
+    runCatchUp(phone, 60);
     assertThat(List.of(laptop, phone)).allMatch(end -> end.transport.startedPunches.size() > 1);
+  }
+
+  private void runCatchUp(TestMember member, int durationSeconds) {
+    for (int elapsedSeconds = 0; elapsedSeconds < durationSeconds; elapsedSeconds++) {
+      member.membership.requestSources(ALPHA, 1);
+      network.runFor(1000);
+    }
+  }
+
+  @Test
+  void punchesAnIdleLinkAfterAWhileAndBacksOffWhileThatFails() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember laptop = addMember(CONE);
+    addMember(SYMMETRIC);
+
+    network.runFor(4000);
+    assertThat(laptop.transport.startedPunches).isEmpty();
+    network.runFor(20_000);
+    assertThat(laptop.transport.startedPunches).isNotEmpty();
+    network.runFor(600_000);
+    assertThat(laptop.transport.startedPunches).hasSizeBetween(4, 12);
+  }
+
+  @Test
+  void releasesTheLeaseOfAPunchThatEndsWithoutAPath() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember laptop = addMember(CONE);
+    runCatchUp(addMember(SYMMETRIC), 7);
+    MappingLease lease = laptop.transport.startedPunches.get(0).lease();
+    assertThat(lease.tryConsume(1)).isTrue();
+
+    network.runFor(3000);
+
+    assertThat(lease.tryConsume(1)).isFalse();
   }
 
   @ParameterizedTest
   @EnumSource(names = {"CONE", "SYMMETRIC"})
   void punchesARelayedLinkAtOnceOnlyForACatchUp(NatType requesterType) {
-    addContacts(false);
+    network.addMembers(2, PUBLIC, LAPTOP);
     TestMember laptop = addMember(CONE);
     TestMember phone = addMember(SYMMETRIC);
     assertThat(laptop.transport.probedHosts).isEmpty();
@@ -100,19 +136,12 @@ class HolePunchTest {
 
   @Test
   void probesPortsAtABoundedRateHoweverOftenThePeerProposes() {
-    addContacts(false);
+    network.addMembers(2, PUBLIC, LAPTOP);
     TestMember laptop = addMember(CONE);
     TestMember phone = addMember(SYMMETRIC);
-    long nonce =
-        phone.transport.openedTickets.stream()
-            .filter(ticket -> ticket.peer().equals(laptop.id))
-            .findAny()
-            .orElseThrow()
-            .nonce();
 
     for (int index = 0; index < 100; index++) {
-      phone.transport.injectFrame(
-          laptop, new PunchFrame(nonce, laptop.id, true, LinkPriority.ISOLATED, true));
+      phone.transport.injectFrame(laptop, new PunchFrame(true, true));
       network.runFor(100);
     }
 
@@ -124,19 +153,12 @@ class HolePunchTest {
   void keepsItsInvariantsUnderRandomEvents(long seed) {
     network = new TestNetwork(seed);
     Random random = new Random(seed);
-    boolean hasRelays = seed % 2 == 0;
-    addContacts(!hasRelays);
+    network.addMembers(2, PUBLIC, LAPTOP);
     List<TestMember> members = network.addMembers(4, CONE, LAPTOP, "alpha");
     members.addAll(network.addMembers(4, SYMMETRIC, PHONE, "alpha"));
-    Map<TestMember, Set<Long>> leasedNonces = new HashMap<>();
     Map<TestMember, List<Charge>> charges = new HashMap<>();
     network.frameFilter =
-        (sender, frame) -> {
-          if (frame instanceof PunchFrame punch && punch.hasLease()) {
-            leasedNonces.computeIfAbsent(sender, unused -> new HashSet<>()).add(punch.nonce());
-          }
-          return !(frame instanceof PunchFrame) || random.nextInt(10) > 0;
-        };
+        (sender, frame) -> !(frame instanceof PunchFrame) || random.nextInt(10) > 0;
 
     for (int step = 0; step < 1500; step++) {
       network.runFor(random.nextInt(800));
@@ -145,22 +167,22 @@ class HolePunchTest {
         case 0 -> member.membership.disconnect();
         case 1, 2, 3 -> member.membership.requestSources(ALPHA, 1 + random.nextInt(6));
         case 4, 5, 6, 7, 8, 9 -> member.membership.connect();
+        case 10 -> network.members.get(random.nextInt(2)).transport.isRelayFull ^= true;
         default -> {}
       }
       List<Charge> history = charges.computeIfAbsent(member, unused -> new ArrayList<>());
       for (TestTransport.StartedPunch punch : member.transport.startedPunches) {
         assertThat(members)
             .as("the ends that have taken a lease")
-            .filteredOn(end -> leasedNonces.getOrDefault(end, Set.of()).contains(punch.nonce()))
+            .filteredOn(end -> end.transport.leasedNonces.contains(punch.nonce()))
             .hasSize(2);
         int mappingCount = 32 * random.nextInt(8);
         if (punch.lease().tryConsume(mappingCount)) {
           history.add(new Charge(network.getTimeMillis(), mappingCount));
         }
       }
-      assertThat(countMappings(history, 30_000)).isLessThanOrEqualTo(hasRelays ? 640 : 896);
-      assertThat(countMappings(history, 300_000))
-          .isLessThanOrEqualTo(896 * (!hasRelays ? 3 : member.natType == CONE ? 2 : 1));
+      assertThat(countMappings(history, 30_000)).isLessThanOrEqualTo(640);
+      assertThat(countMappings(history, 300_000)).isLessThanOrEqualTo(896);
     }
 
     assertThat(charges.values()).anyMatch(history -> countMappings(history, 300_000) > 448);

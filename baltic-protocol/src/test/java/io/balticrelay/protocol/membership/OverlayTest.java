@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OverlayTest {
@@ -112,6 +113,42 @@ class OverlayTest {
     network.runFor(60_000);
 
     assertThat(joiner.getCounter("handshakes_refused")).isBetween(1L, (long) laptops.size());
+  }
+
+  /** Their neighbors list them for 12 s more. */
+  @ParameterizedTest
+  @CsvSource({"20, 20, 100", "3, 9, 150"})
+  void sendsFewOffersToMembersThatHaveDied(int survivorCount, int deadCount, int maxRefusalCount) {
+    TestNetwork network = new TestNetwork(1);
+    network.addMember(PUBLIC, LAPTOP);
+    List<TestMember> laptops = network.addMembers(deadCount + survivorCount, CONE, LAPTOP, "alpha");
+    network.runFor(60_000);
+    long refusalCount = network.sumCounter("offers_refused_as_broker");
+
+    laptops.subList(0, deadCount).forEach(laptop -> laptop.isRunning = false);
+    network.runFor(30_000);
+
+    assertThat(network.sumCounter("offers_refused_as_broker") - refusalCount)
+        .isLessThan(maxRefusalCount);
+    assertThat(countComponents(laptops.subList(deadCount, laptops.size()))).isOne();
+  }
+
+  @Test
+  void releasesNoLinkWhileItCarriesATunnel() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMember(PUBLIC, LAPTOP);
+    network.addMembers(20, CONE, LAPTOP, "alpha");
+    TestMember phone = network.addMember(CONE, PHONE, "alpha");
+    network.runFor(5000);
+    phone.transport.isCarryingTunnels = true;
+    phone.membership.requestSources(ChannelId.fromName("alpha"), 12);
+
+    network.runFor(30_000);
+    assertThat(phone.getCounter("links_released")).isZero();
+
+    phone.transport.isCarryingTunnels = false;
+    network.runFor(3000);
+    assertThat(phone.getCounter("links_released")).isPositive();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.StubConnection;
 import io.balticrelay.protocol.port.StubTransport;
 import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.signaling.PunchFrame;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import java.net.InetAddress;
@@ -29,10 +30,14 @@ final class TestTransport implements StubTransport {
   final List<Ticket> openedTickets = new ArrayList<>();
   final List<InetAddress> probedHosts = new ArrayList<>();
   boolean isRelayFull;
+  boolean isCarryingTunnels;
   int socketPunchCount;
 
   /** The birthday punches that this process has started, and that the test is to run. */
   final List<StartedPunch> startedPunches = new ArrayList<>();
+
+  /** The links on which this process has said that it holds a lease. */
+  final Set<Long> leasedNonces = new HashSet<>();
 
   record StartedPunch(long nonce, MappingLease lease) {}
 
@@ -125,7 +130,10 @@ final class TestTransport implements StubTransport {
 
   @Override
   public boolean openRelay(long nonce) {
-    return !isRelayFull && relayedNonces.add(nonce);
+    if (!isRelayFull) {
+      relayedNonces.add(nonce);
+    }
+    return !isRelayFull;
   }
 
   @Override
@@ -168,6 +176,17 @@ final class TestTransport implements StubTransport {
     @Override
     public void addCandidates(List<Candidate> candidates) {
       pathRacer.accept(candidates);
+    }
+
+    @Override
+    public void addTunnel(Connection carrier) {
+      InetSocketAddress address = network.findMember(carrier.getPeer()).address;
+      addCandidates(List.of(new Candidate(Candidate.Kind.TUNNEL, address)));
+    }
+
+    @Override
+    public boolean isCarryingTunnel() {
+      return isCarryingTunnels;
     }
 
     @Override
@@ -248,6 +267,9 @@ final class TestTransport implements StubTransport {
       if (queueMillis != measuredQueueMillis) {
         network.schedule(
             2 * TestNetwork.DELAY_MILLIS + queueMillis, () -> measuredQueueMillis = queueMillis);
+      }
+      if (frame instanceof PunchFrame punch && punch.hasLease()) {
+        leasedNonces.add(nonce);
       }
       if (frame instanceof DataFrame) {
         deliver(receiver -> receiver.onFrame(remote, frame));

@@ -29,6 +29,14 @@ public interface StubConnection extends Connection {
   default void addCandidates(List<Candidate> candidates) {}
 
   @Override
+  default void addTunnel(Connection carrier) {}
+
+  @Override
+  default boolean isCarryingTunnel() {
+    return false;
+  }
+
+  @Override
   default void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {}
 
   @Override

@@ -23,9 +23,6 @@ public interface StubTransport extends Transport {
   }
 
   @Override
-  default void openMapping(InetSocketAddress peer) {}
-
-  @Override
   default @Nullable InetSocketAddress findIncompatibleDialer() {
     return null;
   }

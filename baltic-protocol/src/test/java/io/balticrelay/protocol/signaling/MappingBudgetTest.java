@@ -33,8 +33,7 @@ class MappingBudgetTest {
             public Timer schedule(long delayMillis, Runnable task) {
               throw new AssertionError("the budget has no timer");
             }
-          },
-          () -> true);
+          });
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 20);
@@ -42,14 +41,13 @@ class MappingBudgetTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void keepsOnePunchForEachHigherPriority(long seed) {
+  void keepsRoomForAnUrgentPunch(long seed) {
     Random random = new Random(seed);
-    LinkPriority lower = seed % 2 == 0 ? LinkPriority.UPGRADE : LinkPriority.CATCH_UP;
     List<MappingLease> leases = new ArrayList<>();
     for (int step = 0; step < 2000; step++) {
       nowMillis += random.nextInt(2000);
       int mappingCount = 1 + random.nextInt(300);
-      MappingLease lease = budget.tryLease(mappingCount, lower);
+      MappingLease lease = budget.tryLease(mappingCount, false);
       if (lease != null) {
         leases.add(lease);
       } else if (!leases.isEmpty() && random.nextBoolean()) {
@@ -57,35 +55,45 @@ class MappingBudgetTest {
       } else if (!leases.isEmpty()) {
         leases.remove(random.nextInt(leases.size())).release();
       }
-      assertThat(budget.canAdd(256, LinkPriority.ISOLATED)).isTrue();
-      assertThat(lower == LinkPriority.CATCH_UP || budget.canAdd(192, LinkPriority.CATCH_UP))
-          .isTrue();
+      assertThat(budget.canAdd(192, true)).isTrue();
     }
 
     leases.forEach(MappingLease::release);
     nowMillis += 301_000;
-    assertThat(budget.canAdd(640, LinkPriority.CATCH_UP)).isTrue();
+    assertThat(budget.canAdd(640, true)).isTrue();
   }
 
   @ParameterizedTest
   @CsvSource({"0, 290000, false", "0, 310000, true", "310000, -3600000, true"})
   void expiresMappingsDuringASuspensionAndDespiteAClockStep(
       long runningMillis, long wallStepMillis, boolean isExpired) {
-    budget.tryLease(640, LinkPriority.CATCH_UP).tryConsume(640);
+    budget.tryLease(640, true).tryConsume(640);
 
     nowMillis += runningMillis;
     wallOffsetMillis += wallStepMillis;
 
-    assertThat(budget.canAdd(640, LinkPriority.CATCH_UP)).isEqualTo(isExpired);
+    assertThat(budget.canAdd(640, true)).isEqualTo(isExpired);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30000, 0", "31000, 256"})
+  void fitsANatOf1024MappingsWhetherItKeepsThemForSecondsOrMinutes(
+      long delayMillis, int expectedCount) {
+    budget.tryLease(640, true).tryConsume(640);
+
+    nowMillis += delayMillis;
+
+    assertThat(budget.canAdd(expectedCount, true)).isTrue();
+    assertThat(budget.canAdd(expectedCount + 1, true)).isFalse();
   }
 
   @Test
   void coversItsReservationWhateverOthersConsume() {
-    MappingLease upgrade = budget.tryLease(256, LinkPriority.UPGRADE);
-    MappingLease isolated = budget.tryLease(96, LinkPriority.ISOLATED);
+    MappingLease upgrade = budget.tryLease(256, false);
+    MappingLease urgent = budget.tryLease(96, true);
 
-    assertThat(isolated.tryConsume(641)).isFalse();
-    assertThat(isolated.tryConsume(640)).isTrue();
+    assertThat(urgent.tryConsume(385)).isFalse();
+    assertThat(urgent.tryConsume(384)).isTrue();
     assertThat(upgrade.tryConsume(256)).isTrue();
     assertThat(upgrade.tryConsume(1)).isFalse();
   }

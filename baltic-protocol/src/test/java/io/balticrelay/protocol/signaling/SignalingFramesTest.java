@@ -23,10 +23,6 @@ class SignalingFramesTest {
           .isEqualTo(SignalingSchema.Refusal.Reason.valueOf(value.name()).getNumber());
     }
 
-    for (LinkPriority value : LinkPriority.values()) {
-      assertThat(WireWriter.encodeEnum(value))
-          .isEqualTo(SignalingSchema.Punch.Priority.valueOf(value.name()).getNumber());
-    }
     for (Join.Purpose value : Join.Purpose.values()) {
       assertThat(WireWriter.encodeEnum(value))
           .isEqualTo(DiscoverySchema.Join.Purpose.valueOf(value.name()).getNumber());

@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * Repair from the passive view alone: every contact dies, and then 30% of the other members do
- * within a minute. Half of the members are laptops. None is behind a symmetric NAT, which would
- * need a contact as its relay.
+ * within a minute. Half of the members are laptops. None is behind a symmetric NAT, where members
+ * start no shuffles.
  */
 public final class RepairExperiment {
   /** The counters of the links that members have opened, by how they learned of the peer. */

@@ -161,11 +161,6 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
-  public void openMapping(InetSocketAddress peer) {
-    transport.openMapping(peer);
-  }
-
-  @Override
   public void closeRelays() {
     transport.closeRelays();
   }
@@ -276,6 +271,16 @@ public final class TicketAuditor implements Transport {
     @Override
     public void addCandidates(List<Candidate> candidates) {
       inner.addCandidates(candidates);
+    }
+
+    @Override
+    public void addTunnel(Connection outer) {
+      inner.addTunnel(((AuditedConnection) outer).inner);
+    }
+
+    @Override
+    public boolean isCarryingTunnel() {
+      return inner.isCarryingTunnel();
     }
 
     @Override

@@ -48,19 +48,14 @@ class ExperimentTest {
 
   @Test
   void membersRepairFromShuffledEntriesWithEveryContactDown() {
-    long linkCount = 0;
-    long shuffledCount = 0;
     for (int seed = 1; seed <= 3; seed++) {
       RepairExperiment.Result result = RepairExperiment.runExperiment(200, seed, 1, true);
 
       assertThat(result.violations()).isEmpty();
       assertThat(result.minChannelDegree()).isGreaterThanOrEqualTo(4);
-      linkCount += result.repairLinkCounts().stream().mapToLong(count -> count).sum();
-      shuffledCount +=
-          result
-              .repairLinkCounts()
-              .get(RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_shuffles"));
+      List<Long> counts = result.repairLinkCounts();
+      assertThat(counts.get(RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_shuffles")))
+          .isGreaterThan(counts.stream().mapToLong(count -> count).sum() / 3);
     }
-    assertThat(shuffledCount).isGreaterThan(linkCount / 3);
   }
 }

@@ -310,9 +310,6 @@ class TicketAuditorTest {
     }
 
     @Override
-    public void openMapping(InetSocketAddress peer) {}
-
-    @Override
     public @Nullable InetSocketAddress findIncompatibleDialer() {
       return null;
     }
@@ -386,6 +383,14 @@ class TicketAuditorTest {
 
     @Override
     public void addCandidates(List<Candidate> candidates) {}
+
+    @Override
+    public void addTunnel(Connection carrier) {}
+
+    @Override
+    public boolean isCarryingTunnel() {
+      return false;
+    }
 
     @Override
     public void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {}

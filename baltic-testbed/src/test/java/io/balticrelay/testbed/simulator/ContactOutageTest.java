@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links without a contact or a relay, and behind NATs that keep their mappings for minutes. */
@@ -76,6 +77,27 @@ class ContactOutageTest {
       runUntil(simulation, 35);
 
       assertThat(getLinkedDevices(simulation, first)).contains(second);
+      assertThat(Problems.describeViolations(simulation.finishRun())).isEmpty();
+    }
+  }
+
+  /** Each crew has a member in each region. Eight laptops reach both, and one has the contacts. */
+  @ParameterizedTest
+  @CsvSource({"1, CONE", "2, CONE", "3, CONE", "4, SYMMETRIC", "5, SYMMETRIC", "6, SYMMETRIC"})
+  void linksCrewsAcrossRegionsThatOnlyAFewLaptopsConnect(long seed, NatType natType) {
+    Scenario scenario = new Scenario("regions", seed, 80);
+    List<Integer> cutOff = new ArrayList<>(addLaptops(scenario, 12));
+    List<Integer> others = new ArrayList<>(addLaptops(scenario, 12));
+    addLaptops(scenario, 8);
+    others.add(scenario.addLaptop(NatType.PUBLIC));
+    others.add(scenario.addLaptop(NatType.PUBLIC));
+    for (int index = 0; index < 6; index++) {
+      cutOff.add(scenario.addPhone(natType, "crew" + index));
+      others.add(scenario.addPhone(natType, "crew" + index));
+    }
+    scenario.addEvent(new Event.Partition(0, List.of(cutOff, others), true));
+
+    try (Simulation simulation = createSimulation(scenario)) {
       assertThat(Problems.describeViolations(simulation.finishRun())).isEmpty();
     }
   }

@@ -18,6 +18,7 @@ public final class PacketCodec {
   private static final byte PUNCH_TYPE = 0x02;
   private static final int PUNCH_PADDING_BITS = 24;
   private static final byte ECHO_TYPE = 0x03;
+  private static final byte TUNNEL_TYPE = 0x04;
   private static final int LONG_HEADER_TYPE = 0xC0;
 
   /** "BLT3" in ASCII. */
@@ -38,6 +39,13 @@ public final class PacketCodec {
       return target
           .writeByte(PUNCH_TYPE)
           .writeLong(ConnectionIds.compressId(packet.receiverId()) << PUNCH_PADDING_BITS);
+    } else if (packet instanceof TunnelPacket outer) {
+      long idBits = ConnectionIds.compressId(packet.receiverId());
+      target
+          .writeByte(TUNNEL_TYPE)
+          .writeByte((int) (idBits >>> Integer.SIZE))
+          .writeInt((int) idBits);
+      return encodePacket(outer.content(), target);
     } else if (packet instanceof EchoPacket echo) {
       return target
           .writeByte(ECHO_TYPE)
@@ -91,6 +99,9 @@ public final class PacketCodec {
       return length > DataPacket.HEADER_BYTES + DataPacket.TAG_BYTES
           ? new SealedPacket(receiverId, sealedBytes, length)
           : null;
+    } else if (type == TUNNEL_TYPE) {
+      Packet content = decodePacket(source.skipBytes(TunnelPacket.HEADER_BYTES));
+      return content == null ? null : new TunnelPacket(receiverId, content);
     } else if (type >= 0) {
       return type == PUNCH_TYPE ? new PunchPacket(receiverId) : null;
     }

@@ -116,28 +116,6 @@ class SimulatedTransportTest {
     assertThat(phone.host.sockets).hasSize(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void birthdayPunchStartsLinkWithoutRelay(boolean isPhoneDialer) {
-    TestPeer phone = addPeer(NatType.SYMMETRIC, LAPTOP);
-    TestPeer laptop = addPeer(NatType.CONE, LAPTOP);
-    InetSocketAddress phoneAddress = observeAddress(phone);
-    InetSocketAddress laptopAddress = observeAddress(laptop);
-
-    phone
-        .transport
-        .openLink(new Ticket(1, laptop.transport.member, List.of(), isPhoneDialer))
-        .openPunchSockets(laptopAddress, UNLIMITED_LEASE);
-    laptop
-        .transport
-        .openLink(new Ticket(1, phone.transport.member, List.of(), !isPhoneDialer))
-        .probePorts(phoneAddress.getAddress(), UNLIMITED_LEASE);
-    runFor(3000);
-
-    assertThat(phone.connections).hasSize(2);
-    assertThat(laptop.connections).hasSize(2);
-  }
-
   @Test
   void refusesSignalingConnectionsBehindNat() {
     TestPeer firewalled = addPeer(NatType.CONE, LAPTOP);
