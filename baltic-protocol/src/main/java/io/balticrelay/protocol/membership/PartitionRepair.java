@@ -403,6 +403,9 @@ final class PartitionRepair {
     private final Set<ChannelId> withdrawnChannels = new LinkedHashSet<>();
     private boolean needsArchivedChannels;
 
+    /** The retries of many channels share frames, which a congested member could not afford. */
+    private long nextRetryMillis;
+
     DirectoryClient(ChannelId scope) {
       this.scope = scope;
       this.table = new ChannelDirectory(scope, self, activeView, passiveView, election);
@@ -438,7 +441,9 @@ final class PartitionRepair {
       for (ChannelId channel : representedChannels) {
         Discovery discovery = Objects.requireNonNull(discoveries.get(channel));
         Registration registration = getRegistration(discovery);
-        if (nowMillis < registration.dueMillis || (discovery.hadLink && !isStable)) {
+        if (nowMillis < registration.dueMillis
+            || (registration.attemptCount > 0 && nowMillis < nextRetryMillis)
+            || (discovery.hadLink && !isStable)) {
           continue;
         }
         boolean isEntry = !discovery.hadLink && registration.dueMillis == 0;
@@ -454,6 +459,9 @@ final class PartitionRepair {
                     channel,
                     discovery.hadLink ? election.getRoot(channel) : self.getId(),
                     new ArrayList<>(discovery.visitedArchiveIds)));
+      }
+      if (maxAttemptCount > 0) {
+        nextRetryMillis = nowMillis + RETRY_BACKOFF.initialMillis();
       }
       sendQueries(entryQueries, true, 0);
       sendQueries(queries, false, maxAttemptCount);

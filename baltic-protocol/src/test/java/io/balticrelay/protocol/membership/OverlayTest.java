@@ -134,6 +134,26 @@ class OverlayTest {
   }
 
   @Test
+  void repeatsTheSearchesOfManyChannelsInSharedFrames() {
+    TestNetwork network = new TestNetwork(1);
+    network.addMember(PUBLIC, LAPTOP);
+    network.addMembers(10, CONE, LAPTOP);
+    TestMember phone = network.addMember(CONE, PHONE);
+    network.runFor(20_000);
+    network.frameFilter = (sender, frame) -> !(frame instanceof SearchReply);
+    List<ChannelId> channels = new ArrayList<>();
+
+    for (int index = 0; index < 50; index++) {
+      channels.add(ChannelId.fromName("crew" + index));
+      phone.membership.setCarriedChannels(channels);
+      network.runFor(100);
+    }
+
+    // At each of the two directories: one search for each new channel, and two retries a second.
+    assertThat(phone.getCounter("searches_sent")).isBetween(100L, 2L * (50 + 10));
+  }
+
+  @Test
   void releasesNoLinkWhileItCarriesATunnel() {
     TestNetwork network = new TestNetwork(1);
     network.addMember(PUBLIC, LAPTOP);
