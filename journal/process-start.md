@@ -211,3 +211,34 @@ Each may stay if it is worth 3% of the headline, which is about 40 ms. The same 
 Both stay. The rewriter only just passes on wall time, but its 100 ms of CPU count several times on a shared core. The fleet's
 child processes use no parser, so the second parser shows in no fleet figure, only for users of `node run`. Moving the testbed into
 its own jar changed nothing: 238 against 239 ms.
+
+## Fourth round: a timeline by thread, and the compiler
+
+The class-load log, grouped by thread, showed one serial chain: SLF4J 50 ms, Netty's epoll 25, its allocator 30, the event loop 14, the
+TLS context 17, the bind 33, and then three logs one after the other, 114. The store could not open before the allocator was ready, although
+it needs none. The caller now waits for epoll only. The allocator and the socket classes load on the event loop, and the JDK's logging,
+EC parameters and annotation proxies on a second thread. Virtual machines with eight cores, whose speed varies by a factor of two;
+alternating runs, medians:
+
+| Change, each alone | First packet, ms | CPU until then, ms | Kept |
+| --- | --- | --- | --- |
+| The new order, `node run` (31 runs) | 310 to 274 | 434 to 471 | Yes |
+| The same on one core (twice 41 runs) | 531 to 519; 528 to 534 | 369 to 385; 376 to 390 | |
+| The same in a fleet, with three logs (six returns) | 369 to 320 | | |
+| No generated accessors for reflection | 290 to 274 | 485 to 471 | Yes |
+| A named SLF4J provider | 280 to 274 | 474 to 471 | No: it still opens the jar, for its properties |
+| Two compiler threads | 274 to 301 | 471 to 557 | No |
+
+**The compiler** has 1.1 of a return's 4.4 s of CPU time: 4,950 methods, of which half have at most 15 bytes. I expected a better
+threshold or less inlining to cut that. Neither does. CPU time of a return's first 9 s, six returns for each cell, with the default beside it:
+
+| Variant | ms | Default, ms |
+| --- | --- | --- |
+| Compile after 32; 64 calls (the default is in effect 128) | 4,496; 4,612 | 4,402; 4,501 |
+| After 256; 512; 1,024; 2,048 calls | 4,724; 4,978; 5,191; 5,533 | 4,480; 4,452 |
+| Inline up to 15 bytes; up to 6; two levels | 5,165; 5,213; 5,001 | 5,225; 4,796; 4,796 |
+| The whole jar optimized by R8, which inlines and merges classes | 5,090; 4,802 | 4,923; 4,718 |
+| No inlining in protobuf's runtime (three pairs) | -1%, and 3 MiB less | Kept |
+
+R8 also needs ten minutes of CPU time for each build. Java 17 has no cache for compiled code, so the compiler's share falls only with the
+amount of code that a return runs.

@@ -23,7 +23,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final ExecutorService callbackExecutor;
 
   /**
-   * Creates a runtime. Threads start when they are first needed.
+   * Creates a runtime. Most threads start when they are first needed.
    *
    * @param eventLoopCount the threads for protocols and sockets; each node stays on one of them
    * @param cryptoThreadCount the threads that verify messages
@@ -39,6 +39,7 @@ public final class NodeRuntime implements AutoCloseable {
     eventLoops =
         Sockets.createEventLoopGroup(
             eventLoopCount, new DefaultThreadFactory("baltic-protocol", true));
+    eventLoops.execute(Preloader::loadSocketClasses);
     cryptoExecutor =
         Executors.newFixedThreadPool(
             cryptoThreadCount, new DefaultThreadFactory("baltic-crypto", true));

@@ -3,15 +3,26 @@ package io.balticrelay.node;
 import io.balticrelay.transport.Sockets;
 import io.balticrelay.transport.tls.TlsSecurity;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.DefaultChannelId;
+import java.lang.reflect.Method;
+import java.security.Security;
 import java.util.concurrent.CompletableFuture;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Initializes Netty and its native libraries on other cores while the calling thread reads the
- * identity, once for each process. See journal/process-start.md.
+ * Initializes Netty, TLS and their native libraries on other cores while the calling thread reads
+ * the identity and opens the store, once for each process. See journal/process-start.md.
+ *
+ * <pre>
+ * caller:     identity ------------> event loops, store -> TLS context -> bind
+ * first:      Netty's epoll -> Conscrypt ----------------^               ^
+ * second:     the JDK's classes ---^                                     |
+ * event loop:                        Netty's buffers and sockets --------+
+ * </pre>
  */
 final class Preloader {
   private static @Nullable CompletableFuture<?> loading;
@@ -24,26 +35,36 @@ final class Preloader {
   static synchronized CompletableFuture<?> startLoading() {
     if (loading == null) {
       // The node's own first use of a class repeats a failure, and reports it.
-      loading = runOnNewThread(Preloader::loadNetty);
-      CompletableFuture<?> unused = runOnNewThread(Preloader::loadAnnotation);
+      loading = runOnNewThread(Preloader::loadEpoll);
+      CompletableFuture<?> unused = runOnNewThread(Preloader::loadPlatformClasses);
     }
     return loading;
   }
 
-  private static void loadNetty() {
+  private static void loadEpoll() {
     Sockets.getServerChannelFactory();
     // Only now, because two threads that load native libraries can deadlock.
     CompletableFuture<?> unused = runOnNewThread(TlsSecurity::preloadClasses);
-    ByteBufAllocator.DEFAULT.directBuffer(1).release();
-    DefaultChannelId.newInstance();
   }
 
-  /**
-   * Netty reads this annotation when it binds, and the first one makes the JVM generate proxy
-   * classes. Initializing a Netty class or loading a native library here could deadlock.
-   */
-  private static void loadAnnotation() {
+  /** Loads what a bind needs. Runs on an event loop. */
+  static void loadSocketClasses() {
+    // The TLS thread enters the cyclic initializers of Netty's buffers at the same class.
+    ByteBufUtil.decodeHexDump("");
+    ByteBufAllocator.DEFAULT.directBuffer(1).release();
+    Sockets.createDatagramChannel().unsafe().closeForcibly();
+  }
+
+  /** Initializing a Netty class or loading a native library here could deadlock. */
+  private static void loadPlatformClasses() {
+    // Conscrypt logs through the platform, and the certificates' keys need its EC parameters.
+    Logger.getGlobal();
+    Security.getProvider("SunEC");
+    // Netty reads annotations when it binds, and the first one makes the JVM generate classes.
     boolean unused = ChannelInitializer.class.isAnnotationPresent(ChannelHandler.Sharable.class);
+    for (Method method : ChannelInboundHandlerAdapter.class.getDeclaredMethods()) {
+      method.getAnnotations();
+    }
   }
 
   private static CompletableFuture<?> runOnNewThread(Runnable task) {
