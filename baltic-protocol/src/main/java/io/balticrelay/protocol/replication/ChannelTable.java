@@ -55,6 +55,9 @@ public final class ChannelTable implements LogPruner.Host {
   /** For each archive whose log is being opened, the last request of each type from each link. */
   private final Map<ChannelId, Map<RequestKey, Runnable>> deferredRequests = new HashMap<>();
 
+  /** The stored roles whose logs have failed to open. Each maintenance tries again. */
+  private final Map<ChannelId, Channel.Role> unrestoredRoles = new TreeMap<>();
+
   private boolean isRestored;
 
   /** Creates and destroys the rest of an open channel. */
@@ -106,13 +109,16 @@ public final class ChannelTable implements LogPruner.Host {
         .prepareLog(
             id,
             () -> {
-              if (!isCarried(id) && trySetRole(id, role)) {
-                if (role == Channel.Role.REPLICA) {
-                  recruiters.put(id, context.getSelf());
-                }
-                if (isRestored) {
-                  publishChannels();
-                }
+              if (isCarried(id)) {
+                return;
+              } else if (!trySetRole(id, role)) {
+                unrestoredRoles.put(id, role);
+                return;
+              } else if (role == Channel.Role.REPLICA) {
+                recruiters.put(id, context.getSelf());
+              }
+              if (isRestored) {
+                publishChannels();
               }
             });
   }
@@ -259,6 +265,9 @@ public final class ChannelTable implements LogPruner.Host {
 
   /** Called once a second. A full quota stops the growth of all replicas, and evicts no message. */
   public void runMaintenance() {
+    for (ChannelId id : new ArrayList<>(unrestoredRoles.keySet())) {
+      restoreRole(id, Objects.requireNonNull(unrestoredRoles.remove(id)));
+    }
     boolean isOverQuota = !recruiters.isEmpty() && getFreeQuotaBytes() <= 0;
     boolean isChanged = false;
     for (ChannelReplication channel : new ArrayList<>(openChannels.values())) {

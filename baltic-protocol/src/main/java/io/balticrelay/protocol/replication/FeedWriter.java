@@ -12,6 +12,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.StoreException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -82,9 +83,18 @@ final class FeedWriter {
     this.releases = new Releases(channel, host.getStatements(), host::onReleased);
     drafts.addAll(context.getStore().getOutbox().getPendingPosts(channel.getId()));
     for (Post post : drafts) {
-      recoveredCount += channel.getLog().findOwnPost(post.id()) != null ? 1 : 0;
+      recoveredCount += mayBeInLog(post) ? 1 : 0;
     }
     raiseWatermark();
+  }
+
+  /** A read of a damaged record fails until the store has checked it and reported the loss. */
+  private boolean mayBeInLog(Post draft) {
+    try {
+      return channel.getLog().findOwnPost(draft.id()) != null;
+    } catch (StoreException e) {
+      return true;
+    }
   }
 
   Channel getChannel() {

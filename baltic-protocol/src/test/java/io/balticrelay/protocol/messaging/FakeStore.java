@@ -25,6 +25,7 @@ final class FakeStore implements MessageStore, Outbox {
 
   boolean isDiskFull;
   boolean isSyncFailing;
+  boolean isOpeningFailing;
   Consumer<ChannelId> damageListener;
 
   private final MemberId self;
@@ -44,6 +45,9 @@ final class FakeStore implements MessageStore, Outbox {
 
   @Override
   public FakeLog openLog(ChannelId channel) {
+    if (isOpeningFailing) {
+      throw new StoreException("cannot open the log of channel " + channel, false, null);
+    }
     openLogs.add(channel);
     return logs.computeIfAbsent(
         channel,

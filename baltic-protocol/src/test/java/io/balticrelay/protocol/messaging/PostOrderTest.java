@@ -112,6 +112,21 @@ class PostOrderTest {
   }
 
   @Test
+  void savesPostOfUnfollowedChannelWhoseLogFailedToOpen() {
+    long jobId = postMessage(JOBS);
+    fleet.advanceTime(100);
+    author.store.isOpeningFailing = true;
+    author.restartProcess();
+    author.store.isOpeningFailing = false;
+    author.service.followChannel(CHAT);
+    fleet.advanceTime(2_000);
+    linkToAllHolders();
+    fleet.advanceTime(5_000);
+
+    assertThat(author.store.getPendingChannels()).as("after post %d", jobId).isEmpty();
+  }
+
+  @Test
   void savesPostWhosePredecessorInOtherChannelIsNotSequenced() {
     linkToAllHolders();
     postMessage(JOBS);
