@@ -1,10 +1,12 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.store.Rows.OrderRow;
 import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -132,7 +134,8 @@ final class Memtable implements RowSource {
     addGroups(groups, Rows.OFFSET, Map.of(0L, entries));
     addGroups(groups, Rows.FEED, feedQueues);
     addGroups(groups, Rows.POST, postQueues);
-    addGroups(groups, Rows.ORDER, Map.of(0L, entries));
+    List<Entry> snapshot = new ArrayList<>(entries);
+    groups.add(() -> new OrderCursor(snapshot));
     // Builds one group of rows at a time, so that few are live.
     RowCursor missingRows =
         new RowCursor() {
@@ -187,6 +190,70 @@ final class Memtable implements RowSource {
     return RowCursor.iterateRows(sorted);
   }
 
+  /**
+   * Iterates over the ORDER rows of entries. It sorts one word for each message, and builds rows
+   * only as they are read, because all of them together would outlive the young generation.
+   */
+  private static final class OrderCursor implements RowCursor {
+    private static final int MESSAGE_BIT_COUNT = countBits(MessageRange.MAX_MESSAGE_COUNT - 1);
+
+    private final List<Entry> entries;
+    private final int indexBitCount;
+
+    /** The high bits of the distance from the newest clock, the entry's index and the message's. */
+    private final long[] keys;
+
+    /** The rows whose keys have the same high bits, the first one last. */
+    private final List<long[]> group = new ArrayList<>();
+
+    private int nextIndex;
+
+    OrderCursor(List<Entry> entries) {
+      this.entries = entries;
+      indexBitCount = countBits(entries.size()) + MESSAGE_BIT_COUNT;
+      long maxClock = 0;
+      int count = 0;
+      for (Entry entry : entries) {
+        maxClock = Math.max(maxClock, entry.extent.getMaxClock());
+        count += entry.extent.getCount();
+      }
+      int shift = Math.max(0, countBits(maxClock) + indexBitCount - (Long.SIZE - 1));
+      keys = new long[count];
+      for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
+        Entry entry = entries.get(entryIndex);
+        for (int index = entry.extent.getCount() - 1; index >= 0; index--) {
+          keys[--count] =
+              ((maxClock - entry.getClock(index)) >>> shift << indexBitCount)
+                  | ((long) entryIndex << MESSAGE_BIT_COUNT)
+                  | index;
+        }
+      }
+      Arrays.sort(keys);
+    }
+
+    @Override
+    public long @Nullable [] readRow() {
+      if (group.isEmpty() && nextIndex < keys.length) {
+        long highBits = keys[nextIndex] >>> indexBitCount;
+        while (nextIndex < keys.length && keys[nextIndex] >>> indexBitCount == highBits) {
+          long indexes = keys[nextIndex++] - (highBits << indexBitCount);
+          group.add(
+              entries
+                  .get((int) (indexes >>> MESSAGE_BIT_COUNT))
+                  .createOrderRow((int) indexes & ((1 << MESSAGE_BIT_COUNT) - 1)));
+        }
+        if (group.size() > 1) {
+          group.sort((left, right) -> RowCursor.compareRows(right, left));
+        }
+      }
+      return group.isEmpty() ? null : group.remove(group.size() - 1);
+    }
+
+    private static int countBits(long value) {
+      return Long.SIZE - Long.numberOfLeadingZeros(value);
+    }
+  }
+
   /** An extent, and the fields of its messages that its FEED row lacks. */
   private static final class Entry {
     private static final int FIELD_COUNT = 4;
@@ -215,7 +282,7 @@ final class Memtable implements RowSource {
         return;
       }
       for (int index = 0; index < extent.getCount(); index++) {
-        target.add(kind == Rows.POST ? createPostRow(index) : createOrderRow(index));
+        target.add(createPostRow(index));
       }
     }
 
@@ -223,11 +290,15 @@ final class Memtable implements RowSource {
       if (extent.getMaxClock() >= newest.getMinClock()
           && newest.coversPosition(extent.getPosition())) {
         for (int index = extent.getCount() - 1; index >= 0; index--) {
-          if (newest.mayAcceptClock(fields[FIELD_COUNT * index + 2])) {
+          if (newest.mayAcceptClock(getClock(index))) {
             newest.addRow(createOrderRow(index));
           }
         }
       }
+    }
+
+    long getClock(int index) {
+      return fields[FIELD_COUNT * index + 2];
     }
 
     private long[] createPostRow(int index) {
@@ -245,7 +316,7 @@ final class Memtable implements RowSource {
     private long[] createOrderRow(int index) {
       int start = FIELD_COUNT * index;
       long sequence = extent.getFirstSequence() + index;
-      long clock = fields[start + 2];
+      long clock = getClock(index);
       return new OrderRow(
               clock,
               clock == 0 ? Math.max(1, extent.getOffset(sequence)) : fields[start + 3],

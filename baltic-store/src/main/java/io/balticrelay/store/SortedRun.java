@@ -130,7 +130,13 @@ final class SortedRun implements RowSource {
       while (row == null && index < page.rows().size()) {
         row = page.rows().get(index++);
         if (page.height() > 0) {
-          RunPage next = readPage(row[RunPage.KEY_LENGTH], row[RunPage.KEY_LENGTH + 1], isCached);
+          // A scan reads its further leaves once, and in the cache they would reach the old
+          // generation.
+          RunPage next =
+              readPage(
+                  row[RunPage.KEY_LENGTH],
+                  row[RunPage.KEY_LENGTH + 1],
+                  isCached && (child == null || page.height() > 1));
           if (next.height() != page.height() - 1) {
             throw new IndexDamagedException(
                 path + " has a page of height " + next.height() + " below one of " + page.height());

@@ -46,10 +46,11 @@ public final class DeviceIdentity {
   private CryptoProvider.@Nullable Signer signer;
 
   /**
-   * A direct-mapped cache, so that a neighbor's statement costs one verification instead of two.
+   * A direct-mapped cache, so that a neighbor's statement, or an author's first range in a further
+   * channel, costs one verification instead of two.
    */
   private final AtomicReferenceArray<Credential> trustedCredentials =
-      new AtomicReferenceArray<>(256);
+      new AtomicReferenceArray<>(4096);
 
   DeviceIdentity(
       byte[] privateKey,
