@@ -32,6 +32,7 @@ accessors there were only four, so dead code was not the cause of the size.
 | `LastWriterWinsMap`, the builder's hooks, the relaying of digests | Released documents describe them. |
 | `SharedLog` | It needs several of the store's internal classes, which would have to become public. R8 removes it from an app. |
 | `Authority.fromSeed` | The node's own tests and the released fixtures derive their keys with it. |
+| One `Reachability` enum | The public one must stay in `membership`, on which `discovery` must not depend. |
 | One `addJitter` | The spreads differ on purpose: up to twice the delay for refused joiners, and 1.5 times for a push timeout. They now have two names. |
 | The hand-written `equals` and `hashCode` | The library's artifacts are not rewritten, and a member id's hash code is on the wire. |
 

@@ -27,7 +27,7 @@ public final class EagerPeers implements SendScheduler.Tree {
 
   /** A child that can forward supplies those that are shed. */
   private static final Comparator<ChannelPeer> CHILD_ORDER =
-      Comparator.comparing((ChannelPeer child) -> child.getLink().isScarce())
+      Comparator.comparing((ChannelPeer child) -> child.getLink().isUplinkReserved())
           .thenComparing(child -> !child.getLink().isLaptop());
 
   private final Channel channel;

@@ -355,7 +355,7 @@ final class SpanningTree implements EagerPeerPolicy {
     Link link = edge.peer.getLink();
     return HOP_COST
         + link.getNeighbor().getPathStatistics().minRoundTripMillis() / 2
-        + (link.isScarce() ? RESERVED_UPLINK_COST : 0)
+        + (link.isUplinkReserved() ? RESERVED_UPLINK_COST : 0)
         + (link.getNeighbor().isRelayed() ? LAST_RESORT_COST : 0)
         + (context.getTimeMillis() < edge.suspectedUntilMillis ? LAST_RESORT_COST : 0);
   }

@@ -108,7 +108,7 @@ public final class Channel {
 
   /** Returns false while the channel is paused or accepts no messages. */
   public boolean isFetchEnabled() {
-    return hasRoom() && priority != FetchPriority.PAUSED;
+    return canAppend() && priority != FetchPriority.PAUSED;
   }
 
   long getSinceMillis() {
@@ -209,7 +209,7 @@ public final class Channel {
   }
 
   /** Returns whether the channel accepts messages, and its last write has succeeded. */
-  public boolean hasRoom() {
+  public boolean canAppend() {
     return isWritable() && !hasWriteFailed;
   }
 

@@ -47,7 +47,7 @@ public final class Link {
    * Returns whether the neighbor's uplink should be left to others: it is public, and so one of the
    * few that members behind symmetric NATs can reach, and this device is not one of those.
    */
-  public boolean isScarce() {
+  public boolean isUplinkReserved() {
     return neighbor.getDescriptor().isPublic() && !overlay.getDescriptor().isSymmetric();
   }
 

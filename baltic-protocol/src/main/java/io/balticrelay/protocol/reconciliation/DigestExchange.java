@@ -48,16 +48,16 @@ public final class DigestExchange {
   private final Alarm pushTimer;
   private final Alarm fetchTimer;
   private final Alarm answerTimer;
-  private final Map<Route, ByteString> receivedRequests = new LinkedHashMap<>();
-  private final Map<Route, Offer> offers = new LinkedHashMap<>();
+  private final Map<RelayPath, ByteString> receivedRequests = new LinkedHashMap<>();
+  private final Map<RelayPath, OfferedSummary> offers = new LinkedHashMap<>();
   private final Set<ChannelPeer> queriedPeers = new HashSet<>();
 
   /** The barrier of the catch-up: each queried peer's first summary, until its state is merged. */
-  private final Map<Route, ByteString> awaitedSummaries = new HashMap<>();
+  private final Map<RelayPath, ByteString> awaitedSummaries = new HashMap<>();
 
   private final Set<ChannelPeer> peersWithoutDigest = new HashSet<>();
   private @Nullable Digest digest;
-  private @Nullable Offer requestedOffer;
+  private @Nullable OfferedSummary requestedOffer;
   private @Nullable ByteString pushedSummary;
   private @Nullable ByteString announcedSummary;
   private long requestDeadlineMillis;
@@ -80,13 +80,14 @@ public final class DigestExchange {
   }
 
   /** The way to a member with a digest: a peer, and the members beyond it. */
-  private record Route(ChannelPeer peer, List<Long> remainingMembers) {
-    Route(ChannelPeer peer) {
+  private record RelayPath(ChannelPeer peer, List<Long> remainingMembers) {
+    RelayPath(ChannelPeer peer) {
       this(peer, List.of());
     }
   }
 
-  private record Offer(Route route, ByteString summary, long dueMillis, boolean isLazy) {}
+  private record OfferedSummary(
+      RelayPath route, ByteString summary, long dueMillis, boolean isLazy) {}
 
   public DigestExchange(Channel channel, Listener listener) {
     this.channel = channel;
@@ -129,7 +130,7 @@ public final class DigestExchange {
     if (digest != null) {
       queriedPeers.add(peer);
       queryDeadlineMillis = context.getTimeMillis() + RESPONSE_TIMEOUT_MILLIS;
-      sendStep(new Route(peer), Step.QUERY, summarizeState());
+      sendStep(new RelayPath(peer), Step.QUERY, summarizeState());
     }
   }
 
@@ -138,7 +139,7 @@ public final class DigestExchange {
     peersWithoutDigest.remove(peer);
     receivedRequests.keySet().removeIf(route -> route.peer == peer);
     offers.keySet().removeIf(route -> route.peer == peer);
-    awaitedSummaries.remove(new Route(peer));
+    awaitedSummaries.remove(new RelayPath(peer));
     if (digest != null) {
       isCatchingUp |= channel.getPeers().isEmpty();
       fetchTimer.scheduleWithin(0);
@@ -152,7 +153,7 @@ public final class DigestExchange {
 
   /** Exchanges the difference with a peer that has sent {@code summary} in its graft. */
   public void onGraft(ChannelPeer peer, ByteString summary) {
-    onStep(new Route(peer), Step.QUERY, summary);
+    onStep(new RelayPath(peer), Step.QUERY, summary);
   }
 
   public void onHeartbeat() {
@@ -168,11 +169,11 @@ public final class DigestExchange {
     nextQueryMillis = isQueryDue ? nowMillis + QUERY_INTERVAL_MILLIS : nextQueryMillis;
     for (ChannelPeer peer : channel.getPeers()) {
       if (isQueryDue) {
-        sendStep(new Route(peer), Step.QUERY, pushedSummary);
+        sendStep(new RelayPath(peer), Step.QUERY, pushedSummary);
       } else if (!peer.isEager()
           && !peersWithoutDigest.contains(peer)
           && !Objects.equals(pushedSummary, announcedSummary)) {
-        sendStep(new Route(peer), Step.LAZY_SUMMARY, pushedSummary);
+        sendStep(new RelayPath(peer), Step.LAZY_SUMMARY, pushedSummary);
       }
     }
     announcedSummary = pushedSummary;
@@ -187,9 +188,9 @@ public final class DigestExchange {
     pushedSummary = summary;
     for (ChannelPeer peer : channel.getPeers()) {
       if (peer.isEager() && peersWithoutDigest.contains(peer)) {
-        sendStep(new Route(peer), Step.NOTICE, ByteString.EMPTY);
+        sendStep(new RelayPath(peer), Step.NOTICE, ByteString.EMPTY);
       } else if (peer.isEager()) {
-        sendStep(new Route(peer), Step.SUMMARY, summary);
+        sendStep(new RelayPath(peer), Step.SUMMARY, summary);
       }
     }
   }
@@ -200,7 +201,7 @@ public final class DigestExchange {
     } else {
       List<Long> returnPath = new ArrayList<>(frame.passedMembers());
       Collections.reverse(returnPath);
-      onStep(new Route(sender, returnPath), frame.step(), frame.body());
+      onStep(new RelayPath(sender, returnPath), frame.step(), frame.body());
     }
   }
 
@@ -220,7 +221,7 @@ public final class DigestExchange {
     }
   }
 
-  private void onStep(Route route, Step step, ByteString body) {
+  private void onStep(RelayPath route, Step step, ByteString body) {
     boolean isDirect = route.remainingMembers.isEmpty();
     if (digest == null) {
       if (step == Step.QUERY || step == Step.REQUEST || step == Step.SUMMARY) {
@@ -260,7 +261,7 @@ public final class DigestExchange {
   }
 
   private void answerRequests() {
-    for (Route route : new ArrayList<>(receivedRequests.keySet())) {
+    for (RelayPath route : new ArrayList<>(receivedRequests.keySet())) {
       if (hasCapacity(route.peer, Lane.BULK)) {
         byte[] request = Objects.requireNonNull(receivedRequests.remove(route)).toByteArray();
         sendStep(route, Step.DELTA, callDigest(state -> state.fetch(request)));
@@ -270,17 +271,17 @@ public final class DigestExchange {
     }
   }
 
-  private void addOffer(Route route, ByteString summary, boolean isLazy) {
+  private void addOffer(RelayPath route, ByteString summary, boolean isLazy) {
     boolean isFirst = route.remainingMembers.isEmpty() && queriedPeers.remove(route.peer);
     if (isFirst && isCatchingUp) {
       awaitedSummaries.put(route, summary);
     }
     long dueMillis = context.getTimeMillis() + (isLazy ? MISSING_TIMEOUT_MILLIS : 0);
-    Offer previous = offers.get(route);
+    OfferedSummary previous = offers.get(route);
     if (previous != null || isFirst || offers.size() < MAX_OFFER_COUNT) {
       offers.put(
           route,
-          new Offer(
+          new OfferedSummary(
               route,
               summary,
               previous == null ? dueMillis : Math.min(dueMillis, previous.dueMillis),
@@ -288,11 +289,11 @@ public final class DigestExchange {
     }
   }
 
-  private void mergeDelta(Route route, ByteString delta) {
-    Offer offer = completeRequest(route);
+  private void mergeDelta(RelayPath route, ByteString delta) {
+    OfferedSummary offer = completeRequest(route);
     boolean isChanged =
         callDigest(state -> state.merge(delta.toByteArray()) ? new byte[0] : null) != null;
-    Offer latest = offers.getOrDefault(route, offer);
+    OfferedSummary latest = offers.getOrDefault(route, offer);
     // A state that keeps changing always yields a delta, so only a large one counts as partial.
     if (latest != null
         && delta.size() < Digest.MAX_BYTES / 2
@@ -308,7 +309,7 @@ public final class DigestExchange {
       }
       // The delta may be partial.
       if (offer != null) {
-        offers.putIfAbsent(route, new Offer(route, offer.summary, offer.dueMillis, false));
+        offers.putIfAbsent(route, new OfferedSummary(route, offer.summary, offer.dueMillis, false));
       } else {
         sendStep(route, Step.QUERY, summarizeState());
       }
@@ -316,8 +317,8 @@ public final class DigestExchange {
   }
 
   /** Ends the open request if it went along {@code route}, and returns its offer. */
-  private @Nullable Offer completeRequest(Route route) {
-    Offer offer = requestedOffer;
+  private @Nullable OfferedSummary completeRequest(RelayPath route) {
+    OfferedSummary offer = requestedOffer;
     if (offer == null || !offer.route.equals(route)) {
       return null;
     }
@@ -327,7 +328,7 @@ public final class DigestExchange {
 
   private void advanceExchange() {
     long nowMillis = context.getTimeMillis();
-    Offer requested = requestedOffer;
+    OfferedSummary requested = requestedOffer;
     if (requested != null
         && (!requested.route.peer.isOpen() || nowMillis >= requestDeadlineMillis)) {
       requestedOffer = null;
@@ -345,7 +346,7 @@ public final class DigestExchange {
   }
 
   private void requestNextOffer(long nowMillis) {
-    for (Offer offer : new ArrayList<>(offers.values())) {
+    for (OfferedSummary offer : new ArrayList<>(offers.values())) {
       if (offer.dueMillis > nowMillis) {
         fetchTimer.scheduleWithin(offer.dueMillis - nowMillis);
         continue;
@@ -387,7 +388,7 @@ public final class DigestExchange {
   }
 
   /** Sends nothing if {@code body} is null. */
-  private void sendStep(Route route, Step step, @Nullable ByteString body) {
+  private void sendStep(RelayPath route, Step step, @Nullable ByteString body) {
     if (body != null) {
       sendFrame(
           route.peer,

@@ -124,7 +124,7 @@ final class Download {
       }
     } else if (claim.attachedSequence > 0 || claim.detachedSequence > 0) {
       offer.refusedSinceMillis = -1;
-    } else if (channel.hasRoom() || claim.nextSequence == claim.span.firstSequence()) {
+    } else if (channel.canAppend() || claim.nextSequence == claim.span.firstSequence()) {
       // A full disk explains a range that was not stored, but not a response without one.
       recordRefusal(offer, retryMillis);
     }

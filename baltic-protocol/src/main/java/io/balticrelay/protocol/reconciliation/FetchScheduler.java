@@ -212,7 +212,7 @@ public final class FetchScheduler {
    * gets the window only while the pipelines of all lower ranks are busy for longer than that.
    */
   private double getCostMillis(Candidate candidate) {
-    double penalty = candidate.rank() + (candidate.peer().getLink().isScarce() ? 0.25 : 0);
+    double penalty = candidate.rank() + (candidate.peer().getLink().isUplinkReserved() ? 0.25 : 0);
     if (candidate.rank() == 2) {
       double requestedShare = candidate.download().requestedBytes / (window.requestedBytes + 1.0);
       penalty += Math.min(3, requestedShare * window.getDueBytes() / candidate.dueBytes());

@@ -54,7 +54,7 @@ final class PushTimeout {
       return GAP_MILLIS;
     }
     // The first neighbor of a public member to fetch a message pushes it to the others.
-    int staggerMillis = peer.getLink().isScarce() ? getTransmissionMillis() : 0;
+    int staggerMillis = peer.getLink().isUplinkReserved() ? getTransmissionMillis() : 0;
     return getMillis()
         + peer.getLink().getNeighbor().getRoundTripMillis()
         + (staggerMillis == 0

@@ -107,7 +107,7 @@ final class RangeRequest {
     // Each response must settle its first span, or else a peer could defer an offer for ever.
     if (statuses.isEmpty()
         || (statuses.get(0) == ResponseFrame.Status.METERED
-            && (frame.isLastResort() || !frame.isBulk()))) {
+            && (frame.isFallback() || !frame.isBulk()))) {
       statuses = List.of(ResponseFrame.Status.RETRY);
     }
     for (int index = 0; index < claims.size(); index++) {

@@ -59,7 +59,7 @@ public final class RangeServer {
   }
 
   public void onRequest(Channel channel, ChannelPeer peer, RequestFrame request) {
-    addJob(new ReadJob(channel, peer, request), request.isLastResort());
+    addJob(new ReadJob(channel, peer, request), request.isFallback());
   }
 
   public void onPreviewRequest(Channel channel, ChannelPeer peer, PreviewRequestFrame request) {
@@ -78,9 +78,9 @@ public final class RangeServer {
     liveClients.remove(link);
   }
 
-  private void addJob(ReadJob job, boolean isLastResort) {
+  private void addJob(ReadJob job, boolean isFallback) {
     Link link = job.peer.getLink();
-    if (context.isMetered() && job.isBulk && !isLastResort && !link.getNeighbor().isOnLan()) {
+    if (context.isMetered() && job.isBulk && !isFallback && !link.getNeighbor().isOnLan()) {
       sendRefusal(job, ResponseFrame.Status.METERED, RETRY_MILLIS);
       return;
     }

@@ -12,14 +12,14 @@ import java.util.List;
  * Requests messages from the receiver's log.
  *
  * @param isBulk true for catch-up, answered on the bulk lane; false for the repair of a broadcast
- * @param isLastResort whether no unmetered peer offers the spans to the sender
+ * @param isFallback whether no unmetered peer offers the spans to the sender
  * @param maxBytes the payload bytes after which the receiver starts no further range
  */
 public record RequestFrame(
     ChannelId channel,
     long requestId,
     boolean isBulk,
-    boolean isLastResort,
+    boolean isFallback,
     boolean acceptsCompression,
     int maxBytes,
     List<FeedSpan> spans)
@@ -36,7 +36,7 @@ public record RequestFrame(
         channel,
         proto.getRequestId(),
         proto.getIsBulk(),
-        proto.getIsLastResort(),
+        proto.getIsFallback(),
         proto.getAcceptsZstd(),
         WireReader.requireCount("maxBytes", proto.getMaxBytes(), MAX_RESPONSE_BYTES),
         WireReader.decodePacked(proto.getSpans(), MAX_SPAN_COUNT, FeedSpan::readFrom));
@@ -53,7 +53,7 @@ public record RequestFrame(
         FetchSchema.Request.newBuilder()
             .setRequestId(requestId)
             .setIsBulk(isBulk)
-            .setIsLastResort(isLastResort)
+            .setIsFallback(isFallback)
             .setAcceptsZstd(acceptsCompression)
             .setMaxBytes(maxBytes)
             .setSpans(WireWriter.encodePacked(spans, FeedSpan::writeTo))

@@ -45,7 +45,7 @@ final class SaveTracker {
               (ChannelPeer peer) ->
                   !peer.isCaughtUp() || peer.getLink().getNeighbor().isCongested())
           .thenComparing(peer -> !peer.getLink().isLaptop())
-          .thenComparing(peer -> peer.getLink().isScarce())
+          .thenComparing(peer -> peer.getLink().isUplinkReserved())
           .thenComparing(peer -> !peer.isEager())
           .thenComparingInt(peer -> peer.getLink().getNeighbor().getRoundTripMillis());
 

@@ -52,7 +52,7 @@ final class Backlogs {
    * Returns the detail text of a finding about {@code missing}, of which {@code witness} is one.
    */
   String describeMissing(
-      Session session, Missing missing, long savedByMicros, Reachability witness) {
+      Session session, Missing missing, long savedByMicros, HolderReachability witness) {
     return String.format(
         Locale.ROOT,
         "%d saved messages are missing in the session since %.3f s; %s was within reach for %.0f s",

@@ -37,7 +37,7 @@ final class CapacityModel {
   }
 
   /** Returns the exemption that applies if a session had the seconds of {@code reachability}. */
-  Optional<Finding> findExemption(int device, Session session, Reachability reachability) {
+  Optional<Finding> findExemption(int device, Session session, HolderReachability reachability) {
     long start = session.interval().startMicros();
     long[] times = reachability.streamTimes().toArray();
     long deviceBytes =

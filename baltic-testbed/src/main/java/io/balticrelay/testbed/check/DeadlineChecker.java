@@ -11,11 +11,12 @@ import java.util.Optional;
 
 /**
  * Checks promise 2: a session has each message that was saved before it by that message's {@link
- * Reachability#findDeadline deadline}. A session that is incomplete after 60 s gets one finding.
+ * HolderReachability#findDeadline deadline}. A session that is incomplete after 60 s gets one
+ * finding.
  */
 final class DeadlineChecker {
-  private static final Comparator<Reachability> BY_TOTAL_TIME =
-      Comparator.comparingLong(Reachability::getTotalMicros);
+  private static final Comparator<HolderReachability> BY_TOTAL_TIME =
+      Comparator.comparingLong(HolderReachability::getTotalMicros);
 
   private final MergedRecord run;
   private final Backlogs backlogs;
@@ -36,20 +37,21 @@ final class DeadlineChecker {
   void checkSession(int device, Session session) {
     long startMicros = session.interval().startMicros();
     Interval firstMinute = new Interval(startMicros, startMicros + Limits.CATCH_UP_MICROS);
-    List<Reachability> overdue =
+    List<HolderReachability> overdue =
         availability.new Window(device, session.channel(), firstMinute)
             .measureMessages(
                 backlogs.selectCandidates(session.channel(), session.overdue(), startMicros));
     if (overdue.isEmpty()) {
       return;
     }
-    Optional<Reachability> late =
+    Optional<HolderReachability> late =
         overdue.stream()
             .filter(message -> message.findDeadline() != Micros.NEVER)
             .max(BY_TOTAL_TIME)
             .or(() -> findMissedLaterDeadline(device, session));
-    Reachability witness = late.orElseGet(() -> overdue.stream().max(BY_TOTAL_TIME).orElseThrow());
-    long timeMicros = late.map(Reachability::findDeadline).orElse(firstMinute.endMicros());
+    HolderReachability witness =
+        late.orElseGet(() -> overdue.stream().max(BY_TOTAL_TIME).orElseThrow());
+    long timeMicros = late.map(HolderReachability::findDeadline).orElse(firstMinute.endMicros());
     Finding finding;
     if (late.isPresent()) {
       // A capacity exemption requires the node to admit that it is behind.
@@ -77,7 +79,7 @@ final class DeadlineChecker {
   }
 
   /** Returns the most reachable message that missed a postponed deadline, up to that deadline. */
-  private Optional<Reachability> findMissedLaterDeadline(int device, Session session) {
+  private Optional<HolderReachability> findMissedLaterDeadline(int device, Session session) {
     Interval interval = session.interval();
     List<Delivery> lateMessages = backlogs.findLateMessages(session);
     long endMicros =
@@ -85,9 +87,9 @@ final class DeadlineChecker {
     HolderAvailability.Window window =
         availability
         .new Window(device, session.channel(), new Interval(interval.startMicros(), endMicros));
-    List<Reachability> missed = new ArrayList<>();
+    List<HolderReachability> missed = new ArrayList<>();
     for (Delivery message : lateMessages) {
-      Reachability reachability = window.measureMessage(message.index());
+      HolderReachability reachability = window.measureMessage(message.index());
       long deadlineMicros = reachability.findDeadline();
       if (deadlineMicros <= message.timeMicros()) {
         missed.add(reachability.truncateAt(deadlineMicros));

@@ -57,10 +57,10 @@ final class HolderAvailability {
     }
 
     /** Measures the messages {@code indexes}, and stops at one that was always reachable. */
-    List<Reachability> measureMessages(List<Integer> indexes) {
-      List<Reachability> results = new ArrayList<>();
+    List<HolderReachability> measureMessages(List<Integer> indexes) {
+      List<HolderReachability> results = new ArrayList<>();
       for (int index : indexes) {
-        Reachability reachability = measureMessage(index);
+        HolderReachability reachability = measureMessage(index);
         results.add(reachability);
         if (reachability.seconds().cardinality() == secondCount) {
           break;
@@ -70,11 +70,11 @@ final class HolderAvailability {
     }
 
     /** Returns when the saved message {@code index} was reachable after it was saved. */
-    Reachability measureMessage(int index) {
+    HolderReachability measureMessage(int index) {
       BitSet reachable = findHolderSeconds(index, this::getReachableSeconds);
       double delayMillis = run.getTimeline(follower).getState(startMicros).link().delayMillis();
       long setupMicros = Micros.fromSeconds(SETUP_ROUND_TRIP_COUNT * 2 * delayMillis / 1000);
-      return new Reachability(
+      return new HolderReachability(
           index, startMicros, reachable, isRouteInterrupted(index, reachable), setupMicros);
     }
 

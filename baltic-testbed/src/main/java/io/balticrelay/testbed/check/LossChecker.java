@@ -28,13 +28,13 @@ final class LossChecker {
   void checkSession(int device, Session session) {
     long endMicros = session.interval().endMicros();
     long savedByMicros = endMicros - Limits.CATCH_UP_MICROS;
-    Reachability witness =
+    HolderReachability witness =
         availability.new Window(device, session.channel(), session.interval())
                 .measureMessages(
                     backlogs.selectCandidates(
                         session.channel(), session.missingAtEnd(), savedByMicros))
                 .stream()
-                .max(Comparator.comparingLong(Reachability::getTotalMicros))
+                .max(Comparator.comparingLong(HolderReachability::getTotalMicros))
                 .orElse(null);
     if (witness == null) {
       return;

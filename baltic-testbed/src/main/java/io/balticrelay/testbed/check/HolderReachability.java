@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
  *     none to any of the holders that were online
  * @param setupMicros the round trips of the follower's link before it can receive a message
  */
-record Reachability(
+record HolderReachability(
     int messageIndex,
     long startMicros,
     BitSet seconds,
@@ -37,9 +37,9 @@ record Reachability(
   }
 
   /** Returns the seconds before {@code endMicros}. */
-  Reachability truncateAt(long endMicros) {
+  HolderReachability truncateAt(long endMicros) {
     int secondCount = (int) ((endMicros - startMicros) / Micros.SECOND);
-    return new Reachability(
+    return new HolderReachability(
         messageIndex, startMicros, seconds.get(0, secondCount), isRouteInterrupted, setupMicros);
   }
 
