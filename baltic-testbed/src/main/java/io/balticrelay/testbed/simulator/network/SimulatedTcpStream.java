@@ -4,9 +4,11 @@ import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import io.balticrelay.testbed.workload.Micros;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -14,8 +16,8 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a TCP connection, as a reliable stream of messages. It has selective acknowledgements
- * and a loss-based congestion window. Like a kernel, it keeps working while its process is paused,
+ * One end of a TCP connection, as a reliable stream of messages. It fills its segments, and has selective
+ * acknowledgements and the congestion window of CUBIC (RFC 9438). Like a kernel, it keeps working while its process is paused,
  * and resets the connection when that process dies.
  */
 public final class SimulatedTcpStream {
@@ -25,6 +27,9 @@ public final class SimulatedTcpStream {
   private static final int MIN_WINDOW_SEGMENTS = 2;
   private static final int MAX_WINDOW_SEGMENTS = 2_048;
   private static final double LOSS_WINDOW_FACTOR = 0.7;
+  private static final double CUBIC_SEGMENTS_PER_CUBIC_SECOND = 0.4;
+  private static final double RENO_SEGMENTS_PER_ROUND_TRIP =
+      3 * (1 - LOSS_WINDOW_FACTOR) / (1 + LOSS_WINDOW_FACTOR);
   private static final long INITIAL_TIMEOUT_MICROS = Micros.SECOND;
   private static final long TIMEOUT_MARGIN_MICROS = 200_000;
   private static final int MAX_TIMEOUT_COUNT = 8;
@@ -45,14 +50,16 @@ public final class SimulatedTcpStream {
   /** A listening port. */
   record Acceptor(VirtualProcess process, Listener listener) {}
 
-  /** The content of a segment that completes no message. */
   private enum Control {
     SYN,
-    FRAGMENT,
     FIN
   }
 
-  private record Chunk(long sequence, Object content, int byteCount) {}
+  /** A message that ends before the byte at {@code endOffset} of the stream. */
+  private record QueuedMessage(Object content, long endOffset) {}
+
+  /** The payload of a segment, with the messages that end in it. */
+  private record Chunk(long sequence, List<Object> contents, int byteCount) {}
 
   private record Transmission(long number, long timeMicros, Chunk chunk) {}
 
@@ -62,7 +69,8 @@ public final class SimulatedTcpStream {
   private final InetSocketAddress remoteAddress;
   private final @Nullable Host remoteHost;
   private final int rebindCount;
-  private final Queue<Chunk> unsentChunks =
+  private final Queue<QueuedMessage> unsentMessages = new ArrayDeque<>();
+  private final Queue<Chunk> lostChunks =
       new PriorityQueue<>(Comparator.comparingLong(Chunk::sequence));
   private final Deque<Transmission> transmissions = new ArrayDeque<>();
   private final Map<Long, Chunk> earlyChunks = new HashMap<>();
@@ -73,11 +81,20 @@ public final class SimulatedTcpStream {
 
   private long nextSequence;
   private long expectedSequence;
+  private long sentOffset;
+  private long endOffset;
+  private long lastReceivedNumber;
+
+  /** Bit n tells whether transmission {@code lastReceivedNumber - n} has arrived. */
+  private long receivedMask;
+
   private long transmissionCount;
   private long recoveryEndNumber;
   private long queuedBytes;
   private double windowSegments = INITIAL_WINDOW_SEGMENTS;
   private double slowStartThreshold = MAX_WINDOW_SEGMENTS;
+  private double lossWindowSegments;
+  private long lossMicros;
   private long timeoutMicros = INITIAL_TIMEOUT_MICROS;
   private long lastProgressMicros;
   private long timerMicros = Micros.NEVER;
@@ -114,11 +131,8 @@ public final class SimulatedTcpStream {
       return;
     }
     queuedBytes += byteCount;
-    int remainingBytes = byteCount;
-    for (; remainingBytes > MAX_SEGMENT_BYTES; remainingBytes -= MAX_SEGMENT_BYTES) {
-      unsentChunks.add(new Chunk(nextSequence++, Control.FRAGMENT, MAX_SEGMENT_BYTES));
-    }
-    unsentChunks.add(new Chunk(nextSequence++, message, remainingBytes));
+    endOffset += byteCount;
+    unsentMessages.add(new QueuedMessage(message, endOffset));
     transmitChunks();
   }
 
@@ -154,11 +168,8 @@ public final class SimulatedTcpStream {
     if (transmissions.isEmpty()) {
       lastProgressMicros = nowMicros;
     }
-    while (!unsentChunks.isEmpty()
-        && transmissions.size() < windowSegments
-        && (peer != null || unsentChunks.element().content() == Control.SYN)) {
-      Transmission transmission =
-          new Transmission(transmissionCount++, nowMicros, unsentChunks.remove());
+    while (hasUnsentData() && transmissions.size() + 1 <= windowSegments) {
+      Transmission transmission = new Transmission(transmissionCount++, nowMicros, takeChunk());
       queuedBytes -= transmission.chunk().byteCount();
       transmissions.add(transmission);
       SimulatedTcpStream target = peer;
@@ -171,6 +182,25 @@ public final class SimulatedTcpStream {
       timerMicros = deadlineMicros;
       host.loop.schedule(deadlineMicros, () -> onTimer(deadlineMicros));
     }
+  }
+
+  /** Before the peer has answered, only the SYN counts. */
+  private boolean hasUnsentData() {
+    return !lostChunks.isEmpty()
+        || (!unsentMessages.isEmpty() && (peer != null || nextSequence == 0));
+  }
+
+  private Chunk takeChunk() {
+    if (!lostChunks.isEmpty()) {
+      return lostChunks.remove();
+    }
+    int byteCount = (int) Math.min(MAX_SEGMENT_BYTES, endOffset - sentOffset);
+    sentOffset += byteCount;
+    List<Object> contents = new ArrayList<>(1);
+    while (!unsentMessages.isEmpty() && unsentMessages.element().endOffset() <= sentOffset) {
+      contents.add(unsentMessages.remove().content());
+    }
+    return new Chunk(nextSequence++, contents, byteCount);
   }
 
   /** Runs on the remote host. A port without a listener answers with a reset. */
@@ -208,37 +238,59 @@ public final class SimulatedTcpStream {
       resetStream();
       return;
     }
-    sendSegment(0, () -> sender.onAcknowledged(transmission));
+    long distance = transmission.number() - lastReceivedNumber;
+    long mask = (distance >= 0 && distance < Long.SIZE ? receivedMask << distance : 0) | 1;
+    lastReceivedNumber = transmission.number();
+    receivedMask = mask;
+    sendSegment(0, () -> sender.onAcknowledged(transmission, mask));
     if (transmission.chunk().sequence() >= expectedSequence) {
       earlyChunks.put(transmission.chunk().sequence(), transmission.chunk());
     }
     for (Chunk chunk; (chunk = earlyChunks.remove(expectedSequence)) != null; expectedSequence++) {
-      Object content = chunk.content();
-      if (content == Control.SYN) {
-        notifyListener(() -> listener.onConnected(this));
-        transmitQueuedChunks();
-      } else if (content == Control.FIN) {
-        resetStream();
-      } else if (content != Control.FRAGMENT) {
-        notifyListener(() -> listener.onMessage(this, content));
-      }
+      chunk.contents().forEach(this::deliverContent);
     }
   }
 
-  /** The network keeps the order of packets, so each earlier transmission in flight is lost. */
-  private void onAcknowledged(Transmission acknowledged) {
+  private void deliverContent(Object content) {
+    if (content == Control.SYN) {
+      notifyListener(() -> listener.onConnected(this));
+      transmitQueuedChunks();
+    } else if (content == Control.FIN) {
+      resetStream();
+    } else {
+      notifyListener(() -> listener.onMessage(this, content));
+    }
+  }
+
+  /**
+   * The network keeps the order of packets, so each earlier transmission is lost unless it is in
+   * {@code mask}, the peer's {@link #receivedMask}.
+   */
+  private void onAcknowledged(Transmission acknowledged, long mask) {
     lastProgressMicros = host.loop.getTimeMicros();
     timeoutMicros = TIMEOUT_MARGIN_MICROS + 2 * (lastProgressMicros - acknowledged.timeMicros());
     timeoutCount = 0;
     while (!transmissions.isEmpty() && transmissions.getFirst().number() <= acknowledged.number()) {
       Transmission first = transmissions.removeFirst();
-      if (first.number() < acknowledged.number()) {
+      long distance = acknowledged.number() - first.number();
+      if (distance >= Long.SIZE || (mask >>> distance & 1) == 0) {
         requeueChunk(first);
-      } else if (!unsentChunks.isEmpty() && windowSegments < MAX_WINDOW_SEGMENTS) {
-        windowSegments += windowSegments < slowStartThreshold ? 1 : 1 / windowSegments;
+      } else if (hasUnsentData() && windowSegments < MAX_WINDOW_SEGMENTS) {
+        windowSegments += windowSegments < slowStartThreshold ? 1 : computeWindowIncrement();
       }
     }
     transmitQueuedChunks();
+  }
+
+  /** Returns the segments that one acknowledgement adds to the window after a loss. */
+  private double computeWindowIncrement() {
+    double seconds =
+        (double) (lastProgressMicros - lossMicros) / Micros.SECOND
+            - StrictMath.cbrt(
+                (1 - LOSS_WINDOW_FACTOR) * lossWindowSegments / CUBIC_SEGMENTS_PER_CUBIC_SECOND);
+    double target = lossWindowSegments + CUBIC_SEGMENTS_PER_CUBIC_SECOND * seconds * seconds * seconds;
+    return Math.max(RENO_SEGMENTS_PER_ROUND_TRIP, Math.min(target - windowSegments, windowSegments / 2))
+        / windowSegments;
   }
 
   private void transmitQueuedChunks() {
@@ -267,10 +319,12 @@ public final class SimulatedTcpStream {
   }
 
   private void requeueChunk(Transmission lost) {
-    unsentChunks.add(lost.chunk());
+    lostChunks.add(lost.chunk());
     queuedBytes += lost.chunk().byteCount();
     if (lost.number() >= recoveryEndNumber) {
       recoveryEndNumber = transmissionCount;
+      lossWindowSegments = windowSegments;
+      lossMicros = host.loop.getTimeMicros();
       slowStartThreshold = Math.max(MIN_WINDOW_SEGMENTS, LOSS_WINDOW_FACTOR * windowSegments);
       windowSegments = slowStartThreshold;
     }
@@ -279,7 +333,8 @@ public final class SimulatedTcpStream {
   private void terminateStream() {
     if (!isTerminated) {
       isTerminated = true;
-      unsentChunks.clear();
+      unsentMessages.clear();
+      lostChunks.clear();
       transmissions.clear();
       queuedBytes = 0;
       host.streams.remove(this);

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NetworkTest {
   private static final AccessLink LINK = new AccessLink(8, 8, 10, 0);
@@ -149,6 +150,22 @@ class NetworkTest {
     advanceTime(30);
     assertThat(server.streamEvents).isEqualTo(expected);
     assertThat(client.streamEvents).containsExactly("connected");
+  }
+
+  /** Linux's CUBIC carries 0.43 to 0.48 Mbit/s on this link (journal/udp-or-tcp.md). */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1_496, 16_000})
+  void lossyTcpHasTheRateOfAKernelAtAnyMessageSize(int messageBytes) {
+    Peer client = new Peer(NatType.CONE, new AccessLink(50, 50, 100, 2));
+    Peer server = new Peer(NatType.PUBLIC, LINK);
+    server.host.listenTcp(PORT, server.process, server);
+    SimulatedTcpStream stream = client.host.connectTcp(server.getAddress(), client.process, client);
+    for (int index = 0; index < 20_000_000 / messageBytes; index++) {
+      stream.sendMessage(index, messageBytes);
+    }
+    advanceTime(200);
+    double mbitPerSecond = 8e-6 * messageBytes * server.streamEvents.size() / 200;
+    assertThat(mbitPerSecond).isBetween(0.4, 0.55);
   }
 
   @Test
