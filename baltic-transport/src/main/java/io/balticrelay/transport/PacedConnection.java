@@ -411,7 +411,9 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
     inboundTraffic.deliveredBytes += byteCount;
     inboundTraffic.lostBytes += byteCount * Math.max(-1, skippedCount);
-    bulkMicros = packet.isBulk() ? nowMicros : bulkMicros;
+    if (packet.isBulk()) {
+      recordBulkData(byteCount, nowMicros);
+    }
     handshake = null;
     receivedMicros = nowMicros;
     Path path = paths.findOrLearnPath(socket, source);
@@ -432,6 +434,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
         throw new MalformedDataException(
             "the peer acknowledged the unsent packet " + acknowledgement.ranges()[0]);
       }
+      sender.setStriped(packet.isStriped || paths.getCurrent().isStriped);
       sender.onAcknowledgement(acknowledgement, nowMicros);
     }
     receiver.deliverChunks(packet);
@@ -480,7 +483,6 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   @Override
   void sendBurst(int laneIndex, long maxBytes, long nowMicros) {
     sender.sendBurst(laneIndex, maxBytes, output, nowMicros);
-    bulkMicros = laneIndex == Chunk.BULK_LANE ? nowMicros : bulkMicros;
   }
 
   @Override
@@ -491,7 +493,6 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     if (state == State.CLOSING) {
       terminateConnection(nowMicros);
     } else if (isOpen()) {
-      updateTcpSocket(nowMicros);
       if (nowMicros >= receiver.getAckDeadlineMicros()) {
         output.sendPacket(output.createPacket(nowMicros));
       }
@@ -503,16 +504,24 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
   }
 
-  /** Moves an outbound TCP path to a connection of its own for bulk data, and back. */
-  void updateTcpSocket(long nowMicros) {
+  private void recordBulkData(int byteCount, long nowMicros) {
+    bulkMicros = nowMicros;
+    Path path = paths.getCurrent();
+    if (path.isOutboundTcp()) {
+      path.isStriped = true;
+      transport.tcpPool.recordBulkData(path.candidate.address(), byteCount, nowMicros);
+    }
+  }
+
+  /** Moves an outbound TCP path without bulk data to the connection that such paths share. */
+  void returnToSharedSocket(long nowMicros) {
     Path path = isEstablished() && handshake == null ? paths.getCurrent() : null;
-    if (path != null && path.candidate.isTcp() && !path.isLearned) {
-      Network.Socket socket = transport.tcpPool.selectSocket(path, bulkMicros, nowMicros);
-      if (socket != null && !socket.equals(path.socket)) {
-        path.socket = socket;
-        sender.requestPing(); // The peer or the relay answers where the newest packet came from.
-        transport.scheduler.requestTurn(this);
-      }
+    if (path != null
+        && path.isOutboundTcp()
+        && nowMicros - bulkMicros > TcpPool.BULK_IDLE_MICROS
+        && transport.tcpPool.moveToSharedSocket(path, nowMicros)) {
+      sender.requestPing(); // The peer or the relay answers where the newest packet came from.
+      transport.scheduler.requestTurn(this);
     }
   }
 
@@ -638,6 +647,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     @Override
     public DataPacket createPacket(long nowMicros) {
       DataPacket packet = new DataPacket(ConnectionIds.toPeerId(localId), nextNumber++);
+      packet.isStriped = paths.getCurrent().isStriped;
       packet.acknowledgement =
           receiver.takeAcknowledgement(sender.getBulkQueueMillis(nowMicros), nowMicros);
       return packet;
@@ -651,6 +661,9 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
             sealed.getByteCount(), packet.ackMode != DataPacket.AckMode.NONE);
       }
       paths.sendPacket(sealed, paths.getCurrent());
+      if (packet.isBulk()) {
+        recordBulkData(sealed.getByteCount(), getTimeMicros());
+      }
     }
 
     void sendPathProbe(Path path, long challenge, long response, boolean isPadded) {

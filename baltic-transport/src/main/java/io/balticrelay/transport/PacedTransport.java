@@ -377,7 +377,7 @@ public abstract class PacedTransport implements Transport {
     udpMonitor.updateState(nowMicros);
     List<Path> tcpPaths = new ArrayList<>();
     for (PacedConnection connection : connections.getAll()) {
-      connection.updateTcpSocket(nowMicros);
+      connection.returnToSharedSocket(nowMicros);
       connection.paths.collectTcpPaths(tcpPaths);
       if (connection.isEstablished()
           ? nowMicros - connection.receivedMicros >= IDLE_TIMEOUT_MICROS

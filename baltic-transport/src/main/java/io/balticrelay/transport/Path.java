@@ -17,6 +17,9 @@ final class Path {
   /** Whether a packet revealed the path, and not the protocol. */
   boolean isLearned;
 
+  /** Whether the packets use the stripes of {@link TcpPool} as well as {@link #socket}. */
+  boolean isStriped;
+
   /** The secret that proves that the peer receives on this path. Never 0. */
   long challenge;
 
@@ -36,6 +39,10 @@ final class Path {
 
   boolean isInboundTcp() {
     return isLearned && candidate.isTcp();
+  }
+
+  boolean isOutboundTcp() {
+    return !isLearned && candidate.isTcp();
   }
 
   /** A relay may still answer over an earlier TCP connection to the same address. */

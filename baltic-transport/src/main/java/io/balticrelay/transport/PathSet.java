@@ -86,8 +86,7 @@ final class PathSet {
   @Nullable InetSocketAddress findTcpAddress() {
     InetAddress host = getCurrent().candidate.address().getAddress();
     for (Path path : paths) {
-      if (path.candidate.isTcp()
-          && !path.isLearned
+      if (path.isOutboundTcp()
           && host.equals(path.candidate.address().getAddress())) {
         return path.candidate.address();
       }
@@ -263,7 +262,7 @@ final class PathSet {
       }
       isProbing = true;
       if (nowMicros >= path.probeStartMicros && isRoutable(path)) {
-        if (path.candidate.isTcp() && !path.isLearned) {
+        if (path.isOutboundTcp()) {
           path.socket = transport.tcpPool.getSharedSocket(path.candidate.address(), nowMicros);
         }
         needsComparison |= current != null && path.rank >= current.rank;
@@ -331,8 +330,14 @@ final class PathSet {
   }
 
   void sendPacket(Packet packet, Path path) {
-    if (path.socket != null) {
-      transport.sendPacket(packet, path.socket, path.candidate.address());
+    InetSocketAddress address = path.candidate.address();
+    Network.Socket stripe =
+        path.isStriped
+            ? transport.tcpPool.selectStripe(address, transport.network.getTimeMicros())
+            : null;
+    Network.Socket socket = stripe == null ? path.socket : stripe;
+    if (socket != null) {
+      transport.sendPacket(packet, socket, address);
     }
   }
 }

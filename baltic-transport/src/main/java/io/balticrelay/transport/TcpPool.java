@@ -7,14 +7,17 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The TCP connections of a device. All paths to one address share one, so that a contact can serve
- * many devices. Random loss limits the rate of each TCP connection, so a path gets one of its own
- * while it carries bulk data.
+ * many devices. Random loss limits the rate of each TCP connection, so a transfer opens further
+ * ones, its stripes, and sends its packets on them in turn. The peer or the relay answers where the
+ * newest packet came from, so the acknowledgements spread a download too.
  */
 final class TcpPool {
   /** Beyond this many connections, joins over TCP are refused with a retry delay. */
@@ -26,8 +29,22 @@ final class TcpPool {
   /** A connection that has been silent for longer may have died with a change of network. */
   private static final long MAX_REUSE_SILENCE_MICROS = 5_000_000;
 
-  private static final long BULK_IDLE_MICROS = 3_000_000;
-  private static final int MAX_BULK_SOCKET_COUNT = 12;
+  static final long BULK_IDLE_MICROS = 3_000_000;
+
+  /** With 2% loss and a round trip of 220 ms, each carries 0.45 Mbit/s. */
+  private static final int MAX_STRIPE_COUNT = 24;
+
+  /** The bulk data that justifies one more handshake. */
+  private static final int BYTES_PER_STRIPE = 8 << 10;
+
+  /** The further connections to one address. */
+  private static final class StripeSet {
+    final List<Network.Socket> sockets = new ArrayList<>();
+    int nextIndex;
+    long bulkBytes;
+    long usedMicros;
+    boolean isRefused;
+  }
 
   private static final class SocketState {
     boolean isOutbound;
@@ -38,7 +55,7 @@ final class TcpPool {
   private final PacedTransport transport;
   private final Map<Network.Socket, SocketState> states = new LinkedHashMap<>();
   private final Map<InetSocketAddress, Network.Socket> sharedSockets = new HashMap<>();
-  private final Map<Path, Network.Socket> bulkSockets = new HashMap<>();
+  private final Map<InetSocketAddress, StripeSet> stripeSets = new HashMap<>();
 
   TcpPool(PacedTransport transport) {
     this.transport = transport;
@@ -66,39 +83,67 @@ final class TcpPool {
     return socket;
   }
 
-  /**
-   * Returns the working connection that suits the established outbound {@code path}, or null.
-   *
-   * @param bulkMicros when the path last carried bulk data
-   */
-  Network.@Nullable Socket selectSocket(Path path, long bulkMicros, long nowMicros) {
-    InetSocketAddress address = path.candidate.address();
-    if (nowMicros - bulkMicros > BULK_IDLE_MICROS) {
-      bulkSockets.remove(path);
-    } else if (!bulkSockets.containsKey(path) && bulkSockets.size() < MAX_BULK_SOCKET_COUNT) {
+  /** Counts bulk data to or from {@code address}, and opens the stripes that it justifies. */
+  void recordBulkData(InetSocketAddress address, int byteCount, long nowMicros) {
+    StripeSet stripes = stripeSets.computeIfAbsent(address, key -> new StripeSet());
+    stripes.usedMicros = nowMicros;
+    stripes.bulkBytes += byteCount;
+    if (stripes.bulkBytes < BYTES_PER_STRIPE || stripes.isRefused) {
+      return;
+    }
+    stripes.bulkBytes = 0;
+    int stripeCount = 0;
+    for (StripeSet other : stripeSets.values()) {
+      stripeCount += other.sockets.size();
+    }
+    // An address that is used later than the others still gets half of its share.
+    if (stripeCount < MAX_STRIPE_COUNT
+        || stripes.sockets.size() < MAX_STRIPE_COUNT / 2 / stripeSets.size()) {
       Network.Socket opened = openSocket(address, nowMicros);
       if (opened != null) {
-        bulkSockets.put(path, opened);
+        stripes.sockets.add(opened);
         transport.sendPacket(new EchoPacket(EchoPacket.Step.REQUEST, 0), opened, address);
       }
     }
-    // The path's own connection replaces a shared one that has closed during a long transfer.
-    if (!bulkSockets.containsKey(path)
-        && !sharedSockets.containsKey(address)
-        && path.socket != null) {
-      sharedSockets.put(address, path.socket);
-    }
-    Network.Socket socket = bulkSockets.getOrDefault(path, sharedSockets.get(address));
-    SocketState state = states.get(socket);
-    if (state == null || !state.hasReceived) {
+  }
+
+  /** Returns the next working stripe to {@code address}, or null in the shared one's turn. */
+  Network.@Nullable Socket selectStripe(InetSocketAddress address, long nowMicros) {
+    StripeSet stripes = stripeSets.get(address);
+    if (stripes == null) {
       return null;
     }
-    // The former connection stays open until the peer has seen the move.
-    SocketState former = states.get(path.socket);
-    if (former != null && !former.equals(state)) {
-      former.activityMicros = nowMicros;
+    stripes.usedMicros = nowMicros;
+    while (stripes.nextIndex < stripes.sockets.size()) {
+      Network.Socket socket = stripes.sockets.get(stripes.nextIndex++);
+      if (Objects.requireNonNull(states.get(socket)).hasReceived) {
+        return socket;
+      }
     }
-    return socket;
+    stripes.nextIndex = 0;
+    return null;
+  }
+
+  /**
+   * Returns whether {@code path} has moved. Its former connections stay open until the next sweep,
+   * by which the peer has seen the move.
+   */
+  boolean moveToSharedSocket(Path path, long nowMicros) {
+    InetSocketAddress address = path.candidate.address();
+    boolean hasMoved = path.isStriped;
+    if (path.isStriped) {
+      path.isStriped = false;
+      recordBulkData(address, 0, nowMicros);
+    }
+    Network.Socket shared = sharedSockets.get(address);
+    SocketState state = states.get(shared);
+    SocketState former = states.get(path.socket);
+    if (state != null && state.hasReceived && former != null && !former.equals(state)) {
+      former.activityMicros = nowMicros;
+      path.socket = shared;
+      hasMoved = true;
+    }
+    return hasMoved;
   }
 
   void recordActivity(Network.Socket socket, boolean isPacket, long nowMicros) {
@@ -107,10 +152,13 @@ final class TcpPool {
     state.hasReceived |= isPacket;
   }
 
-  /** A path keeps the entry of its refused bulk connection, so that it opens no other. */
+  /** A peer that has closed a stripe gets no further one during the transfer. */
   void removeSocket(Network.Socket socket) {
     states.remove(socket);
     sharedSockets.values().remove(socket);
+    for (StripeSet stripes : stripeSets.values()) {
+      stripes.isRefused |= stripes.sockets.remove(socket);
+    }
   }
 
   void closeSocket(Network.Socket socket) {
@@ -135,10 +183,11 @@ final class TcpPool {
     Set<Network.Socket> usedSockets = new HashSet<>();
     for (Path path : usedPaths) {
       usedSockets.add(path.socket);
-      // A path can return to the shared connection only while that is open.
+      // A path can move to the shared connection only while that is open.
       usedSockets.add(sharedSockets.get(path.candidate.address()));
     }
-    bulkSockets.keySet().retainAll(new HashSet<>(usedPaths));
+    stripeSets.values().removeIf(stripes -> nowMicros - stripes.usedMicros > BULK_IDLE_MICROS);
+    stripeSets.values().forEach(stripes -> usedSockets.addAll(stripes.sockets));
     for (Map.Entry<Network.Socket, SocketState> entry : new ArrayList<>(states.entrySet())) {
       boolean isUnused = entry.getValue().isOutbound && !usedSockets.contains(entry.getKey());
       if (nowMicros - entry.getValue().activityMicros

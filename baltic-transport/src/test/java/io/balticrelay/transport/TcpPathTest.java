@@ -178,8 +178,8 @@ class TcpPathTest {
       farEnds.forEach(end -> end.sendFrame(TestFrame.createRandom(Lane.BULK, 10_000, 1)));
       clock.runFor(100);
     }
-    assertThat(contact.tcpSockets).hasSize(5);
-    assertThat(contact.tcpSockets).filteredOn(socket -> socket.sentBytes > 150_000).hasSize(4);
+    assertThat(contact.tcpSockets).hasSize(25);
+    assertThat(contact.tcpSockets).allMatch(socket -> socket.sentBytes < 150_000);
 
     clock.runFor(20_000);
     assertThat(contact.tcpSockets).hasSize(1);

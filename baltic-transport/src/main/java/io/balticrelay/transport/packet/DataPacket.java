@@ -26,6 +26,7 @@ public final class DataPacket implements Packet {
   private static final int HAS_RESPONSE = 16;
   private static final int IS_CLOSE = 32;
   private static final int IS_PADDED = 64;
+  private static final int IS_STRIPED = 128;
 
   /** When the sender expects the acknowledgement. */
   public enum AckMode {
@@ -50,6 +51,9 @@ public final class DataPacket implements Packet {
   public long response;
 
   public boolean isClose;
+
+  /** Whether the sender spreads the connection over several TCP connections. */
+  public boolean isStriped;
 
   /** The zeros that enlarge an MTU probe, which has no chunks. */
   public int paddingBytes;
@@ -121,6 +125,7 @@ public final class DataPacket implements Packet {
                   | (challenge == 0 ? 0 : HAS_CHALLENGE)
                   | (response == 0 ? 0 : HAS_RESPONSE)
                   | (isClose ? IS_CLOSE : 0)
+                  | (isStriped ? IS_STRIPED : 0)
                   | (paddingBytes == 0 ? 0 : IS_PADDED)));
       if (acknowledgement != null) {
         acknowledgement.writeTo(output);
@@ -164,6 +169,7 @@ public final class DataPacket implements Packet {
       challenge = (flags & HAS_CHALLENGE) == 0 ? 0 : input.readFixed64();
       response = (flags & HAS_RESPONSE) == 0 ? 0 : input.readFixed64();
       isClose = (flags & IS_CLOSE) != 0;
+      isStriped = (flags & IS_STRIPED) != 0;
       paddingBytes = (flags & IS_PADDED) == 0 ? 0 : length - input.getTotalBytesRead();
       input.skipRawBytes(paddingBytes);
       while (!input.isAtEnd()) {

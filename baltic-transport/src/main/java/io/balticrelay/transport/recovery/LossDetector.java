@@ -13,12 +13,17 @@ final class LossDetector {
   private static final int PACKET_THRESHOLD = 3;
   static final int MAX_REMEMBERED_LOSS_COUNT = 32;
 
+  /** TCP repeats a segment within about this many probe timeouts, while other stripes deliver. */
+  private static final int STRIPE_TIMEOUT_COUNT = 6;
+
   /** Receives each packet's fate, once. */
   interface Listener {
     void onDelivered(SentPacket packet, long nowMicros);
 
     void onLost(SentPacket packet, long nowMicros);
   }
+
+  boolean isStriped;
 
   private final Listener listener;
   private final ArrayDeque<SentPacket> packets = new ArrayDeque<>(2);
@@ -126,12 +131,14 @@ final class LossDetector {
         index--) {
       overtakenPackets.get(index).queueMicros = roundTrip.getLatestOutboundQueueMicros();
     }
+    long windowMicros =
+        isStriped ? STRIPE_TIMEOUT_COUNT * roundTrip.getProbeTimeoutMicros() : reorderingMicros;
     int lostCount = 0;
     for (; lostCount < overtakenPackets.size(); lostCount++) {
       SentPacket packet = overtakenPackets.get(lostCount);
-      long lossMicros = packet.sentMicros + roundTrip.getLossDelayMicros() + reorderingMicros;
+      long lossMicros = packet.sentMicros + roundTrip.getLossDelayMicros() + windowMicros;
       if (lossMicros > nowMicros
-          && (reorderingMicros > 0 || largestAcknowledged - packet.number < PACKET_THRESHOLD)) {
+          && (windowMicros > 0 || largestAcknowledged - packet.number < PACKET_THRESHOLD)) {
         deadlineMicros = lossMicros;
         break;
       }

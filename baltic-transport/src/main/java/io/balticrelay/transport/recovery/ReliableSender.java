@@ -361,6 +361,11 @@ public final class ReliableSender implements LossDetector.Listener {
     return sent;
   }
 
+  /** Sets whether either end spreads the packets over several TCP connections. */
+  public void setStriped(boolean isStriped) {
+    detector.isStriped = isStriped;
+  }
+
   public void onAcknowledgement(Acknowledgement acknowledgement, long nowMicros) {
     long[] ranges = acknowledgement.ranges();
     if (!formerPathPackets.isEmpty()) {

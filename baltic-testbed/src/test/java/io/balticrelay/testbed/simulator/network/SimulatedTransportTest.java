@@ -144,6 +144,32 @@ class SimulatedTransportTest {
     assertThat(receiver.lastEventMillis - startMillis).isBetween(8320L, 9000L);
   }
 
+  /** One TCP connection carries 0.45 Mbit/s here. */
+  @ParameterizedTest
+  @CsvSource({"TCP, false", "TCP, true", "RELAY_TCP, false"})
+  void oneLinkOverTcpFillsLossyAccessLink(Candidate.Kind kind, boolean isUpload) {
+    TestPeer phone = addPeer(NatType.SYMMETRIC, new AccessLink(3, 3, 100, 2));
+    TestPeer peer = kind == Candidate.Kind.TCP ? contact : addPeer(NatType.CONE, LAPTOP);
+    InetSocketAddress address = contact.host.getInitialAddress();
+    contact.transport.openRelay(1);
+    List<Candidate> peerCandidates =
+        kind == Candidate.Kind.TCP
+            ? List.of()
+            : List.of(new Candidate(Candidate.Kind.RELAY, address));
+    Connection peerEnd =
+        peer.transport.openLink(new Ticket(1, phone.transport.member, peerCandidates, false));
+    Connection phoneEnd =
+        phone.transport.openLink(
+            new Ticket(1, peer.transport.member, List.of(new Candidate(kind, address)), true));
+    runFor(3000);
+
+    sendBulk(isUpload ? phoneEnd : peerEnd, 400);
+    runFor(40_000);
+
+    int frameCount = (isUpload ? peer : phone).frames.size();
+    assertThat(8e-6 * BULK_FRAME_BYTES * frameCount / 40).isGreaterThan(1.8);
+  }
+
   @Test
   void sharesAnUplinkBetweenConnectionsWithDifferentRoundTrips() {
     TestPeer sender = addPeer(NatType.CONE, LAPTOP);
