@@ -13,6 +13,8 @@ final class CongestionController {
   /** Each burst costs a wake-up at both ends, and queues for its duration at the bottleneck. */
   static final long BURST_MICROS = 8000;
 
+  private static final long MAX_BURST_MICROS = 32_000;
+
   private static final int RESTART_WINDOW_BYTES = 10 * Packet.BASE_BYTES;
   private static final int MIN_WINDOW_BYTES = 4 * Packet.BASE_BYTES;
   private static final int MAX_WINDOW_BYTES = 8 << 20;
@@ -141,9 +143,13 @@ final class CongestionController {
     return fairShare.isActive() || isPoliced();
   }
 
-  /** A short queue or a policer drops the end of a long burst. */
+  /**
+   * One of several sources has a part of the receiver's rate, so its bursts queue for less than
+   * their duration. A short queue or a policer drops the end of a long burst.
+   */
   long getBurstMicros() {
-    return isCongested() ? BURST_MICROS / 4 : BURST_MICROS;
+    long micros = Math.min(MAX_BURST_MICROS, BURST_MICROS * Math.max(2, sourceCount) / 2);
+    return isCongested() ? micros / 4 : micros;
   }
 
   private boolean isPoliced() {
