@@ -196,6 +196,9 @@ final class PreviewFetcher {
         hasNewestMessages |= request.peer.isCaughtUp();
         nextPreviewMillis = context.getTimeMillis();
       }
+    } else if (request.frame.head() == null) {
+      // A second copy of a large preview would only slow the first one down.
+      nextPreviewMillis = context.getTimeMillis() + RETRY_MILLIS;
     }
   }
 

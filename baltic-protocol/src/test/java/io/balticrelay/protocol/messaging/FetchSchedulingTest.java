@@ -118,6 +118,20 @@ class FetchSchedulingTest {
     assertThat(phone.getCounter("fetched_messages")).isEqualTo(3_000);
   }
 
+  @Test
+  void requestsNoSecondPreviewWhileTheFirstArrives() {
+    FakeFleet.storeRanges(laptops, fleet.createFeed(100, 50_000));
+    phone.service.setPriority(CHANNEL, FetchPriority.HIGH);
+    linkSlowly(phone);
+
+    fleet.advanceTime(8_000);
+
+    assertThat(laptops)
+        .flatExtracting(laptop -> phone.findLink(laptop).sentFrames)
+        .filteredOn(frame -> frame instanceof PreviewRequestFrame request && request.head() == null)
+        .hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 5, 400})
   void fetchesMergedBranchBeforeTheMessageThatDependsOnIt(int lostCount) {
