@@ -203,11 +203,13 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     RoundTripEstimator roundTrip = sender.getRoundTrip();
     // TCP's retransmissions delay packets as a queue would, and TCP controls the real queue.
     boolean isTcp = getPath().isTcp();
+    long inboundMicros =
+        transport.downlink.subtractBatchDelay(roundTrip.getInboundQueueMicros(), getTimeMicros());
     return new PathStatistics(
         getRoundTripMillis(),
         toMillis(isTcp ? roundTrip.getSmoothedMicros() : roundTrip.getMinMicros()),
         isTcp ? 0 : (int) (roundTrip.getOutboundQueueMicros() / 1000),
-        isTcp ? 0 : (int) (roundTrip.getInboundQueueMicros() / 1000),
+        isTcp ? 0 : (int) (inboundMicros / 1000),
         sender.getBandwidth(),
         receiver.getPendingBulkBytes());
   }
