@@ -11,7 +11,6 @@ import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.transport.packet.Acknowledgement;
-import io.balticrelay.transport.packet.Chunk;
 import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
@@ -179,6 +178,14 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   @Override
   public long getQueuedBytes(Lane lane) {
     return isOpen() ? sender.getQueuedBytes(lane) : 0;
+  }
+
+  @Override
+  public void sendPing() {
+    if (isEstablished()) {
+      sender.requestPing();
+      transport.scheduler.requestTurn(this);
+    }
   }
 
   @Override
@@ -439,6 +446,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       sender.setStriped(packet.isStriped || paths.getCurrent().isStriped);
       sender.onAcknowledgement(acknowledgement, nowMicros);
     }
+    sender.repeatMissedPacket(nowMicros);
     receiver.deliverChunks(packet);
     if (packet.isClose) {
       isClosedByPeer = true;

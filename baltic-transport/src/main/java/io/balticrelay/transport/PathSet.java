@@ -86,8 +86,7 @@ final class PathSet {
   @Nullable InetSocketAddress findTcpAddress() {
     InetAddress host = getCurrent().candidate.address().getAddress();
     for (Path path : paths) {
-      if (path.isOutboundTcp()
-          && host.equals(path.candidate.address().getAddress())) {
+      if (path.isOutboundTcp() && host.equals(path.candidate.address().getAddress())) {
         return path.candidate.address();
       }
     }

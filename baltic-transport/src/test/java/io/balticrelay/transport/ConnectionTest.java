@@ -101,7 +101,7 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 31", "0, 1531"})
+  @CsvSource({"1, 31", "0, 2531"})
   void repeatsLostRedundantFrameAfterNextFrameOrTimeout(int laterCount, int timeoutMillis) {
     sendFrames(Lane.LIVE, 1, 1);
     clock.runFor(500);
@@ -118,6 +118,52 @@ class ConnectionTest {
     sendFrames(Lane.LIVE, 1, 0);
     clock.runFor(100);
     assertThat(receiver.sentPacketCount).isEqualTo(previousCount + 1);
+  }
+
+  private void exchangeHeartbeats(int roundCount) {
+    for (int index = 0; index < roundCount; index++) {
+      sendFrames(Lane.CONTROL, 1, 0);
+      sendFrames(Lane.LIVE, 1, 50);
+      clock.runFor(1300);
+      receiver.connected.get(0).sendFrame(sentFrames.get(0));
+      clock.runFor(700);
+    }
+  }
+
+  @Test
+  void heartbeatsAndTheFramesInTheirPacketsAcknowledgeEachOther() {
+    exchangeHeartbeats(2);
+    long previousCount = sender.sentPacketCount + receiver.sentPacketCount;
+
+    exchangeHeartbeats(10);
+
+    assertThat(sender.sentPacketCount + receiver.sentPacketCount).isEqualTo(previousCount + 20);
+  }
+
+  @Test
+  void repeatsLostHeartbeatAtNextPacketOfPeer() {
+    exchangeHeartbeats(2);
+    sender.uplink.lossPercent = 100;
+    sendFrames(Lane.CONTROL, 1, 0);
+    clock.runFor(200);
+    sender.uplink.lossPercent = 0;
+
+    receiver.connected.get(0).sendPing();
+
+    assertDeliveredWithin(25);
+  }
+
+  @Test
+  void heartbeatRevealsLossOnAnotherLane() {
+    exchangeHeartbeats(2);
+    sender.uplink.lossPercent = 100;
+    sendFrames(Lane.LIVE, 1, 0);
+    clock.runFor(200);
+    sender.uplink.lossPercent = 0;
+
+    sendFrames(Lane.CONTROL, 1, 0);
+
+    assertDeliveredWithin(35);
   }
 
   @ParameterizedTest

@@ -38,6 +38,12 @@ record TestFrame(Lane lane, ByteBuffer payload) implements Frame {
     return !payload.hasRemaining();
   }
 
+  /** An empty control frame stands for a heartbeat. */
+  @Override
+  public boolean isPeriodic() {
+    return lane == Lane.CONTROL && !payload.hasRemaining();
+  }
+
   @Override
   public void writeTo(WireWriter writer) {
     writer.writeBuffer(payload);

@@ -111,6 +111,15 @@ public final class FailureDetector {
     return clock.getRunningMillis() > dueMillis + SUSPICION_MARGIN_MILLIS;
   }
 
+  /**
+   * Returns true in the one tick that must prompt the peer to repeat a lost heartbeat. The answer
+   * then arrives before the peer is suspected.
+   */
+  public boolean needsPing() {
+    long remainingMillis = dueMillis + SUSPICION_MARGIN_MILLIS - clock.getRunningMillis();
+    return remainingMillis >= 0 && remainingMillis < ProcessClock.TICK_MILLIS;
+  }
+
   /** Returns whether an overdue frame has just arrived. */
   boolean hasJustRecovered() {
     return clock.getRunningMillis() - recoveryMillis

@@ -41,6 +41,11 @@ public record Heartbeat(
   }
 
   @Override
+  public boolean isPeriodic() {
+    return kind == Kind.UNSOLICITED;
+  }
+
+  @Override
   public int getType() {
     return FrameTypes.HEARTBEAT;
   }

@@ -126,6 +126,11 @@ final class HeartbeatExchange {
           .getAuxiliaries()
           .forEach(session -> sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED));
     }
+    for (Session session : sessions.getAll()) {
+      if (session.getFailureDetector().needsPing()) {
+        session.getConnection().sendPing();
+      }
+    }
     return isRound;
   }
 

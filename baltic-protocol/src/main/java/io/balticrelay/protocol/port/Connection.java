@@ -47,6 +47,9 @@ public interface Connection {
    */
   boolean isWritable();
 
+  /** Makes the peer repeat a {@linkplain Frame#isPeriodic periodic frame} that was lost. */
+  void sendPing();
+
   /** Sets the positive weight, by default 1, of the bulk lane on a saturated uplink. */
   void setBulkWeight(int weight);
 

@@ -16,10 +16,19 @@ public interface Frame {
   /**
    * Returns true for a frame that other peers make up for, such as a broadcast. On a busy
    * connection that has lately lost nothing, it causes no acknowledgement packet. If it is lost
-   * nevertheless, it arrives one round trip after the next frame is sent, and within about two
+   * nevertheless, it arrives one round trip after the next frame is sent, and within about three
    * seconds.
    */
   default boolean isRedundant() {
+    return false;
+  }
+
+  /**
+   * Returns true for a frame that the peer expects. It and the frames in its packet are treated as
+   * {@linkplain #isRedundant redundant}. If it is lost, it is repeated at the peer's next frame or
+   * ping.
+   */
+  default boolean isPeriodic() {
     return false;
   }
 

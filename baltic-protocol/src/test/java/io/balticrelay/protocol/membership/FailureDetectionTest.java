@@ -44,6 +44,22 @@ class FailureDetectionTest {
   }
 
   @Test
+  void pingsOnceForMissingHeartbeatBeforeSuspectingItsSender() {
+    laptop.pingCount = 0;
+    network.runFor(10_000);
+    assertThat(laptop.pingCount).isZero();
+    laptops.get(1).isRunning = false;
+
+    for (int index = 0; index < 350 && laptop.pingCount == 0; index++) {
+      network.runFor(10);
+    }
+
+    assertThat(laptop.neighbors).noneMatch(Neighbor::isSuspected);
+    network.runFor(5000);
+    assertThat(laptop.pingCount).isOne();
+  }
+
+  @Test
   void queueOfEightSecondsExpiresNoLeaseAndIsCongestionAtItsOwnerOnly() {
     laptop.queueMillis = 8000;
     phone.queueMillis = 8000;

@@ -32,5 +32,8 @@ record SilentConnection(MemberId peer) implements StubConnection {
   }
 
   @Override
+  public void sendPing() {}
+
+  @Override
   public void close() {}
 }

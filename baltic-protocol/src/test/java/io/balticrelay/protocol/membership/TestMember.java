@@ -53,6 +53,7 @@ final class TestMember
   int queueMillis;
 
   int resumeEventCount;
+  int pingCount;
   final FakeRevocationStore revocations = new FakeRevocationStore();
   final List<MemberId> duplicatedMembers = new ArrayList<>();
 

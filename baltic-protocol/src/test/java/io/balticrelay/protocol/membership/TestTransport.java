@@ -281,6 +281,11 @@ final class TestTransport implements StubTransport {
     }
 
     @Override
+    public void sendPing() {
+      owner.pingCount++;
+    }
+
+    @Override
     public long getQueuedBytes(Lane lane) {
       return 0;
     }

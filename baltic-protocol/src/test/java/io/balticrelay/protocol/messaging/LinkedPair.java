@@ -161,6 +161,9 @@ final class LinkedPair {
     }
 
     @Override
+    public void sendPing() {}
+
+    @Override
     public void close() {
       isClosed = true;
     }

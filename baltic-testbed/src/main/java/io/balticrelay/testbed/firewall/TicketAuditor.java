@@ -254,6 +254,11 @@ public final class TicketAuditor implements Transport {
     }
 
     @Override
+    public void sendPing() {
+      inner.sendPing();
+    }
+
+    @Override
     public void setBulkWeight(int weight) {
       inner.setBulkWeight(weight);
     }

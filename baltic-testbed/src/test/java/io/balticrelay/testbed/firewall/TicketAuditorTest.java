@@ -374,6 +374,9 @@ class TicketAuditorTest {
     }
 
     @Override
+    public void sendPing() {}
+
+    @Override
     public void setBulkWeight(int weight) {}
 
     @Override

@@ -23,8 +23,8 @@ public final class Downlink {
   private long recurringGapMicros;
 
   /**
-   * Counts a connection that has received bulk data, once in each period, and measures the
-   * gaps between such packets.
+   * Counts a connection that has received bulk data, once in each period, and measures the gaps
+   * between such packets.
    *
    * @param countedPeriod the result of that connection's last call
    */

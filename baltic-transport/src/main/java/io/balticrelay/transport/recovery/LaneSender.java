@@ -25,6 +25,9 @@ final class LaneSender {
   /** From this offset on, every frame is redundant. */
   private long redundantOffset;
 
+  /** The end of the last periodic frame. */
+  private long periodicOffset;
+
   LaneSender(int laneIndex) {
     this.laneIndex = laneIndex;
   }
@@ -35,6 +38,9 @@ final class LaneSender {
     endOffset = queued.endOffset;
     if (!frame.isRedundant()) {
       redundantOffset = endOffset;
+    }
+    if (frame.isPeriodic()) {
+      periodicOffset = endOffset;
     }
   }
 
@@ -52,6 +58,10 @@ final class LaneSender {
 
   boolean hasOnlyRedundantFrames() {
     return sentOffset >= redundantOffset && lostChunks.isEmpty();
+  }
+
+  boolean hasPeriodicFrame() {
+    return sentOffset < periodicOffset && lostChunks.isEmpty();
   }
 
   /** Adds chunks, the lost ones first, until {@code packet} has {@code packetBytes}. */

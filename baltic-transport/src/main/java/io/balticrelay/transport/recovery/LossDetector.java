@@ -51,6 +51,11 @@ final class LossDetector {
     return !packets.isEmpty() && !packets.getLast().chunks.isEmpty();
   }
 
+  /** Returns the oldest packet above the acknowledged ones, or null. */
+  @Nullable SentPacket findOldestPacket() {
+    return packets.peek();
+  }
+
   /** Returns the oldest packet of the most urgent lane that still has content, or null. */
   @Nullable SentPacket findPacketToRepeat() {
     SentPacket best = null;

@@ -85,7 +85,9 @@ public final class ReliableReceiver {
       packet.chunks.forEach(this::deliverIfInOrder);
       return false;
     }
-    boolean revealsLoss = isBehindGap && packet.number > numbers.getNextNumber();
+    boolean revealsLoss =
+        (isBehindGap || packet.ackMode == DataPacket.AckMode.PIGGYBACKED)
+            && packet.number > numbers.getNextNumber();
     numbers.addNumber(packet.number);
     if (packet.isBulk()) {
       countedPeriod = downlink.countSource(countedPeriod, nowMicros);

@@ -40,10 +40,15 @@ public final class ReliableSender implements LossDetector.Listener {
   private static final int OUTAGE_TIMEOUT_COUNT = 3;
   private static final int MAX_PIGGYBACKED_COUNT = 5;
 
-  /** How long a redundant frame waits for the peer's next packet, before a probe asks for one. */
-  private static final long PIGGYBACK_TIMEOUT_MICROS = 1_500_000;
+  /**
+   * How long a redundant frame waits for the peer's next packet: more than a heartbeat interval.
+   */
+  private static final long PIGGYBACK_TIMEOUT_MICROS = 2_500_000;
 
-  private static final int MIN_LOSSLESS_PACKET_COUNT = 200;
+  /** Below the lateness at which a peer pings for a heartbeat. */
+  private static final long MISSED_PACKET_MICROS = 150_000;
+
+  private static final int MIN_LOSSLESS_PACKET_COUNT = 64;
 
   /** Half of the distance within which the peer can decode a packet's number. */
   private static final int MAX_UNACKNOWLEDGED_COUNT = 1 << 14;
@@ -80,6 +85,7 @@ public final class ReliableSender implements LossDetector.Listener {
   private long formerPathEndMicros;
   private long silenceStartMicros;
   private long trackedMicros;
+  private long pathStartMicros;
   private long losslessPacketCount = MIN_LOSSLESS_PACKET_COUNT;
   private long bulkDeliveryMicros = Long.MIN_VALUE / 2;
   private long ackRequestMicros;
@@ -109,6 +115,7 @@ public final class ReliableSender implements LossDetector.Listener {
     Arrays.fill(pacedUntilMicros, nowMicros);
     lossCheckMicros = NEVER;
     timeoutCount = 0;
+    pathStartMicros = nowMicros;
   }
 
   /** Returns false, and queues nothing, if the lane's bound would be exceeded. */
@@ -255,6 +262,10 @@ public final class ReliableSender implements LossDetector.Listener {
     boolean isLast = false;
     while (!isLast) {
       boolean isRedundant = lanes[laneIndex].hasOnlyRedundantFrames();
+      // The first heartbeat travels with the frames that open a link, which cannot wait.
+      boolean isPeriodic =
+          lanes[laneIndex].hasPeriodicFrame()
+              && nowMicros - pathStartMicros > PIGGYBACK_TIMEOUT_MICROS;
       DataPacket packet = output.createPacket(nowMicros);
       lanes[laneIndex].fillPacket(packet, packetBytes);
       if (laneIndex == Chunk.CONTROL_LANE
@@ -263,7 +274,7 @@ public final class ReliableSender implements LossDetector.Listener {
         isRedundant &= lanes[Chunk.LIVE_LANE].hasOnlyRedundantFrames();
         lanes[Chunk.LIVE_LANE].fillPacket(packet, packetBytes);
       }
-      isRedundant &= mayPiggybackAcknowledgement(nowMicros);
+      isRedundant = (isRedundant || isPeriodic) && mayPiggybackAcknowledgement(nowMicros);
       sentBytes += trackPacket(packet, !isRedundant, nowMicros).byteCount;
       boolean canContinue = canSend(laneIndex);
       isLast = !canContinue || sentBytes >= burstBytes;
@@ -403,6 +414,20 @@ public final class ReliableSender implements LossDetector.Listener {
       controller.updateModel(newestInFlight, acknowledgement.sourceCount(), nowMicros);
     }
     newestInFlight = null;
+  }
+
+  /**
+   * Follows each packet from the peer. That would have acknowledged any packet that had time to
+   * arrive, so an older one whose acknowledgement was to be piggybacked is repeated.
+   */
+  public void repeatMissedPacket(long nowMicros) {
+    SentPacket oldest = detector.findOldestPacket();
+    if (oldest != null
+        && !oldest.isInFlight
+        && !oldest.chunks.isEmpty()
+        && nowMicros - oldest.sentMicros > roundTrip.getMinMicros() + MISSED_PACKET_MICROS) {
+      requeueChunks(oldest);
+    }
   }
 
   @Override

@@ -16,9 +16,9 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a TCP connection, as a reliable stream of messages. It fills its segments, and has selective
- * acknowledgements and the congestion window of CUBIC (RFC 9438). Like a kernel, it keeps working while its process is paused,
- * and resets the connection when that process dies.
+ * One end of a TCP connection, as a reliable stream of messages. It fills its segments, and has
+ * selective acknowledgements and the congestion window of CUBIC (RFC 9438). Like a kernel, it keeps
+ * working while its process is paused, and resets the connection when that process dies.
  */
 public final class SimulatedTcpStream {
   private static final int HEADER_BYTES = 52;
@@ -288,8 +288,10 @@ public final class SimulatedTcpStream {
         (double) (lastProgressMicros - lossMicros) / Micros.SECOND
             - StrictMath.cbrt(
                 (1 - LOSS_WINDOW_FACTOR) * lossWindowSegments / CUBIC_SEGMENTS_PER_CUBIC_SECOND);
-    double target = lossWindowSegments + CUBIC_SEGMENTS_PER_CUBIC_SECOND * seconds * seconds * seconds;
-    return Math.max(RENO_SEGMENTS_PER_ROUND_TRIP, Math.min(target - windowSegments, windowSegments / 2))
+    double target =
+        lossWindowSegments + CUBIC_SEGMENTS_PER_CUBIC_SECOND * seconds * seconds * seconds;
+    return Math.max(
+            RENO_SEGMENTS_PER_ROUND_TRIP, Math.min(target - windowSegments, windowSegments / 2))
         / windowSegments;
   }
 
