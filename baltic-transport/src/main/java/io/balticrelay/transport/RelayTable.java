@@ -33,6 +33,9 @@ final class RelayTable {
   private static final int MAX_QUEUED_BYTES = 4 << 20;
   private static final long MAX_QUEUE_MICROS = 100_000;
 
+  /** A bulk packet at the head of a queue gets no turn while urgent ones fill the uplink. */
+  private static final long STARVATION_MICROS = 1_000_000;
+
   /** A direction may always queue this many packets. */
   private static final int MIN_QUEUED_COUNT = 4;
 
@@ -153,7 +156,23 @@ final class RelayTable {
 
     private boolean isThrottled;
 
+    /** Keeps starved packets from blocking heartbeats, and from renewing a dead peer's lease. */
+    private void dropStarvedPackets(long nowMicros) {
+      if (queue.isEmpty() || nowMicros - queue.element().arrivalMicros() <= STARVATION_MICROS) {
+        return;
+      }
+      for (int count = queue.size(); count > 0; count--) {
+        QueuedPacket queued = queue.remove();
+        if (queued.packet().isBulk() || nowMicros - queued.arrivalMicros() > STARVATION_MICROS) {
+          queuedBytes -= queued.packet().getByteCount();
+        } else {
+          queue.add(queued);
+        }
+      }
+    }
+
     void offerPacket(Packet packet, long nowMicros) {
+      dropStarvedPackets(nowMicros);
       boolean isLate =
           packet.isBulk()
               && !queue.isEmpty()
@@ -174,6 +193,7 @@ final class RelayTable {
 
     @Override
     int getReadyLane(long nowMicros) {
+      dropStarvedPackets(nowMicros);
       if (queue.isEmpty() || creditBytes <= 0) {
         return ReliableSender.NO_LANE;
       }

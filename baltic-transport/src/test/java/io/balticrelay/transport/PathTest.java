@@ -8,8 +8,10 @@ import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.transport.packet.PunchPacket;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PathTest {
@@ -65,6 +67,30 @@ class PathTest {
 
     assertWorksOver(Candidate.Kind.DIRECT, 2000);
     assertThat(acceptor.frames).hasSize(52);
+  }
+
+  /** The relay's own live frames leave nothing for the bulk lane. */
+  @Test
+  void relayPassesControlFramesWhileItStarvesTheBulkPacketsBeforeThem() {
+    openRelayedLink();
+    relay.uplink.mbitPerSecond = 1;
+    List<Connection> floods =
+        Stream.generate(() -> relay.dialContact(new VirtualHost(clock))).limit(3).toList();
+    List<Frame> heartbeats = new ArrayList<>();
+    for (int seconds = 0; seconds < 30; seconds++) {
+      for (Connection flood : floods) {
+        flood.sendFrame(TestFrame.createRandom(Lane.LIVE, 50_000, seconds));
+      }
+      if (seconds == 10) {
+        ends.get(0).sendFrame(TestFrame.createRandom(Lane.BULK, 200_000, seconds));
+      } else if (seconds > 10 && seconds < 25) {
+        heartbeats.add(TestFrame.createRandom(Lane.CONTROL, 20, seconds));
+        ends.get(0).sendFrame(heartbeats.get(heartbeats.size() - 1));
+      }
+      clock.runFor(1000);
+    }
+
+    assertThat(acceptor.frames).containsAll(heartbeats);
   }
 
   @Test

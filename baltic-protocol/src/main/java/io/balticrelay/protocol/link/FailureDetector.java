@@ -101,7 +101,10 @@ public final class FailureDetector {
   }
 
   boolean isExpired() {
-    return clock.getRunningMillis() > receiveMillis + MAX_LEASE_MILLIS
+    // The last frame may have been sent a round trip before it arrived.
+    int transitMillis = Math.max(0, connection.getRoundTripMillis() - EXPIRY_MARGIN_MILLIS);
+    return clock.getRunningMillis()
+            > receiveMillis + Math.max(MIN_LEASE_MILLIS, MAX_LEASE_MILLIS - transitMillis)
         || (hasPassed(dueMillis + EXPIRY_MARGIN_MILLIS)
             && (isUnconfirmed || hasPassed(receiveMillis + MIN_LEASE_MILLIS)));
   }
