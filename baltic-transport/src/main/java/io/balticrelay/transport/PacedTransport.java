@@ -248,10 +248,13 @@ public abstract class PacedTransport implements Transport {
   private void dispatchPacket(Packet packet, Network.Socket socket, InetSocketAddress source) {
     PacedConnection connection = connections.getById(packet.receiverId());
     if (connection != null && packet instanceof TunnelPacket outer) {
+      long contentId = outer.content().receiverId();
       // Nobody can open a connection without a ticket through a tunnel.
-      if (connection.isEstablished() && ConnectionIds.isLink(outer.content().receiverId())) {
+      if (connection.isEstablished() && ConnectionIds.isLink(contentId)) {
         Tunnel tunnel = connection.getTunnel();
-        tunnel.receivedMicros = network.getTimeMicros();
+        if (connections.getById(contentId) != null || relays.isRelaying(contentId)) {
+          tunnel.receivedMicros = network.getTimeMicros();
+        }
         dispatchPacket(outer.content(), tunnel, tunnel.address);
       }
     } else if (connection != null) {

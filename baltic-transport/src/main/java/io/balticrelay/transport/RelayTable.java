@@ -82,6 +82,10 @@ final class RelayTable {
     return true;
   }
 
+  boolean isRelaying(long receiverId) {
+    return relays.containsKey(ConnectionIds.toDialerId(receiverId));
+  }
+
   void closeRelays() {
     relays.clear();
   }

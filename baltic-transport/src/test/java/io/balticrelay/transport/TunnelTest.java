@@ -8,6 +8,7 @@ import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
+import io.balticrelay.transport.packet.PunchPacket;
 import io.balticrelay.transport.packet.TunnelPacket;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,9 @@ class TunnelTest {
   @Test
   void reportsATunnelUntilItsLinkFallsSilent() {
     Link carrier = links.get(0);
+    long carrierId = ConnectionIds.toPeerId(ConnectionIds.fromNonce(nonce));
+    Packet unknown = new PunchPacket(ConnectionIds.fromNonce(nonce + 100));
+    last.transport.receivePacket(new TunnelPacket(carrierId, unknown), last, first.address);
     assertThat(carrier.acceptor().isCarryingTunnel()).isFalse();
 
     extendChain();
