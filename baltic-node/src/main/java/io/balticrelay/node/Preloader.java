@@ -2,8 +2,8 @@ package io.balticrelay.node;
 
 import io.balticrelay.transport.Sockets;
 import io.balticrelay.transport.tls.TlsSecurity;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -51,7 +51,7 @@ final class Preloader {
   static void loadSocketClasses() {
     // The TLS thread enters the cyclic initializers of Netty's buffers at the same class.
     ByteBufUtil.decodeHexDump("");
-    ByteBufAllocator.DEFAULT.directBuffer(1).release();
+    Unpooled.directBuffer(1).release();
     Sockets.createDatagramChannel().unsafe().closeForcibly();
   }
 

@@ -2,11 +2,7 @@ package io.balticrelay.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.netty.util.concurrent.FastThreadLocal;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Lets all channels of a thread read into the same buffers. Netty's pool does not keep large
@@ -18,24 +14,12 @@ final class ReusedReadBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
   /** Must exceed the batch size below which a UDP socket pauses its reads. */
   private static final int MAX_READS_PER_TURN = 64;
 
-  private final int maxBufferCount;
-  private final FastThreadLocal<List<ByteBuf>> threadBuffers =
-      new FastThreadLocal<>() {
-        @Override
-        protected List<ByteBuf> initialValue() {
-          return new ArrayList<>();
-        }
-
-        @Override
-        protected void onRemoval(List<ByteBuf> buffers) {
-          buffers.forEach(ByteBuf::release);
-        }
-      };
+  private final BufferRing ring;
 
   /** Epoll delivers each packet before the next read; NIO delivers none until the turn's end. */
   ReusedReadBuffer(boolean isEpoll) {
     super(MAX_READS_PER_TURN);
-    maxBufferCount = isEpoll ? 1 : MAX_READS_PER_TURN;
+    ring = new BufferRing(BUFFER_BYTES, isEpoll ? 1 : MAX_READS_PER_TURN);
   }
 
   @Override
@@ -48,23 +32,8 @@ final class ReusedReadBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
 
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
-        return getFreeBuffer().retain().clear();
+        return ring.allocateBuffer();
       }
     };
-  }
-
-  private ByteBuf getFreeBuffer() {
-    List<ByteBuf> buffers = threadBuffers.get();
-    for (int index = 0; index < buffers.size(); index++) {
-      if (buffers.get(index).refCnt() == 1) {
-        return buffers.get(index);
-      }
-    }
-    if (buffers.size() == maxBufferCount) {
-      buffers.remove(0).release(); // Handlers still hold all of them.
-    }
-    ByteBuf buffer = Unpooled.directBuffer(BUFFER_BYTES);
-    buffers.add(buffer);
-    return buffer;
   }
 }

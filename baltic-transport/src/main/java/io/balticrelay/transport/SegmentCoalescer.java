@@ -74,7 +74,7 @@ final class SegmentCoalescer extends ChannelOutboundHandlerAdapter {
     DatagramPacket first = batch.get(0);
     if (batch.size() == 1) {
       batch.clear();
-      context.write(first);
+      context.write(first, context.voidPromise());
       return;
     }
     int segmentBytes = first.content().readableBytes();

@@ -32,6 +32,8 @@ public final class Sockets {
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
   private static final ReusedReadBuffer READ_BUFFER = new ReusedReadBuffer(Epoll.isAvailable());
 
+  private static final DatagramAllocator ALLOCATOR = new DatagramAllocator();
+
   private Sockets() {}
 
   /** Creates event loops on which {@link PacedTransport} can run. */
@@ -57,6 +59,7 @@ public final class Sockets {
     Channel socket = Epoll.isAvailable() ? new EpollDatagramChannel() : new NioDatagramChannel();
     socket
         .config()
+        .setAllocator(ALLOCATOR)
         .setRecvByteBufAllocator(READ_BUFFER)
         .setWriteBufferWaterMark(
             new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES));
