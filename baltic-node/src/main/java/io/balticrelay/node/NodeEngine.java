@@ -26,11 +26,9 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.WeakHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +39,6 @@ import org.slf4j.LoggerFactory;
 final class NodeEngine {
   private static final int MAX_CRYPTO_THREAD_COUNT = 4;
   private static final int FINAL_SYNC_TIMEOUT_SECONDS = 5;
-  private static final int PRELOAD_THREAD_COUNT = 4;
   private static final int OPEN_RETRY_MILLIS = 10_000;
 
   final DeviceIdentity identity;
@@ -144,10 +141,7 @@ final class NodeEngine {
         .channels
         .values()
         .forEach(options -> options.checkSince(scheduler.getWallTimeMillis()));
-    Queue<String> unopenedNames = new ConcurrentLinkedQueue<>(channelNames);
-    for (int index = 0; index < Math.min(channelNames.size(), PRELOAD_THREAD_COUNT); index++) {
-      runtime.getDiskExecutor().execute(() -> preloadLogs(unopenedNames));
-    }
+    runtime.getDiskExecutor().execute(() -> preloadLogs(channelNames));
     MembershipConfig membershipConfig =
         new MembershipConfig(
             identity.getDeviceClass(),
@@ -290,11 +284,10 @@ final class NodeEngine {
   }
 
   /** Opens the logs while the socket is bound. The protocol thread waits for any that is late. */
-  private void preloadLogs(Queue<String> names) {
+  private void preloadLogs(Set<String> channelNames) {
     try {
-      for (String name = names.poll(); name != null; name = names.poll()) {
-        store.getReader(ChannelId.fromName(name));
-      }
+      // Several threads would each interpret the replay before it is compiled, and end later.
+      channelNames.forEach(name -> store.getReader(ChannelId.fromName(name)));
     } catch (StoreException e) {
       LoggerFactory.getLogger(BalticNode.class).debug("the protocol will open the log again", e);
     }
