@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * newest packet came from, so the acknowledgements spread a download too.
  */
 final class TcpPool {
-  /** Beyond this many connections, joins over TCP are refused with a retry delay. */
+  /** Beyond this many connections, optional ones aside, joins are refused with a retry delay. */
   static final int CAPACITY = 1024;
 
-  /** Beyond this many, nobody gets a connection for bulk data or for a comparison with UDP. */
-  private static final int OPTIONAL_CAPACITY = CAPACITY * 3 / 4;
+  /** The peers' stripes and comparisons with UDP. So many lossy stripes fill a relay. */
+  private static final int MAX_OPTIONAL_COUNT = 256;
 
   /** A connection that has been silent for longer may have died with a change of network. */
   private static final long MAX_REUSE_SILENCE_MICROS = 5_000_000;
@@ -48,6 +48,7 @@ final class TcpPool {
 
   private static final class SocketState {
     boolean isOutbound;
+    boolean isOptional;
     boolean hasReceived;
     long activityMicros;
   }
@@ -56,6 +57,7 @@ final class TcpPool {
   private final Map<Network.Socket, SocketState> states = new LinkedHashMap<>();
   private final Map<InetSocketAddress, Network.Socket> sharedSockets = new HashMap<>();
   private final Map<InetSocketAddress, StripeSet> stripeSets = new HashMap<>();
+  private int optionalCount;
 
   TcpPool(PacedTransport transport) {
     this.transport = transport;
@@ -154,7 +156,8 @@ final class TcpPool {
 
   /** A peer that has closed a stripe gets no further one during the transfer. */
   void removeSocket(Network.Socket socket) {
-    states.remove(socket);
+    SocketState state = states.remove(socket);
+    optionalCount -= state != null && state.isOptional ? 1 : 0;
     sharedSockets.values().remove(socket);
     for (StripeSet stripes : stripeSets.values()) {
       stripes.isRefused |= stripes.sockets.remove(socket);
@@ -171,11 +174,19 @@ final class TcpPool {
   }
 
   boolean hasCapacity() {
-    return states.size() <= CAPACITY;
+    return states.size() - optionalCount <= CAPACITY;
   }
 
-  boolean hasOptionalCapacity() {
-    return states.size() <= OPTIONAL_CAPACITY;
+  /** Accepts {@code socket} as a stripe or for a comparison, or closes it and returns false. */
+  boolean admitOptionalSocket(Network.Socket socket) {
+    SocketState state = Objects.requireNonNull(states.get(socket));
+    if (!state.isOptional && optionalCount == MAX_OPTIONAL_COUNT) {
+      closeSocket(socket);
+      return false;
+    }
+    optionalCount += state.isOptional ? 0 : 1;
+    state.isOptional = true;
+    return true;
   }
 
   /** Closes the silent connections: the unused outbound ones soon, the others after the timeout. */

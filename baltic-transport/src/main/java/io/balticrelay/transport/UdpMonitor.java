@@ -197,7 +197,7 @@ final class UdpMonitor {
   void onEcho(EchoPacket packet, Route source) {
     Trial current = trial;
     if (packet.step() == EchoPacket.Step.REQUEST) {
-      if (transport.tcpPool.hasOptionalCapacity()) {
+      if (transport.tcpPool.admitOptionalSocket(source.socket())) {
         int paddingCount = Math.min(MAX_PADDING_COUNT, packet.requestedCount());
         sendPackets(source, paddingCount, new EchoPacket(EchoPacket.Step.RESPONSE, 0));
       }

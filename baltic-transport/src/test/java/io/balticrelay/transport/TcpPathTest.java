@@ -153,6 +153,31 @@ class TcpPathTest {
     assertThat(connection.getPathStatistics().inboundQueueMillis()).isZero();
   }
 
+  @Test
+  void stripesAreLimitedAndTakeNoCapacityFromJoins() {
+    List<VirtualHost> phones = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      phones.add(new VirtualHost(clock));
+      phones
+          .get(index)
+          .transport
+          .dialContact(List.of(new Candidate(Candidate.Kind.TCP, contact.address)));
+    }
+    clock.runFor(1000);
+    for (int index = 0; index < 5; index++) {
+      contact.connected.forEach(end -> end.sendFrame(TestFrame.createRandom(Lane.BULK, 50_000, 1)));
+      clock.runFor(200);
+    }
+    assertThat(phones).allMatch(host -> host.frames.size() == 5 && host.closed.isEmpty());
+    assertThat(contact.tcpSockets).hasSize(40 + 256);
+
+    for (int count = 40; count <= TcpPool.CAPACITY; count++) {
+      assertThat(contact.transport.hasTcpCapacity()).isTrue();
+      contact.transport.onSocketActive(phone.connectTcp(contact.address));
+    }
+    assertThat(contact.transport.hasTcpCapacity()).isFalse();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"TCP", "RELAY_TCP"})
   void linksShareOneConnectionExceptWhileTheyCarryBulkData(Candidate.Kind kind) {
