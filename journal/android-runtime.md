@@ -74,3 +74,18 @@ The JVM reads its arguments in the ANSI code page, so `Rīga` was saved as `R?ga
 letter, which nothing can detect. A warning would not have been a fix. The JVM reads its environment in Unicode, so `baltic.cmd` passes
 the command line there. Passing each argument in its own variable was my first version; `cmd` splits arguments at commas and equals
 signs, so the line is passed whole. On Wine 8, with `ProcessPrng` added, a name, a channel and a post in Latvian and Russian were stored intact.
+
+## A Gradle build
+
+The Gradle snippet of the manual had never been run. With Gradle 8.11.1 and Android's plugin 8.7.3, and a stand-in SDK (Android 10's
+framework and core classes, plus `java.lang.Record`), it failed twice:
+
+| Snippet | Result |
+| --- | --- |
+| Without the resource excludes, as a control | `mergeDebugJavaResource` fails on seven `META-INF/INDEX.LIST` |
+| As documented | The release build passes, and the debug build fails: D8 converts records only if the app's own source level is 17 |
+| With source level 17, on a platform without `java.lang.Record` | An app that names `Cursor` does not compile |
+| With both, as now documented | Both APKs build, and the release APK's dex passes `scripts/check_android.py` on ART |
+
+I had expected a release build to be the harder one. That plugin's R8 warns of an invalid stack map in `RecordHeader`, which R8 9.6.3
+does not; the check passes with it.
