@@ -150,11 +150,7 @@ public final class BalticNode implements AutoCloseable {
    */
   public Subscription subscribe(String channel, Cursor cursor) {
     return engine.subscriptions.resumeSubscription(
-        channel,
-        cursor.offset(),
-        reader ->
-            cursor.prefixHash()
-                == (cursor.offset() == 0 ? 0 : reader.getPrefixHash(cursor.offset())));
+        channel, cursor.offset(), reader -> reader.hasPrefix(cursor.offset(), cursor.prefixHash()));
   }
 
   /**

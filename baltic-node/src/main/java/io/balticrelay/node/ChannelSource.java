@@ -42,10 +42,8 @@ final class ChannelSource implements MessageSource {
     historyEnd = cursor.offset() == 0 ? reader.getMessageCount() : historyEnd;
     try {
       long afterOffset = Math.max(cursor.offset(), reader.getFloorOffset());
-      if (cursor.offset() == 0 || cursor.offset() == afterOffset) {
-        startCheck.accept(reader);
-        startCheck = checkedReader -> {};
-      }
+      startCheck.accept(reader);
+      startCheck = checkedReader -> {};
       hadMore = afterOffset < reader.getMessageCount();
       List<StoredMessage> stored =
           cursor.offset() == afterOffset

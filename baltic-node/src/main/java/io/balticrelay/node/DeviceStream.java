@@ -171,15 +171,19 @@ final class DeviceStream {
 
   /** Throws unless {@code cursor} is valid. Returns whether its reader has skipped a record. */
   private boolean checkCursor(DeviceStreamLog log, Cursor cursor) throws IOException {
-    if (cursor.offset() > 0 && cursor.offset() <= log.getIndex().getFloor()) {
-      throw MessageSource.createPrunedException(cursor, Cursor.START);
+    DeviceStreamIndex index = log.getIndex();
+    boolean isPruned = cursor.offset() > 0 && cursor.offset() <= index.getFloor();
+    Integer hash = isPruned ? index.readPrunedHash(cursor.offset()) : null;
+    if (!isPruned && cursor.offset() > 0) {
+      List<IndexRecord> records = index.readRecords(cursor.offset() - 1, 1);
+      hash = records.isEmpty() ? null : records.get(0).streamHash();
     }
-    List<IndexRecord> records =
-        cursor.offset() == 0 ? List.of() : log.getIndex().readRecords(cursor.offset() - 1, 1);
-    int salt = records.isEmpty() ? 0 : records.get(0).streamHash() ^ cursor.prefixHash();
-    if (records.isEmpty() || (salt != 0 && salt != log.getSkipSalt())) {
+    int salt = hash == null ? 0 : hash ^ cursor.prefixHash();
+    if ((hash == null && !isPruned) || (salt != 0 && !log.isValidSalt(salt))) {
       throw MessageSource.createMismatchException(
           "the device stream up to cursor " + cursor + " is not the one that was read");
+    } else if (isPruned && (hash == null || cursor.offset() < index.getFloor())) {
+      throw MessageSource.createPrunedException(cursor, Cursor.START);
     }
     return salt != 0;
   }

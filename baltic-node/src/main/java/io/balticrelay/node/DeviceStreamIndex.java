@@ -158,6 +158,7 @@ final class DeviceStreamIndex implements Closeable {
         index * SEGMENT_RECORD_COUNT >= count;
         index--) {
       Files.deleteIfExists(getSegmentPath(index));
+      Files.deleteIfExists(getHashesPath(index));
       firstSegmentIndex = Math.min(firstSegmentIndex, index);
     }
     if (count % SEGMENT_RECORD_COUNT != 0) {
@@ -182,8 +183,26 @@ final class DeviceStreamIndex implements Closeable {
     return floor;
   }
 
+  /** Returns the stream hash of the deleted record {@code number}, or null if it is unknown. */
+  @Nullable Integer readPrunedHash(long number) throws IOException {
+    Path path = getHashesPath((number - 1) / SEGMENT_RECORD_COUNT);
+    long position = (number - 1) % SEGMENT_RECORD_COUNT * Integer.BYTES;
+    if (path.toFile().length() < position + Integer.BYTES) {
+      return null;
+    }
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      file.seek(position);
+      return file.readInt();
+    }
+  }
+
+  /** Keeps only the stream hashes of those records, by which cursors are checked. */
   void deleteSegmentsBefore(long floor) throws IOException {
     for (; getFloor() < floor; firstSegmentIndex++) {
+      List<IndexRecord> records = readRecords(getFloor(), SEGMENT_RECORD_COUNT);
+      ByteBuffer hashes = ByteBuffer.allocate(records.size() * Integer.BYTES);
+      records.forEach(record -> hashes.putInt(record.streamHash()));
+      DurableFiles.replaceFile(getHashesPath(firstSegmentIndex), hashes.array());
       Files.deleteIfExists(getSegmentPath(firstSegmentIndex));
     }
   }
@@ -209,6 +228,10 @@ final class DeviceStreamIndex implements Closeable {
 
   private Path getSegmentPath(long index) {
     return directory.resolve(Identifiers.formatHex(index) + SEGMENT_SUFFIX);
+  }
+
+  private Path getHashesPath(long index) {
+    return directory.resolve(Identifiers.formatHex(index) + ".hashes");
   }
 
   private static void writeChecksum(byte[] bytes, int offset, int length) {

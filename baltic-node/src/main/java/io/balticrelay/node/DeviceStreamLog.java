@@ -5,6 +5,7 @@ import io.balticrelay.node.DeviceStreamIndex.IndexRecord;
 import io.balticrelay.protocol.delivery.StreamEntry;
 import io.balticrelay.protocol.delivery.StreamMerger;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,12 +13,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import org.slf4j.LoggerFactory;
 
@@ -37,8 +38,8 @@ final class DeviceStreamLog {
   private StreamMerger merger;
   private Set<ChannelId> channels = Set.of();
 
-  /** The unfollowed channels whose records a reader has skipped. */
-  private final Set<ChannelId> skippedChannels = new TreeSet<>();
+  /** The unfollowed channels whose records a reader has skipped, oldest first. */
+  private final Set<ChannelId> skippedChannels = new LinkedHashSet<>();
 
   /** Marks the cursors of those readers. It changes when they would otherwise see a gap. */
   private int skipSalt;
@@ -114,8 +115,29 @@ final class DeviceStreamLog {
     return merger;
   }
 
+  /** Returns the mark of a reader that has skipped records of the channels skipped so far. */
   int getSkipSalt() {
-    return skipSalt;
+    int salt = skipSalt;
+    for (ChannelId channel : skippedChannels) {
+      salt = extendSalt(salt, channel);
+    }
+    return salt;
+  }
+
+  /** Returns false also for a mark that covers a channel of which a restored backup is unaware. */
+  boolean isValidSalt(int expected) {
+    int salt = skipSalt;
+    for (ChannelId channel : skippedChannels) {
+      if (salt == expected) {
+        return true;
+      }
+      salt = extendSalt(salt, channel);
+    }
+    return salt == expected;
+  }
+
+  private static int extendSalt(int salt, ChannelId channel) {
+    return (int) Identifiers.mixBits(channel.value() + salt) | 1;
   }
 
   /** Sets the followed channels, and checks the logs of the added ones. */

@@ -60,9 +60,7 @@ final class StoreStreams implements ChannelStreams {
 
   /** Returns false if the log was replaced since it had {@code prefixHash} at {@code offset}. */
   boolean hasPrefix(ChannelId channel, long offset, int prefixHash) {
-    ChannelReader reader = getReader(channel);
-    return offset <= reader.getMessageCount()
-        && (offset < reader.getFloorOffset() || reader.getPrefixHash(offset) == prefixHash);
+    return getReader(channel).hasPrefix(offset, prefixHash);
   }
 
   @Override
@@ -92,7 +90,10 @@ final class StoreStreams implements ChannelStreams {
     for (ChannelId channel : channelsAwaitingKey) {
       String name = followedChannels.findName(channel);
       StoredMessage blocking = blockingMessages.get(channel);
-      if (name != null && blocking != null && !privateChannels.isExcluded(name, blocking)) {
+      if (name != null
+          && blocking != null
+          && blocking.offset() > getFloorOffset(channel)
+          && !privateChannels.isExcluded(name, blocking)) {
         channels.add(channel);
       }
     }
@@ -177,6 +178,9 @@ final class StoreStreams implements ChannelStreams {
     }
     ChannelReader reader = getReader(dependency.channel());
     long offset = reader.findOffset(author, dependency.sequence(), dependency.tag());
+    if (offset == ChannelReader.REPEAT_OF_PRUNED) {
+      return SKIPPED;
+    }
     long awaitedSequence = dependency.sequence();
     if (offset == ChannelReader.BELOW_FLOOR) {
       List<FeedFloor> floors = reader.getFloors(author);

@@ -180,7 +180,13 @@ class DeviceStreamTest {
     node.close();
     assertThat(dataDirectory.resolve("store/device-stream/0000000000000000.order")).doesNotExist();
     assertThat(decodePayloads(readAndClose())).containsExactly("100000");
-    assertThat(readAll(startNode(), messages.get(messageCount - 1).cursor())).hasSize(1);
+    BalticNode restarted = startNode();
+    assertThat(readAll(restarted, messages.get(messageCount - 1).cursor())).hasSize(1);
+
+    assertRefused(restarted.subscribeAll(messages.get(9).cursor()).readNext(), Reason.PRUNED);
+    Cursor otherStore = new Cursor(10, messages.get(8).cursor().prefixHash());
+    assertRefused(restarted.subscribeAll(otherStore).readNext(), Reason.OFFSET_MISMATCH);
+    assertRefused(restarted.subscribe("jobs", otherStore).readNext(), Reason.OFFSET_MISMATCH);
   }
 
   @Test
@@ -358,6 +364,23 @@ class DeviceStreamTest {
     awaitResult(node.applyRevocation(Authority.fromSeed(1).revokeDevice(author.getAuthor())));
 
     assertThat(readAll(node, Cursor.START)).hasSize(4).allMatch(Message::isAuthorRevoked);
+  }
+
+  @Test
+  void refusesCursorThatSkippedChannelOfWhichRestoredOrderIsUnaware() throws Exception {
+    author.storeMessages("chat", "jobs");
+    readAndClose();
+    Path checkpoint = dataDirectory.resolve("store/device-stream/checkpoint");
+    byte[] backup = Files.readAllBytes(checkpoint);
+    Cursor cursor;
+    try (BalticNode node = startNode()) {
+      awaitResult(node.unfollowChannel("jobs"));
+      cursor = readAll(node, Cursor.START).get(1).cursor();
+    }
+
+    Files.write(checkpoint, backup);
+
+    assertRefused(startNode().subscribeAll(cursor).readNext(), Reason.OFFSET_MISMATCH);
   }
 
   private int storeTwoSegments() throws Exception {

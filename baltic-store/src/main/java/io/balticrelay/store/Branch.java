@@ -35,6 +35,9 @@ final class Branch {
   private Hash floorHash = Hash.ZERO;
   private long floorClock;
 
+  /** Negative in rows that were written without it. It shares a word with the flags. */
+  private long floorTimestamp = -1;
+
   /** The hash of the floor at which the branch began, which pruning does not change. */
   private Hash originHash = Hash.ZERO;
 
@@ -60,6 +63,7 @@ final class Branch {
     long flags = words.get();
     branch.isSuperseded = (flags & 1) != 0;
     branch.isAfterGap = (flags & 2) != 0;
+    branch.floorTimestamp = (flags >>> 2) - 1;
     branch.floorSequence = words.get();
     branch.floorClock = words.get();
     branch.lastHash = new Hash(words.get(), words.get(), words.get(), words.get());
@@ -72,7 +76,7 @@ final class Branch {
     words.put(parent).put(firstSequence).put(startPosition).put(maxTimestamp);
     words
         .put(lastSequence)
-        .put((isSuperseded ? 1 : 0) | (isAfterGap ? 2 : 0))
+        .put((isSuperseded ? 1 : 0) | (isAfterGap ? 2 : 0) | ((floorTimestamp + 1) << 2))
         .put(floorSequence)
         .put(floorClock);
     for (Hash hash : List.of(lastHash, floorHash, originHash)) {
@@ -131,7 +135,7 @@ final class Branch {
 
   /** Returns an upper bound on the timestamps of the pruned messages, or of the floor. */
   long getFloorTimestamp() {
-    return isPruned() ? maxTimestamp : floorClock;
+    return floorTimestamp >= 0 ? floorTimestamp : isPruned() ? maxTimestamp : floorClock;
   }
 
   long getFloorSequence() {
@@ -159,13 +163,19 @@ final class Branch {
     return parent == Placement.NO_BRANCH && floorSequence > 0 && !isPruned();
   }
 
+  /** Returns whether the log has never held the predecessor of the branch's first message. */
+  boolean isDetached() {
+    return parent == Placement.NO_BRANCH && firstSequence > 1;
+  }
+
   boolean hasFloor() {
     return isPruned() || hasOpenFloor();
   }
 
-  void raiseFloor(long sequence, Hash hash, long clock) {
+  void raiseFloor(long sequence, Hash hash, long clock, long timestamp) {
+    floorTimestamp = timestamp;
     floorSequence = sequence;
-    maxTimestamp = sequence < firstSequence ? Math.max(maxTimestamp, clock) : maxTimestamp;
+    maxTimestamp = sequence < firstSequence ? Math.max(maxTimestamp, timestamp) : maxTimestamp;
     originHash = sequence < firstSequence ? hash : originHash;
     floorHash = sequence == lastSequence && sequence >= firstSequence ? lastHash : hash;
     floorClock = Math.max(floorClock, clock);

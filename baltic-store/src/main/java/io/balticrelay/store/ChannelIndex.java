@@ -206,7 +206,7 @@ final class ChannelIndex {
       beginChange(floor.author(), changedFeeds)
           .getBranches()
           .get(floor.branch())
-          .raiseFloor(floor.sequence(), floor.hash(), floor.clock());
+          .raiseFloor(floor.sequence(), floor.hash(), floor.clock(), floor.timestampMillis());
     }
     view = new IndexView(checkpoint, memtables, pruning.floor());
     finishChanges(changedFeeds);
@@ -298,12 +298,14 @@ final class ChannelIndex {
   private void applyFloor(Feed feed, RecordHeader header) {
     long sequence = header.firstSequence() - 1;
     for (Branch branch : feed.getBranches()) {
-      if (branch.getLastSequence() < sequence) {
+      // A branch with later timestamps does not lead to the floor.
+      if (branch.getLastSequence() < sequence
+          && branch.getMaxTimestamp() <= header.floorTimestamp()) {
         branch.markSuperseded();
       }
     }
     Branch added = feed.addBranch(Placement.NO_BRANCH, sequence + 1, end.position() - 1);
-    added.raiseFloor(sequence, header.lastHash(), header.floorClock());
+    added.raiseFloor(sequence, header.lastHash(), header.floorClock(), header.floorTimestamp());
     if (header.isGap()) {
       added.markAfterGap();
     }

@@ -25,6 +25,9 @@ public final class ChannelReader {
   /** The result of a search for a message that is pruned or excluded. */
   public static final long BELOW_FLOOR = 0;
 
+  /** The result of a search for a message that repeats a pruned post, and so has no offset. */
+  public static final long REPEAT_OF_PRUNED = -2;
+
   private final StoreContext context;
   private final Supplier<DiskChannelLog> logSupplier;
 
@@ -132,13 +135,16 @@ public final class ChannelReader {
 
   /**
    * Returns whether the message at {@code offset} is the post {@code postId} of {@code author}. For
-   * a damaged message, only half of the post id is compared. For a pruned one, it returns false.
+   * a damaged or pruned message, only half of the post id is compared, if the log still has that.
    */
   public boolean hasMessage(long offset, MemberId author, long postId) {
     return readLog(
         (log, end, records) -> {
-          if (offset <= records.getView().getFloor().lastOffset() || offset > end.lastOffset()) {
+          if (offset <= 0 || offset > end.lastOffset()) {
             return false;
+          } else if (offset <= records.getView().getFloor().lastOffset()) {
+            Tombstones.Entry entry = log.getTombstones().findEntry(offset);
+            return entry == null || entry.shortPostId() == (int) postId;
           }
           Extent extent = records.getView().getExtentAt(offset);
           long sequence = extent.getSequence(offset);
@@ -174,10 +180,30 @@ public final class ChannelReader {
   }
 
   /**
+   * Returns false if {@code offset} is not assigned, or if its prefix hash is known to be another.
+   * That covers pruned offsets too.
+   */
+  public boolean hasPrefix(long offset, int prefixHash) {
+    return readLog(
+        (log, end, records) -> {
+          if (offset <= 0 || offset > end.lastOffset()) {
+            return offset == 0 && prefixHash == 0;
+          } else if (offset < records.getView().getFloor().lastOffset()) {
+            Tombstones.Entry entry = log.getTombstones().findEntry(offset);
+            return entry == null || entry.prefixHash() == prefixHash;
+          }
+          return prefixHash
+              == (offset == end.lastOffset()
+                  ? end.prefixHash()
+                  : records.getView().getPrefixHash(offset));
+        });
+  }
+
+  /**
    * Finds the first message of {@code author} from {@code minSequence} with {@link Post#getTag}.
    *
-   * @return the offset of its post; or else {@link #BELOW_FLOOR} if {@code minSequence} is at most
-   *     a floor of the feed, or {@link #ABSENT}
+   * @return the offset of its post, or {@link #REPEAT_OF_PRUNED}; or else {@link #BELOW_FLOOR} if
+   *     {@code minSequence} is at most a floor of the feed, or {@link #ABSENT}
    */
   public long findOffset(MemberId author, long minSequence, int tag) {
     return readLog(
@@ -203,7 +229,8 @@ public final class ChannelReader {
           if (first == null || first.getPosition() >= end.position()) {
             return first == null && isBelowFloor ? BELOW_FLOOR : ABSENT;
           }
-          return new HistoryReader(log, records).findDeliveredOffset(first, firstSequence);
+          long offset = new HistoryReader(log, records).findDeliveredOffset(first, firstSequence);
+          return offset == 0 ? REPEAT_OF_PRUNED : offset;
         });
   }
 

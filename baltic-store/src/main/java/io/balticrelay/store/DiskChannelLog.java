@@ -149,7 +149,9 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
         Objects.requireNonNull(
             readFeed(
                 author,
-                (feed, records) -> new FeedMatcher(feed, records).planAppend(channel, verified)));
+                (feed, records) ->
+                    new FeedMatcher(feed, records)
+                        .planAppend(channel, verified, log.getTombstones())));
     RecordHeader header = plan.header();
     if (header != null) {
       ChannelIndex index = log.getIndex();
@@ -199,6 +201,17 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
         context.self(),
         (feed, records) ->
             feed.getBranches().isEmpty() ? null : new FeedMatcher(feed, records).findPost(postId));
+  }
+
+  @Override
+  public boolean mayBeBelowOwnFloor(Post post) {
+    return log.getIndex().mayHaveFloors()
+        && Objects.requireNonNull(
+            readFeed(
+                context.self(),
+                (feed, records) ->
+                    feed.getBranches().stream().anyMatch(Branch::isDetached)
+                        || log.getTombstones().containsPost(context.self(), post)));
   }
 
   @Override

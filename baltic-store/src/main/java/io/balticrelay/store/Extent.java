@@ -176,7 +176,12 @@ final class Extent {
 
   /** Compares the low half of the id. Requires an OFFSET row. */
   boolean mayHavePostId(long sequence, long postId) {
-    return (int) getMessageWord(sequence) == (int) postId;
+    return getShortPostId(sequence) == (int) postId;
+  }
+
+  /** Returns the low half of the id. Requires an OFFSET row. */
+  int getShortPostId(long sequence) {
+    return (int) getMessageWord(sequence);
   }
 
   /** Returns false if {@code post}, which a valid record has, cannot be the indexed message. */

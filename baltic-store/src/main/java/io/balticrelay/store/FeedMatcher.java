@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -34,7 +35,8 @@ final class FeedMatcher {
   /** The outcome of an append, and for {@link AppendResult#APPENDED} the record to write. */
   record AppendPlan(AppendResult result, VerifiedRange range, @Nullable RecordHeader header) {}
 
-  AppendPlan planAppend(ChannelId channel, VerifiedRange verified) throws IOException {
+  AppendPlan planAppend(ChannelId channel, VerifiedRange verified, Tombstones tombstones)
+      throws IOException {
     int skippedCount = countSkippedMessages(verified);
     MessageHeader last = verified.range().posts().get(verified.hashes().size() - 1).header();
     if (skippedCount == verified.hashes().size()
@@ -54,10 +56,15 @@ final class FeedMatcher {
     RecordHeader header =
         RecordHeader.fromRange(
             missing, previous == null ? Placement.NO_BRANCH : previous.getIndex());
-    int branchCount = placeMessages(header, previous, missing);
+    int branchCount = placeMessages(header, previous, missing, tombstones);
     return branchCount > Math.max(feed.getBranches().size(), ChannelLog.MAX_BRANCH_COUNT)
         ? new AppendPlan(AppendResult.TOO_MANY_BRANCHES, missing, null)
-        : new AppendPlan(AppendResult.APPENDED, missing, header);
+        : new AppendPlan(
+            AppendResult.APPENDED,
+            missing,
+            mergesUnheldBranch(channel, range.posts().get(0), previous)
+                ? header.withGap()
+                : header);
   }
 
   /**
@@ -79,7 +86,7 @@ final class FeedMatcher {
     boolean isValid =
         (previous != null || previousSequence == 0)
             && (header.format() == 2
-                ? placeMessages(header, previous, null) <= Placement.MAX_BRANCH_COUNT
+                ? placeMessages(header, previous, null, null) <= Placement.MAX_BRANCH_COUNT
                 : hasValidPlacements(header, previous));
     return !isValid
         ? null
@@ -217,18 +224,58 @@ final class FeedMatcher {
     return true;
   }
 
+  /** Returns whether {@code post} follows another branch that was pruned before the log had it. */
+  private boolean mergesUnheldBranch(ChannelId channel, Post post, @Nullable Branch previous)
+      throws IOException {
+    MessageHeader header = post.header();
+    for (Dependency dependency : header == null ? List.<Dependency>of() : header.dependencies()) {
+      long sequence = dependency.sequence();
+      if (!dependency.channel().equals(channel)
+          || findMessage(sequence, sequence, dependency.tag()) != null) {
+        continue;
+      }
+      Branch ancestor = previous;
+      while (ancestor != null && ancestor.getFirstSequence() > sequence) {
+        ancestor =
+            ancestor.getParent() == Placement.NO_BRANCH
+                ? null
+                : feed.getBranches().get(ancestor.getParent());
+      }
+      boolean isPruned = false;
+      boolean wasHeld = false;
+      for (Branch branch : feed.getBranches()) {
+        boolean isBelowFloor = sequence <= branch.getFloorSequence();
+        isPruned |= isBelowFloor && (branch.isPruned() || branch.isGapPending());
+        wasHeld |= isBelowFloor && branch != ancestor && branch.getFirstSequence() <= sequence;
+      }
+      if (isPruned && !wasHeld) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Fills in the placements of {@code header}, and returns the resulting number of branches.
    *
    * @param verified the messages, or null to decide by short hashes and checksums, as format 2 did
    */
   private int placeMessages(
-      RecordHeader header, @Nullable Branch previous, @Nullable VerifiedRange verified)
+      RecordHeader header,
+      @Nullable Branch previous,
+      @Nullable VerifiedRange verified,
+      @Nullable Tombstones tombstones)
       throws IOException {
     int branchCount = feed.getBranches().size();
     int branchIndex = previous == null ? Placement.NO_BRANCH : previous.getIndex();
     long branchEnd = previous == null ? -1 : previous.getLastSequence();
-    if (branchCount == 0 || (branchCount == 1 && branchEnd == header.firstSequence() - 1)) {
+    // Below a floor, a message may be the original of a repeat that the log already has.
+    boolean mayRepeat =
+        verified != null
+            && (hasPossibleRepeat(verified.range().posts())
+                || precedesDetachedBranch(header.firstSequence()));
+    if (!mayRepeat
+        && (branchCount == 0 || (branchCount == 1 && branchEnd == header.firstSequence() - 1))) {
       return 1; // The usual case. A new header's placements name the first branch.
     }
     boolean isForked = feed.isForked();
@@ -253,10 +300,34 @@ final class FeedMatcher {
       boolean isRepeated =
           (verified != null
                   && isPruned(sequence, header.clocks()[index], header.timestamps()[index]))
-              || (isForked && isRepeated(header, index, verified));
+              || ((isForked || mayRepeat)
+                  && (isRepeated(header, index, verified)
+                      || (verified != null
+                          && tombstones != null
+                          && tombstones.containsPost(
+                              feed.getAuthor(), verified.range().posts().get(index)))));
       header.placements()[index] = Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated);
     }
     return branchCount;
+  }
+
+  private boolean precedesDetachedBranch(long sequence) {
+    for (int index = 0; index < feed.getBranches().size(); index++) {
+      Branch branch = feed.getBranches().get(index);
+      if (branch.isDetached() && sequence < branch.getFirstSequence()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasPossibleRepeat(List<Post> posts) {
+    for (int index = 0; index < posts.size(); index++) {
+      if (HeaderExtension.isPossibleRepeat(posts.get(index).header())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasValidPlacements(RecordHeader header, @Nullable Branch previous)

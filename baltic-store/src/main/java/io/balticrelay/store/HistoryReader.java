@@ -138,11 +138,11 @@ final class HistoryReader {
     return null;
   }
 
-  /** A copy without a clock has a position only if it is the one that was delivered. */
+  /** Without a clock or a fork, a copy has a position only if it is the one that was delivered. */
   private boolean hasEarlierCopy(Message message, Extent extent, ConversationPosition position)
       throws IOException {
     if (position.clock() == 0 || !index.isForked(position.author())) {
-      return position.clock() == 0 && !extent.isDelivered();
+      return !extent.isDelivered();
     }
     Post post = message.getPost();
     for (PostRow row : view.findPosts(position.author().value(), post.id(), post.id())) {

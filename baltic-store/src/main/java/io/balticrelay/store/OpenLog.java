@@ -28,6 +28,7 @@ final class OpenLog implements Closeable {
   private final SegmentDirectory directory;
   private final CheckpointWriter checkpoints;
   private final ChannelIndex index;
+  private final Tombstones tombstones;
   private final LogWriter writer;
   private final SegmentArchiver archiver;
 
@@ -67,6 +68,7 @@ final class OpenLog implements Closeable {
             checkpoint.floor().position());
     checkpoints = new CheckpointWriter(context, directory);
     archiver = new SegmentArchiver(context, directory);
+    tombstones = new Tombstones(context, directory.getPath());
     index = new ChannelIndex(context, directory, checkpoint, this::reportDamage);
     // Until the constructor ends, reported damage only collects in suspectSegments.
     isClosed = true;
@@ -127,6 +129,10 @@ final class OpenLog implements Closeable {
 
   ChannelIndex getIndex() {
     return index;
+  }
+
+  Tombstones getTombstones() {
+    return tombstones;
   }
 
   /** Returns the body at {@code position} if it is still in memory. Thread-safe. */
@@ -250,7 +256,11 @@ final class OpenLog implements Closeable {
             () -> {
               Pruning pruning =
                   tryReadIndex(
-                      "prune messages", records -> Pruning.planPruning(records, target, end));
+                      "prune messages",
+                      records -> {
+                        addTombstones(records, target);
+                        return Pruning.planPruning(records, target, end);
+                      });
               return () -> {
                 isPruning = false;
                 if (pruning != null && !isClosed) {
@@ -259,6 +269,19 @@ final class OpenLog implements Closeable {
                 }
               };
             });
+  }
+
+  private void addTombstones(RecordReader records, long position) throws IOException {
+    try {
+      tombstones.addMessages(records, position);
+    } catch (IOException e) {
+      if (isClosed || e instanceof IndexDamagedException) {
+        throw e;
+      }
+      // These copies are redundant, and larger than the tombstones, which a full disk then takes.
+      directory.deleteIndexFilesBefore(position, context.files());
+      tombstones.addMessages(records, position);
+    }
   }
 
   /** Like {@link #readIndex}, but reports a failure of {@code description} and returns null. */
@@ -282,6 +305,7 @@ final class OpenLog implements Closeable {
     writer.getSegment().close();
     archiver.cancelWrites();
     checkpoints.cancelWrites();
+    tombstones.cancelWrites();
   }
 
   private void requestRecovery(IOException cause) {

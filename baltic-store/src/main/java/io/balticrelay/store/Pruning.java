@@ -11,7 +11,8 @@ import java.util.Map;
 /** The effect of deleting a log's oldest segments: its new floor, and those of its branches. */
 record Pruning(LogPrefix floor, List<BranchFloor> branchFloors) {
   /** The last pruned message of a branch. */
-  record BranchFloor(MemberId author, int branch, long sequence, Hash hash, long clock) {}
+  record BranchFloor(
+      MemberId author, int branch, long sequence, Hash hash, long clock, long timestampMillis) {}
 
   /** Reads the index of the records before {@code position}, in a log that ends at {@code end}. */
   static Pruning planPruning(RecordReader records, long position, LogPrefix end)
@@ -39,7 +40,8 @@ record Pruning(LogPrefix floor, List<BranchFloor> branchFloors) {
               extent.getBranch(),
               extent.getLastSequence(),
               readLastHash(records, extent),
-              extent.getMaxClock()));
+              extent.getMaxClock(),
+              extent.getMaxTimestamp()));
     }
     return new Pruning(
         new LogPrefix(

@@ -24,7 +24,8 @@ import java.util.Objects;
  * @param previousBranch the branch of the first message's predecessor
  * @param placements each message's {@link Placement}
  * @param lastHash the hash of the last message, or of the floor
- * @param floorClock an upper bound on the clocks and timestamps up to a floor
+ * @param floorClock an upper bound on the clocks up to a floor
+ * @param floorTimestamp an upper bound on the timestamps up to a floor
  * @param bodyBytes the size of the record's second block
  * @param syncedBytes the part of the segment that was durable when the record was written
  */
@@ -46,13 +47,16 @@ record RecordHeader(
     int[] placements,
     Hash lastHash,
     long floorClock,
+    long floorTimestamp,
     int bodyBytes,
     long syncedBytes) {
   /** Exceeds the largest header block: 37 bytes per message, and under 256 bytes more. */
   static final int MAX_BLOCK_BYTES = 38 * 1024;
 
-  /** The only flag. The other values of its byte are reserved. */
   private static final int GAP_FLAG = 1;
+
+  /** Without it, a floor's clock bounds its timestamps too. The higher flags are reserved. */
+  private static final int FLOOR_TIMESTAMP_FLAG = 2;
 
   private static final int CREDENTIAL_BYTES =
       Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES;
@@ -76,6 +80,7 @@ record RecordHeader(
             credential,
             count,
             verified.getLastHash(),
+            0,
             0);
     for (int index = 0; index < count; index++) {
       Post post = range.posts().get(index);
@@ -103,7 +108,8 @@ record RecordHeader(
             WireWriter.encodeValue(floor.credential()::writeTo),
             0,
             floor.hash(),
-            Math.max(floor.clock(), floor.timestampMillis()));
+            floor.clock(),
+            floor.timestampMillis());
     return isGap ? header.withGap() : header;
   }
 
@@ -113,9 +119,10 @@ record RecordHeader(
     long firstSequence = reader.readVarint();
     int format = firstSequence == 0 ? 3 : 2;
     int previousBranch = Placement.NO_BRANCH;
-    boolean isGap = false;
+    long flags = 0;
     if (format == 3) {
-      isGap = WireReader.requireRange("flags", reader.readByte(), 0, GAP_FLAG) == GAP_FLAG;
+      flags =
+          WireReader.requireRange("flags", reader.readByte(), 0, GAP_FLAG | FLOOR_TIMESTAMP_FLAG);
       previousBranch = reader.readCount(Placement.MAX_BRANCH_COUNT) - 1;
       firstSequence =
           WireReader.requireRange("firstSequence", reader.readVarint(), 1, Long.MAX_VALUE);
@@ -129,6 +136,8 @@ record RecordHeader(
                 "messageCount", reader.readVarint(), minCount, MessageRange.MAX_MESSAGE_COUNT);
     credential = count == 0 ? reader.readBytes(CREDENTIAL_BYTES) : credential;
     long floorClock = count == 0 ? reader.readLong() : 0;
+    long floorTimestamp =
+        (flags & FLOOR_TIMESTAMP_FLAG) == 0 ? floorClock : readTime(reader, floorClock);
     RecordHeader header =
         allocateHeader(
                 format,
@@ -139,9 +148,10 @@ record RecordHeader(
                 credential,
                 count,
                 Hash.readFrom(reader),
-                floorClock)
+                floorClock,
+                floorTimestamp)
             .copyWith(
-                isGap,
+                (flags & GAP_FLAG) != 0,
                 reader.readCount(count == 0 ? 0 : RecordBody.MAX_BLOCK_BYTES),
                 reader.readVarint());
     for (int index = 0; index < count; index++) {
@@ -162,7 +172,8 @@ record RecordHeader(
     author.writeTo(writer);
     if (format == 3) {
       writer.writeVarint(0);
-      writer.writeByte(isGap ? GAP_FLAG : 0);
+      writer.writeByte(
+          (isGap ? GAP_FLAG : 0) | (floorTimestamp == floorClock ? 0 : FLOOR_TIMESTAMP_FLAG));
       writer.writeVarint(previousBranch + 1L);
     }
     writer.writeVarint(firstSequence);
@@ -175,6 +186,9 @@ record RecordHeader(
     if (isFloor()) {
       writer.writeBytes(credential);
       writer.writeLong(floorClock);
+    }
+    if (floorTimestamp != floorClock) {
+      writer.writeSignedVarint(floorTimestamp - floorClock);
     }
     lastHash.writeTo(writer);
     writer.writeVarint(bodyBytes);
@@ -218,6 +232,7 @@ record RecordHeader(
         placements,
         lastHash,
         floorClock,
+        floorTimestamp,
         newBodyBytes,
         newSyncedBytes);
   }
@@ -260,7 +275,8 @@ record RecordHeader(
       byte[] credential,
       int count,
       Hash lastHash,
-      long floorClock) {
+      long floorClock,
+      long floorTimestamp) {
     return new RecordHeader(
         format,
         false,
@@ -278,6 +294,7 @@ record RecordHeader(
         new int[count],
         lastHash,
         floorClock,
+        floorTimestamp,
         0,
         0);
   }

@@ -23,6 +23,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pruning, and feeds that start at a floor. */
 class FloorTest extends SmallStoreFixture {
@@ -71,6 +73,53 @@ class FloorTest extends SmallStoreFixture {
     assertThat(store.getReader().read(3, 9, 999))
         .extracting(StoredMessage::postId)
         .containsExactly(4L, 100L);
+  }
+
+  @Test
+  void keepsTimestampOfFloorApartFromItsClockAndFromLaterMessages() throws IOException {
+    store
+        .getLog()
+        .addFloor(new FeedFloor(TestMessage.CREDENTIAL, 2, feed.get(1).hash(), 9_000, 2), false);
+    store.appendSingly(feed.subList(2, 4));
+    store.rebuildIndex();
+    assertThat(store.getLog().getFloors(CAROL))
+        .extracting(FeedFloor::timestampMillis)
+        .containsExactly(2L);
+
+    store.pruneBefore(store.getLog().getAppendPosition());
+    store.appendSingly(feed.subList(4, 6));
+    store.restartStore();
+
+    assertThat(store.getLog().getFloors(CAROL))
+        .extracting(FeedFloor::timestampMillis)
+        .containsExactly(4L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksGapBeforeMergeOfPrunedBranchUnlessItWasHeld(boolean wasHeld) {
+    TestMessage sibling = TestMessage.createAt(CAROL, null, 100, 100);
+    store.appendSingly(feed.subList(0, 3));
+    store.appendSingly(wasHeld ? List.of(sibling) : List.of());
+    store.pruneBefore(store.getLog().getAppendPosition());
+    long lastOffset = store.getReader().getMessageCount();
+    MessageHeader header =
+        new MessageHeader(200, 200, List.of(new Dependency(CHANNEL, 1, sibling.post().getTag())));
+
+    store.appendSingly(
+        List.of(TestMessage.create(CAROL, feed.get(2), feed.get(3).post().withHeader(header))));
+
+    assertThat(store.getReader().isGap(lastOffset + 1)).isEqualTo(!wasHeld);
+  }
+
+  @Test
+  void keepsHeadOfBranchThatIsNewerThanFloorAboveIt() {
+    TestMessage restored = TestMessage.createAt(CAROL, null, 100, 100);
+    store.appendSingly(List.of(restored));
+
+    store.getLog().addFloor(feed.get(9).toFloor(), false);
+
+    assertThat(store.getLog().getHeads()).containsExactly(restored.getPosition());
   }
 
   @Test
@@ -272,9 +321,16 @@ class FloorTest extends SmallStoreFixture {
       }
       positions.add(store.getLog().getAppendPosition());
       store.pruneBefore(day < 7 ? 0 : positions.get(day - 7));
-      sizes.add(DiskUsage.measureUsage(store.directory, 0).storeBytes());
+      sizes.add(DiskUsage.measureUsage(store.directory, 0).storeBytes() - measureTombstones());
     }
     assertThat(Collections.max(sizes.subList(300, 365)))
         .isLessThan(Collections.max(sizes.subList(0, 65)) * 11 / 10);
+    assertThat(measureTombstones()).isLessThan(24 * store.getReader().getFloorOffset());
+  }
+
+  private long measureTombstones() throws IOException {
+    return TestStore.listFiles(store.directory, ".*" + Tombstones.SUFFIX).stream()
+        .mapToLong(path -> path.toFile().length())
+        .sum();
   }
 }

@@ -19,13 +19,20 @@ public final class NetworkClock {
   /** A smaller difference may be the delay of a link, and is not corrected. */
   private static final int TOLERANCE_MILLIS = 2_000;
 
+  /** The longest wait for neighbors to confirm or outvote the own clock. */
+  private static final int SAMPLE_TIMEOUT_MILLIS = 3_000;
+
   private final Scheduler scheduler;
 
   /** Each neighbor's wall time less this device's monotonic time, oldest sample first. */
   private final Map<MemberId, Long> offsetsMillis = new LinkedHashMap<>();
 
+  /** The samples from before a forward step, which are valid unless it was a suspension. */
+  private final Map<MemberId, Long> suspendedOffsetsMillis = new LinkedHashMap<>();
+
   private long ownOffsetMillis;
-  private boolean hasStepped;
+  private long sampleDeadlineMillis;
+  private Runnable stepListener = () -> {};
 
   NetworkClock(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -34,28 +41,56 @@ public final class NetworkClock {
 
   public void addSample(MemberId neighbor, long wallTimeMillis) {
     detectStep();
+    long offsetMillis = wallTimeMillis - scheduler.getTimeMillis();
+    Long previousMillis = suspendedOffsetsMillis.remove(neighbor);
+    if (previousMillis != null) {
+      if (Math.abs(offsetMillis - previousMillis) <= TOLERANCE_MILLIS) {
+        suspendedOffsetsMillis.forEach(offsetsMillis::putIfAbsent);
+      }
+      suspendedOffsetsMillis.clear();
+    }
+
     offsetsMillis.remove(neighbor);
-    offsetsMillis.put(neighbor, wallTimeMillis - scheduler.getTimeMillis());
-    if (offsetsMillis.size() > MAX_SAMPLE_COUNT) {
+    offsetsMillis.put(neighbor, offsetMillis);
+    while (offsetsMillis.size() > MAX_SAMPLE_COUNT) {
       offsetsMillis.remove(offsetsMillis.keySet().iterator().next());
     }
   }
 
-  /** Returns whether the own clock has stepped since the last call, which outdates its samples. */
-  public boolean takeStep() {
+  /** Sets the receiver of steps of the own clock, which outdate the samples on both sides. */
+  public void setStepListener(Runnable listener) {
+    stepListener = listener;
+  }
+
+  /** Called when samples can begin to arrive. */
+  public void restartSampleTimeout() {
+    sampleDeadlineMillis = scheduler.getTimeMillis() + SAMPLE_TIMEOUT_MILLIS;
+  }
+
+  /**
+   * Returns whether posts may take their clocks: one neighbor agrees with the own clock, two can
+   * outvote it, or the wait for them has timed out.
+   */
+  public boolean isSettled() {
     detectStep();
-    boolean result = hasStepped;
-    hasStepped = false;
-    return result;
+    return offsetsMillis.size() > 1
+        || scheduler.getTimeMillis() >= sampleDeadlineMillis
+        || offsetsMillis.values().stream()
+            .anyMatch(offset -> Math.abs(offset - ownOffsetMillis) <= TOLERANCE_MILLIS);
   }
 
   /** A step forward may be a suspension, in which the monotonic clock has stood still. */
-  private void detectStep() {
+  public void detectStep() {
     long stepMillis = scheduler.getWallTimeMillis() - scheduler.getTimeMillis() - ownOffsetMillis;
     ownOffsetMillis += stepMillis;
-    hasStepped |= Math.abs(stepMillis) > TOLERANCE_MILLIS;
+    if (Math.abs(stepMillis) > TOLERANCE_MILLIS) {
+      scheduler.schedule(0, stepListener);
+    }
     if (stepMillis > TOLERANCE_MILLIS) {
+      suspendedOffsetsMillis.clear();
+      suspendedOffsetsMillis.putAll(offsetsMillis);
       offsetsMillis.clear();
+      restartSampleTimeout();
     }
   }
 

@@ -166,7 +166,11 @@ public final class StreamMerger {
         isScanComplete = false;
       } else if (isScanComplete) {
         flushGaps(output);
-        return new Step(output, true, hasDamage);
+        // The scan itself can complete a channel that waited for a key, and no event follows that.
+        boolean isIdle =
+            runsByAuthor.isEmpty()
+                || streams.getIncompleteChannels().containsAll(incompleteChannels);
+        return new Step(output, isIdle, hasDamage);
       } else {
         isScanComplete = true;
         pendingAuthors.addAll(runsByAuthor.keySet());

@@ -2,6 +2,8 @@ package io.balticrelay.protocol.identity;
 
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A device's public key, signed by the deployment's authority. Immutable. */
 public final class Credential {
@@ -40,5 +42,17 @@ public final class Credential {
   /** Returns the authority's signature, which the caller must not modify. */
   public byte[] getAuthoritySignature() {
     return authoritySignature;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Credential credential
+        && Arrays.equals(publicKey, credential.publicKey)
+        && Arrays.equals(authoritySignature, credential.authoritySignature);
+  }
+
+  @Override
+  public int hashCode() {
+    return memberId.hashCode();
   }
 }

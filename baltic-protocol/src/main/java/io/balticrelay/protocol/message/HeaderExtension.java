@@ -2,19 +2,34 @@ package io.balticrelay.protocol.message;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of {@link MessageHeader#extension} that this release knows. */
 public final class HeaderExtension {
   private HeaderExtension() {}
 
-  /** Returns the extension of a header that names a post which is not yet saved. */
-  public static ByteString encodeUnsavedDependencies(List<Dependency> dependencies) {
+  /** Returns the extension of a header that names {@code unsaved} among {@code dependencyCount}. */
+  public static ByteString encodeUnsavedDependencies(
+      List<Dependency> unsaved, int dependencyCount, ToLongFunction<ChannelId> savedLengths) {
+    if (unsaved.isEmpty()) {
+      return ByteString.EMPTY;
+    }
     ReplicationSchema.HeaderExtension.Builder fields =
         ReplicationSchema.HeaderExtension.newBuilder().setHasUnsavedDependency(true);
-    for (Dependency dependency : dependencies) {
+    for (Dependency dependency : unsaved) {
+      fields.addSavedLengths(savedLengths.applyAsLong(dependency.channel()));
+      if (unsaved.size() < dependencyCount) {
+        fields.addUnsavedTags(dependency.tag());
+      }
       if (dependency.draftTimestampMillis() > 0) {
         fields.addDraftTags(dependency.tag()).addDraftTimestamps(dependency.draftTimestampMillis());
       }
@@ -22,8 +37,44 @@ public final class HeaderExtension {
     return fields.build().toByteString();
   }
 
-  public static boolean hasUnsavedDependency(MessageHeader header) {
-    return !header.extension().isEmpty() && parseFields(header).getHasUnsavedDependency();
+  /** Returns {@code extension} for a post that may also be an earlier message of its feed. */
+  public static ByteString markPossibleRepeat(ByteString extension) {
+    return extension.concat(
+        ReplicationSchema.HeaderExtension.newBuilder().setMayRepeat(true).build().toByteString());
+  }
+
+  public static boolean isPossibleRepeat(@Nullable MessageHeader header) {
+    return header != null && !header.extension().isEmpty() && parseFields(header).getMayRepeat();
+  }
+
+  /** Returns the dependencies that were not yet saved when the message was posted. */
+  public static List<Dependency> getUnsavedDependencies(@Nullable MessageHeader header) {
+    if (header == null || header.extension().isEmpty()) {
+      return List.of();
+    }
+    ReplicationSchema.HeaderExtension fields = parseFields(header);
+    Set<Integer> tags = new HashSet<>(fields.getUnsavedTagsList());
+    List<Dependency> unsaved = new ArrayList<>(getDependencies(header));
+    unsaved.removeIf(
+        dependency ->
+            !fields.getHasUnsavedDependency()
+                || !(tags.isEmpty() || tags.contains(dependency.tag())));
+    return unsaved;
+  }
+
+  /** Returns how far the feeds of {@link #getUnsavedDependencies} were saved at that time. */
+  public static Map<ChannelId, Long> getSavedLengths(@Nullable MessageHeader header) {
+    Map<ChannelId, Long> lengths = new TreeMap<>();
+    if (header != null && !header.extension().isEmpty()) {
+      List<Long> values = parseFields(header).getSavedLengthsList();
+      List<Dependency> unsaved = getUnsavedDependencies(header);
+      // Dependencies on the message's own channel come first, and have no value.
+      int start = unsaved.size() - values.size();
+      for (int index = Math.max(0, start); index < unsaved.size(); index++) {
+        lengths.put(unsaved.get(index).channel(), values.get(index - start));
+      }
+    }
+    return lengths;
   }
 
   /** Returns the dependencies of {@code header}, with their draft timestamps. */

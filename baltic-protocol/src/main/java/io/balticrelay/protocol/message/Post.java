@@ -70,6 +70,16 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
         : payload.equals(other.payload);
   }
 
+  /** Returns a hash of the id and of what {@link #hasSameContent} compares. */
+  public long hashContent() {
+    int byteCount =
+        isEncrypted() ? Math.min(NONCE_BYTES, payload.remaining()) : payload.remaining();
+    byte[] input = new byte[Long.BYTES + byteCount];
+    ByteBuffer.wrap(input).putLong(id);
+    payload.duplicate().get(input, Long.BYTES, byteCount);
+    return Identifiers.hashToLong(input);
+  }
+
   private boolean isEncrypted() {
     return header != null && header.keyEpoch() != 0;
   }

@@ -128,6 +128,11 @@ final class ChannelSession
     return floors.isHistoryExcluded(author);
   }
 
+  @Override
+  public boolean isExpired(FeedPosition position) {
+    return floors.isExpired(position);
+  }
+
   ChannelReplication getReplication() {
     return replication;
   }

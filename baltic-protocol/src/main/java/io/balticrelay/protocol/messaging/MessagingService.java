@@ -83,6 +83,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
     ports.store().setDamageListener(this::onLogDamaged);
     table = new ChannelTable(context, this);
     pruner = new LogPruner(context, table);
+    context.getNetworkClock().setStepListener(this::exchangeClocks);
     table.restoreChannels();
   }
 
@@ -222,6 +223,9 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   @Override
   public void onNeighborUp(Neighbor neighbor) {
     Link link = context.addLink(neighbor);
+    if (context.getLinks().size() == 1) {
+      context.getNetworkClock().restartSampleTimeout();
+    }
     table.updateLink(link);
     sendClock(link);
   }
@@ -273,6 +277,13 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
     }
   }
 
+  private void exchangeClocks() {
+    for (Link link : context.getLinks()) {
+      sendClock(link);
+      link.sendFrame(new ClockFrame(true, 0));
+    }
+  }
+
   private void sendClock(Link link) {
     link.sendFrame(
         new ClockFrame(false, MessageHeader.clampTimestamp(context.getWallTimeMillis())));
@@ -313,13 +324,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
 
   @Override
   public void onTick() {
-    if (context.getNetworkClock().takeStep()) {
-      for (Link link : context.getLinks()) {
-        sendClock(link);
-        link.sendFrame(new ClockFrame(true, 0));
-      }
-    }
-
+    context.getNetworkClock().detectStep();
     shared.fetchScheduler().runMaintenance();
     sessions.values().forEach(ChannelSession::runMaintenance);
     table.runMaintenance();

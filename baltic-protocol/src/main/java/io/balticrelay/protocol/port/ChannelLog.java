@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * One channel's messages. The log holds a message only with its predecessors, back to the feed's
  * first message or to a {@link FeedFloor}, and with its dependencies in this channel. An author's
  * messages form a chain, or a tree if the author has reused a sequence number. The application sees
- * them in append order, without those whose post id and payload are already in their forked feed.
+ * them in append order, without those whose post id and payload are already in their feed, pruned
+ * or not. It compares them only in a forked feed, and where the header marks a possible repeat.
  */
 public interface ChannelLog {
   /** The limit on one feed's branches, which bounds what a faulty author can cost. */
@@ -95,6 +96,16 @@ public interface ChannelLog {
    * @throws StoreException if a read fails, since a wrong null would duplicate the post
    */
   @Nullable FeedPosition findOwnPost(long postId);
+
+  /**
+   * Returns whether this device's own {@code post} may be below a floor: the log has pruned it, or
+   * has never held that part of the feed.
+   *
+   * @throws StoreException if a read fails
+   */
+  default boolean mayBeBelowOwnFloor(Post post) {
+    return false;
+  }
 
   /** Returns the first message from {@code minSequence} on any branch with {@link Post#getTag}. */
   @Nullable FeedPosition findMessage(MemberId author, long minSequence, int tag);

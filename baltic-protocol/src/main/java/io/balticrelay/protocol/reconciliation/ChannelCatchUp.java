@@ -84,9 +84,12 @@ public final class ChannelCatchUp {
     }
   }
 
-  /** Returns {@link Channel#getSyncState}, unless the next update will withdraw it. */
+  /**
+   * Returns {@link Channel#getSyncState}, unless the next update will withdraw it. A backlog that
+   * only announcements show is {@link SyncState#UNKNOWN} to the application.
+   */
   public SyncState getSyncState() {
-    return channel.isCaughtUp() && (state.hasResumed() || state.hasLargeGap())
+    return (channel.isCaughtUp() ? state.hasResumed() || state.hasLargeGap() : !state.hasEvidence())
         ? SyncState.UNKNOWN
         : channel.getSyncState();
   }

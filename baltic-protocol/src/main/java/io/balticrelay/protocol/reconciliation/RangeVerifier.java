@@ -8,6 +8,7 @@ import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.Authenticator;
@@ -173,6 +174,14 @@ final class RangeVerifier {
     if (claim != null && claim.blockedSequence > 0) {
       return;
     }
+    if (wouldUndercutFloor(incoming.getRange(), claim)) {
+      if (claim != null) {
+        missingFeeds.dropOffer(claim.offer);
+      }
+      missingFeeds.addPosition(
+          incoming.sender(), incoming.verified().getEnd(), PushTimeout.GAP_MILLIS);
+      return;
+    }
     ChannelLog.AppendResult result = channel.appendRange(incoming.verified());
     if (result == null || result == ChannelLog.AppendResult.MISSING_PREDECESSOR) {
       onAppendFailed(incoming, claim, result == null || hasPredecessor(incoming.getRange()));
@@ -233,6 +242,24 @@ final class RangeVerifier {
         missingFeeds.bufferRange(feed, incoming);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code range} would start history below a floor although the filter has not
+   * asked for that. Readers would get it after its successors.
+   */
+  private boolean wouldUndercutFloor(MessageRange range, MissingFeed.@Nullable Claim claim) {
+    ChannelLog log = channel.getLog();
+    if (!log.isBelowFloor(new FeedPosition(range.author(), range.firstSequence(), Hash.ZERO))) {
+      return false;
+    }
+    FeedPosition head = claim == null ? null : claim.offer.head;
+    return (head == null
+            || (filter.getStartSequence(head) == 0
+                && (log.isBelowFloor(head) || log.contains(head))))
+        && (range.firstSequence() == 1
+            || channel.isFloor(
+                new FeedPosition(range.author(), range.firstSequence() - 1, range.previousHash())));
   }
 
   private boolean hasPredecessor(MessageRange range) {

@@ -262,7 +262,7 @@ final class SyncStateMachine {
     return channel.countPeers(peer -> condition.test(peer) && !missingFeeds.isPenalized(peer)) > 0;
   }
 
-  private boolean hasEvidence() {
+  boolean hasEvidence() {
     return channel.isOwnFeedIncomplete() || evidence.hasMissingPosition();
   }
 

@@ -45,6 +45,9 @@ public final class ChannelReplication {
     /** Returns whether the log lacks messages of {@code author} that retention has not ended. */
     boolean isHistoryExcluded(MemberId author);
 
+    /** Returns whether retention has ended the message at {@code position} on this device. */
+    boolean isExpired(FeedPosition position);
+
     void onSaved(long postId, List<MemberId> holders);
 
     void onReleased(MemberId author);

@@ -8,7 +8,6 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.HeaderExtension;
-import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.wire.WireReader;
@@ -19,13 +18,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Finds dependencies of own messages that no message will satisfy, and releases them. An earlier
  * post that was only stored is lost with its disk, while a later one in another channel is saved.
  *
- * <p>A post that was saved when it was named is never released: one of its holders will return.
+ * <p>A post that was saved when it was named, or that {@link SavedLengths} covers, is never
+ * released: one of its holders will return.
  */
 final class DependencyAuditor {
   /**
@@ -50,7 +52,14 @@ final class DependencyAuditor {
   /** The sequence numbers of the messages that have replaced drafts, by the draft's tag. */
   private final Map<Integer, Long> replacingSequences = new LinkedHashMap<>();
 
-  DependencyAuditor(NodeContext context) {
+  /** For each channel with unsaved posts, the channels whose messages have named one of them. */
+  private final Map<ChannelId, Set<ChannelId>> namingChannels = new HashMap<>();
+
+  private final Map<ChannelId, FeedWriter> writers;
+
+  /** Takes a view of the open channels' {@code writers}. */
+  DependencyAuditor(NodeContext context, Map<ChannelId, FeedWriter> writers) {
+    this.writers = writers;
     this.context = context;
     this.self = context.getSelf();
     this.storedValue = new StoredValue(context, "unresolved-dependencies", this::writeTo);
@@ -60,14 +69,28 @@ final class DependencyAuditor {
   /** Takes own {@code posts} of {@code channel}, new or recovered. */
   void addDependencies(ChannelId channel, Collection<Post> posts) {
     for (Post post : posts) {
-      MessageHeader header = post.header();
-      if (header != null && HeaderExtension.hasUnsavedDependency(header)) {
-        for (Dependency dependency : HeaderExtension.getDependencies(header)) {
-          if (!dependency.channel().equals(channel)) {
-            addDependency(dependency);
-          }
+      for (Dependency dependency : HeaderExtension.getUnsavedDependencies(post.header())) {
+        if (!dependency.channel().equals(channel)) {
+          addDependency(dependency);
+          namingChannels
+              .computeIfAbsent(dependency.channel(), unused -> new TreeSet<>())
+              .add(channel);
         }
       }
+    }
+  }
+
+  /** Takes a writer whose watermark has risen. */
+  void onSaved(FeedWriter writer) {
+    ChannelId alias = getAlias(writer.getChannel().getId());
+    for (ChannelId channel : namingChannels.getOrDefault(alias, Set.of())) {
+      FeedWriter naming = writers.get(channel);
+      if (naming != null) {
+        naming.getSavedLengths().addLength(alias, writer.getSavedLength());
+      }
+    }
+    if (!writer.hasPendingPosts()) {
+      namingChannels.remove(alias);
     }
   }
 
@@ -158,12 +181,21 @@ final class DependencyAuditor {
       unresolved.remove(getAlias(channel.getId()));
       return;
     }
+    if (lacksSavedPosts(channel)) {
+      return;
+    }
     // A message that was posted after the loss may itself wait for a released one.
     long survivingSequence =
         Math.min(
             channel.getFeedLength(self),
             firstNewSequences.getOrDefault(getAlias(channel.getId()), Long.MAX_VALUE) - 1);
     releases.signRelease(dependencies.values(), survivingSequence);
+  }
+
+  private boolean lacksSavedPosts(Channel channel) {
+    ChannelId alias = getAlias(channel.getId());
+    return writers.values().stream()
+        .anyMatch(writer -> writer.getSavedLengths().getLength(alias) > channel.getFeedEnd(self));
   }
 
   private boolean isStoredOrPruned(Channel channel, Dependency dependency) {

@@ -1,18 +1,20 @@
 package io.balticrelay.protocol.replication;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.context.Alarm;
-import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,6 +48,9 @@ final class FeedWriter {
   /** The longest wait for a tree link's queue, after which that peer fetches what it lacks. */
   private static final int MAX_PACING_MILLIS = 250;
 
+  /** The longest wait for the length of another channel's feed, whose draft a post names. */
+  private static final int MAX_BOUND_WAIT_MILLIS = 3_000;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelReplication.Host host;
@@ -56,6 +61,7 @@ final class FeedWriter {
   private final DraftEncryptor encryptor;
   private final SaveTracker saves;
   private final Releases releases;
+  private final SavedLengths savedLengths;
   private final Alarm sequenceAlarm;
 
   /** The posts in the outbox that have no position yet. The last {@link #unsyncedCount} wait. */
@@ -68,6 +74,11 @@ final class FeedWriter {
 
   private long lastSequencedMillis;
 
+  /** Whether the peers have been asked how long the own feed is, pruned messages included. */
+  private boolean isLengthChecked;
+
+  private long boundDeadlineMillis = Long.MAX_VALUE;
+
   FeedWriter(
       Channel channel, ChannelReplication.Host host, Publisher publisher, ArchiveClient archives) {
     this.channel = channel;
@@ -79,7 +90,10 @@ final class FeedWriter {
     this.guard = new ForkGuard(channel, ownFeed, watermark, archives);
     this.sequenceAlarm = context.createAlarm(this::sequencePosts);
     this.encryptor = new DraftEncryptor(channel, host.getStatements(), guard, sequenceAlarm);
-    this.saves = new SaveTracker(channel, host.getStatements(), watermark, this::onSaved);
+    this.saves =
+        new SaveTracker(
+            channel, host.getStatements(), watermark, host::onSaved, this::onBatchSaved);
+    this.savedLengths = new SavedLengths(channel.getId(), context, host.getStatements());
     this.releases = new Releases(channel, host.getStatements(), host::onReleased);
     drafts.addAll(context.getStore().getOutbox().getPendingPosts(channel.getId()));
     for (Post post : drafts) {
@@ -109,6 +123,33 @@ final class FeedWriter {
     return releases;
   }
 
+  SavedLengths getSavedLengths() {
+    return savedLengths;
+  }
+
+  long getSavedLength() {
+    return watermark.getLength();
+  }
+
+  /** Returns whether the drafts may yet get their positions above a floor that is not known. */
+  boolean mayFindFloor() {
+    return !isLengthChecked
+        && !drafts.isEmpty()
+        && (ownFeed.getLength() == 0 || RetentionPolicy.findPolicy(host.getStatements()) != null);
+  }
+
+  /** Returns the highest known lower bound on the sequence number of an own post. */
+  long findBound(Dependency post) {
+    FeedPosition position =
+        channel.getLog().findMessage(context.getSelf(), post.sequence(), post.tag());
+    if (position != null) {
+      return position.sequence();
+    }
+    // A retry may be dropped for its original, and then has no sequence number of its own.
+    boolean isDraft = drafts.stream().anyMatch(draft -> draft.getTag() == post.tag());
+    return isDraft ? Math.max(post.sequence(), ownFeed.getNextSequence()) : post.sequence();
+  }
+
   Collection<Post> getDrafts() {
     return drafts;
   }
@@ -126,11 +167,17 @@ final class FeedWriter {
     return drafts.isEmpty() && channel.isCaughtUp() && host.getMissingOwnSequence() == 0;
   }
 
-  /** Returns whether the feed has, or may turn out to have, a message with {@code postId}. */
-  boolean mayBeInFeed(long postId) {
+  /** Returns whether the feed has, or may turn out to have, {@code post}, pruned or not. */
+  boolean mayBeInFeed(Post post) {
+    // The log compares an encrypted post by its nonce, which the draft already has.
+    Post compared =
+        context.getPrivacyPolicy().isPrivate(channel.getId())
+            ? post.withHeader(new MessageHeader(0, 0, List.of(), 1, ByteString.EMPTY))
+            : post;
     return !channel.isCaughtUp()
         || host.getMissingOwnSequence() > 0
-        || channel.getLog().findOwnPost(postId) != null;
+        || channel.getLog().findOwnPost(post.id()) != null
+        || channel.getLog().mayBeBelowOwnFloor(compared);
   }
 
   /** Returns the dependencies by which a post in another channel follows all posts in this one. */
@@ -151,13 +198,14 @@ final class FeedWriter {
 
   /** Returns the clock of a post made now, or 0 if only a comparison with peers can tell it. */
   long getDraftClock(long timestampMillis) {
-    return channel.isCaughtUp()
+    return channel.isCaughtUp() && context.getNetworkClock().isSettled()
         ? channel.getClock().computeClock(timestampMillis, findNewestHeader())
         : 0;
   }
 
   /** Publishes {@code draft}, which has just been added to the outbox, once that is synced. */
-  void addDraft(Post draft) {
+  void addDraft(Post draft, boolean mayBeRetry) {
+    recoveredCount += mayBeRetry && channel.getLog().findOwnPost(draft.id()) != null ? 1 : 0;
     drafts.add(draft);
     unsyncedCount++;
     context
@@ -183,7 +231,11 @@ final class FeedWriter {
         || !host.checkOwnFloor()) {
       return;
     }
-    if (encryptor.needsKey(drafts.getFirst())) {
+    isLengthChecked = true;
+    if (!context.getNetworkClock().isSettled()) {
+      sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
+      return;
+    } else if (encryptor.needsKey(drafts.getFirst())) {
       encryptor.encryptDrafts(drafts, Math.min(MAX_BATCH_COUNT, drafts.size() - unsyncedCount));
       return;
     } else if (!encryptor.checkKeySpread()) {
@@ -213,7 +265,8 @@ final class FeedWriter {
       for (int index = 0; index < postCount; index++) {
         drafts.removeFirst();
       }
-      recoveredCount = range == null ? Math.max(0, recoveredCount - postCount) : 0;
+      recoveredCount =
+          Math.min(drafts.size(), Math.max(0, recoveredCount - (range == null ? postCount : 0)));
       lastSequencedMillis = context.getTimeMillis();
       publisher.invalidateFrontier(this);
       saves.addBatches(batches, holders, isPushed);
@@ -266,7 +319,15 @@ final class FeedWriter {
           && knownPosts.isEmpty()
           && (payloadBytes <= getBatchBytes() || newPosts.isEmpty())
           && (headerBytes <= MAX_BATCH_HEADER_BYTES || newPosts.isEmpty())) {
-        newPosts.add(draft);
+        Post completed =
+            publisher.raiseDraftBounds(draft, context.getTimeMillis() < boundDeadlineMillis);
+        if (completed == null) {
+          boundDeadlineMillis =
+              Math.min(boundDeadlineMillis, context.getTimeMillis() + MAX_BOUND_WAIT_MILLIS);
+          sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
+          return;
+        }
+        newPosts.add(completed);
       } else {
         return;
       }
@@ -299,8 +360,8 @@ final class FeedWriter {
     watermark.raiseLength(ownFeed.getLength() - saves.getPostCount() - recoveredCount);
   }
 
-  private void onSaved(long postId, List<MemberId> holders) {
-    host.onSaved(postId, holders);
+  private void onBatchSaved() {
+    publisher.getAuditor().onSaved(this);
     if (!drafts.isEmpty()) {
       sequenceAlarm.scheduleWithin(0);
     }
@@ -311,7 +372,10 @@ final class FeedWriter {
     guard.onOwnMessagesFetched();
     // A draft that retries one of these posts needs no further position.
     Set<Long> postIds = new HashSet<>();
-    range.posts().forEach(post -> postIds.add(post.id()));
+    for (Post post : range.posts()) {
+      postIds.add(post.id());
+      HeaderExtension.getSavedLengths(post.header()).forEach(savedLengths::addLength);
+    }
     for (Post draft : drafts) {
       recoveredCount += postIds.contains(draft.id()) ? 1 : 0;
     }
@@ -345,6 +409,7 @@ final class FeedWriter {
   void close() {
     watermark.flush();
     sequenceAlarm.cancel();
+    savedLengths.close();
     saves.removePosts();
   }
 }

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -86,6 +87,9 @@ final class OwnFeed {
    * @return null if the store has failed
    */
   @Nullable VerifiedRange appendPosts(List<Post> drafts, @Nullable MessageHeader newest) {
+    if (drafts.get(0).header() == null && lastAppended == null) {
+      lastAppended = findUntimedHead();
+    }
     FeedPosition head = selectHead();
     List<Dependency> branches = getUnmergedHeads(head);
     if (heads.size() < log.getHeads(self).size()) {
@@ -96,11 +100,16 @@ final class OwnFeed {
       clock = Math.max(clock, known.clock);
     }
     List<Post> posts = new ArrayList<>();
-    for (Post draft : drafts) {
-      MessageHeader header =
-          completeHeader(draft.header(), clock, newest, posts.isEmpty() ? branches : List.of());
-      clock = header == null ? clock : header.clock();
-      posts.add(draft.withHeader(header));
+    try {
+      for (Post draft : drafts) {
+        MessageHeader header =
+            completeHeader(draft, clock, newest, posts.isEmpty() ? branches : List.of());
+        clock = header == null ? clock : header.clock();
+        posts.add(draft.withHeader(header));
+      }
+    } catch (StoreException e) {
+      channel.getContext().incrementCounter(Counter.STORE_FAILURES);
+      return null;
     }
     VerifiedRange range = signPosts(head, posts);
     if (range == null || channel.appendRange(range) != ChannelLog.AppendResult.APPENDED) {
@@ -119,10 +128,8 @@ final class OwnFeed {
    * the same message. For the same reason a post from the outbox of release 0.1.0 gets no header.
    */
   private @Nullable MessageHeader completeHeader(
-      @Nullable MessageHeader draft,
-      long previousClock,
-      @Nullable MessageHeader newest,
-      List<Dependency> branches) {
+      Post post, long previousClock, @Nullable MessageHeader newest, List<Dependency> branches) {
+    MessageHeader draft = post.header();
     if (draft == null) {
       return null;
     }
@@ -137,7 +144,9 @@ final class OwnFeed {
         Math.min(MessageHeader.MAX_CLOCK, Math.max(clock, previousClock + 1)),
         dependencies,
         draft.keyEpoch(),
-        draft.extension());
+        log.mayBeBelowOwnFloor(post)
+            ? HeaderExtension.markPossibleRepeat(draft.extension())
+            : draft.extension());
   }
 
   /** Returns {@code drafts} with the clocks that they got, so that damage cannot change them. */
@@ -158,6 +167,22 @@ final class OwnFeed {
                       header.extension())));
     }
     return posts;
+  }
+
+  /**
+   * A post of release 0.1.0 can name no other branch, so it must extend that of its predecessors.
+   */
+  private @Nullable FeedPosition findUntimedHead() {
+    FeedPosition highest = null;
+    for (FeedPosition head : log.getHeads(self)) {
+      Post post = log.readPost(head);
+      if (post != null
+          && post.header() == null
+          && (highest == null || head.sequence() > highest.sequence())) {
+        highest = head;
+      }
+    }
+    return highest;
   }
 
   private List<Dependency> getUnmergedHeads(@Nullable FeedPosition excluded) {

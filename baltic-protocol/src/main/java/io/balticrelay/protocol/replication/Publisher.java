@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.replication;
 
-import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
@@ -50,7 +49,7 @@ public final class Publisher {
     this.context = context;
     this.order = new PostOrder(context);
     this.unrecordedChannels = order.getUnrecordedChannels();
-    this.auditor = new DependencyAuditor(context);
+    this.auditor = new DependencyAuditor(context, writers);
   }
 
   /**
@@ -81,6 +80,8 @@ public final class Publisher {
     }
     long timestampMillis = MessageHeader.clampTimestamp(context.getWallTimeMillis());
     List<Dependency> dependencies = order.getDependencies(channel);
+    List<Dependency> unsaved = new ArrayList<>(dependencies);
+    unsaved.removeIf(dependency -> !mayBeUnsaved(dependency));
     Post draft =
         post.withHeader(
             new MessageHeader(
@@ -88,13 +89,14 @@ public final class Publisher {
                 writer.getDraftClock(timestampMillis),
                 applyAliases(dependencies),
                 0,
-                dependencies.stream().anyMatch(this::mayBeUnsaved)
-                    ? HeaderExtension.encodeUnsavedDependencies(dependencies)
-                    : ByteString.EMPTY));
-    boolean mayBeRetry = writer.mayBeInFeed(post.id());
+                HeaderExtension.encodeUnsavedDependencies(
+                    unsaved,
+                    dependencies.size(),
+                    id -> Objects.requireNonNull(writers.get(id)).getSavedLength())));
+    boolean mayBeRetry = writer.mayBeInFeed(post);
     order.markUnrecorded(channel);
     context.getStore().getOutbox().addPost(channel, draft);
-    writer.addDraft(draft);
+    writer.addDraft(draft, mayBeRetry);
     order.recordPost(channel, writer.getFrontier(), mayBeRetry);
     auditor.addDependencies(channel, List.of(draft));
   }
@@ -133,6 +135,9 @@ public final class Publisher {
     }
     candidates.removeIf(context.getOverlay()::isRevoked);
     List<MemberId> holders = new ArrayList<>(candidates);
+    if (holders.size() < HOLDER_COUNT && writer != null) {
+      writer.getSaves().requestHolders();
+    }
     return holders.size() < HOLDER_COUNT ? List.of() : holders.subList(0, HOLDER_COUNT);
   }
 
@@ -170,6 +175,45 @@ public final class Publisher {
   /** Returns what the next {@link #takeUnrecordedChannels} returns. */
   public List<ChannelId> getUnrecordedChannels() {
     return unrecordedChannels;
+  }
+
+  /**
+   * Returns {@code draft} with the best known bounds on its dependencies that were drafts of a feed
+   * whose length was unknown. A reader could take a bound that is too low for a pruned message.
+   *
+   * @return null if {@code mayWait}, and such a feed may yet turn out to have a floor
+   */
+  @Nullable Post raiseDraftBounds(Post draft, boolean mayWait) {
+    MessageHeader header = draft.header();
+    if (header == null || header.extension().isEmpty()) {
+      return draft;
+    }
+    List<Dependency> dependencies = new ArrayList<>();
+    for (Dependency dependency : HeaderExtension.getDependencies(header)) {
+      FeedWriter writer =
+          dependency.draftTimestampMillis() == 0 ? null : findWriter(dependency.channel());
+      if (writer != null && mayWait && writer.mayFindFloor()) {
+        return null;
+      }
+      long sequence = writer == null ? dependency.sequence() : writer.findBound(dependency);
+      dependencies.add(new Dependency(dependency.channel(), sequence, dependency.tag()));
+    }
+    return draft.withHeader(
+        new MessageHeader(
+            header.timestampMillis(),
+            header.clock(),
+            dependencies,
+            header.keyEpoch(),
+            header.extension()));
+  }
+
+  private @Nullable FeedWriter findWriter(ChannelId alias) {
+    for (FeedWriter writer : writers.values()) {
+      if (context.getPrivacyPolicy().getAlias(writer.getChannel().getId()).equals(alias)) {
+        return writer;
+      }
+    }
+    return null;
   }
 
   RateLimiter getRecruitLimiter() {

@@ -52,7 +52,12 @@ final class ReplicaAcknowledger {
         stored.add(position);
         continue;
       }
-      lastMissing = position;
+      if (!channel.getLog().isBelowFloor(position)) {
+        lastMissing = position;
+      } else if (request.isOffer()) {
+        // Each may be pruned, or on a new branch, which only a poll about it can tell.
+        host.fetchPosition(peer, position);
+      }
       Set<FeedPosition> awaited =
           awaitedPositions.computeIfAbsent(peer, unused -> new LinkedHashSet<>());
       awaited.add(position);
@@ -72,7 +77,7 @@ final class ReplicaAcknowledger {
 
   /** An author that has missed the acknowledgements may ask again after the retention period. */
   private boolean isHeldOrExpired(FeedPosition position) {
-    return channel.getLog().contains(position) || channel.isFloor(position);
+    return channel.getLog().contains(position) || host.isExpired(position);
   }
 
   private void forwardRequest(

@@ -54,6 +54,7 @@ final class SaveTracker {
   private final StatementSet statements;
   private final Watermark watermark;
   private final BiConsumer<Long, List<MemberId>> savedListener;
+  private final Runnable batchListener;
   private final Alarm retryAlarm;
 
   /** By the position of the last message, oldest first. */
@@ -61,6 +62,7 @@ final class SaveTracker {
 
   private int postCount;
   private long lastSavedMillis;
+  private boolean areHoldersRequested;
 
   /** Consecutive own messages that are acknowledged together. */
   private static final class Batch {
@@ -84,17 +86,22 @@ final class SaveTracker {
     }
   }
 
-  /** Takes the {@code savedListener} that receives the id and the holders of each saved post. */
+  /**
+   * Takes the {@code savedListener} that receives the id and the holders of each saved post. {@code
+   * batchListener} follows once the watermark covers them.
+   */
   SaveTracker(
       Channel channel,
       StatementSet statements,
       Watermark watermark,
-      BiConsumer<Long, List<MemberId>> savedListener) {
+      BiConsumer<Long, List<MemberId>> savedListener,
+      Runnable batchListener) {
     this.channel = channel;
     this.context = channel.getContext();
     this.statements = statements;
     this.watermark = watermark;
     this.savedListener = savedListener;
+    this.batchListener = batchListener;
     this.retryAlarm = context.createAlarm(this::retryBatches);
   }
 
@@ -168,19 +175,36 @@ final class SaveTracker {
     retryAlarm.scheduleWithin(hedgeMillis - nowMillis);
   }
 
-  /** Saves the last saved message again if one of its holders has been revoked. */
+  /** Reports that a saved post lacks holders, which {@link #getLatestHolders} cannot replace. */
+  void requestHolders() {
+    areHoldersRequested = true;
+  }
+
+  /** Saves the last saved message again if one of its holders, or a needed one, is revoked. */
   void replaceRevokedHolders() {
+    if (!batches.isEmpty()) {
+      return;
+    }
     FeedPosition position = watermark.getPosition();
-    if (position != null
-        && batches.isEmpty()
+    if (areHoldersRequested && watermark.isPositionStale()) {
+      channel.getLog().getHeads(context.getSelf()).forEach(this::saveAgain);
+      FeedFloor floor = channel.findHighestFloor(context.getSelf());
+      if (batches.isEmpty() && floor != null) {
+        saveAgain(floor.getPosition());
+      }
+    } else if (position != null
         && watermark.getHolders().stream().anyMatch(context.getOverlay()::isRevoked)
-        && channel.getLog().contains(position)) {
-      addBatches(Map.of(position, List.of()), selectHolders(), true);
+        && (channel.getLog().contains(position)
+            || (areHoldersRequested && channel.getLog().isBelowFloor(position)))) {
+      saveAgain(position);
     }
   }
 
+  private void saveAgain(FeedPosition position) {
+    addBatches(Map.of(position, List.of()), selectHolders(), true);
+  }
+
   private void retryBatches() {
-    addFloorBatch();
     long nowMillis = context.getTimeMillis();
     List<FeedPosition> lateEnds = new ArrayList<>();
     for (FeedPosition end : getOldestEnds(MAX_RETRY_BATCH_COUNT)) {
@@ -261,7 +285,7 @@ final class SaveTracker {
       if (ends.isEmpty()) {
         break;
       }
-      if ((ends.remove(entry.getKey()) || isPredecessor(entry, lastSequence))
+      if ((ends.remove(entry.getKey()) || isPredecessor(entry.getKey(), lastSequence))
           && entry.getValue().needsHolder(holder)) {
         acknowledged.put(entry.getKey(), entry.getValue());
       }
@@ -280,37 +304,11 @@ final class SaveTracker {
         });
   }
 
-  /**
-   * Returns whether {@code batch} precedes the own message at {@code sequence}. A holder of that
-   * has it too, or has pruned it and so cannot name it.
-   */
-  private boolean isPredecessor(Map.Entry<FeedPosition, Batch> batch, long sequence) {
-    if (batch.getKey().sequence() >= sequence) {
-      return false;
-    }
-    FeedFloor floor = channel.findHighestFloor(context.getSelf());
-    if (floor == null || floor.sequence() < batch.getKey().sequence()) {
-      return channel.getLog().getHeads(context.getSelf()).size() == 1;
-    }
-    return floor.sequence() <= sequence && isOlderThan(batch.getValue(), floor);
-  }
-
-  private static boolean isOlderThan(Batch batch, FeedFloor floor) {
-    return batch.posts.stream()
-        .map(Post::header)
-        .allMatch(
-            header ->
-                header == null || floor.coversTimes(header.clock(), header.timestampMillis()));
-  }
-
-  /** After a restore, peers may have pruned beyond a batch. They acknowledge only their floor. */
-  private void addFloorBatch() {
-    FeedFloor floor = batches.isEmpty() ? null : channel.findHighestFloor(context.getSelf());
-    if (floor != null
-        && !batches.containsKey(floor.getPosition())
-        && isPredecessor(batches.entrySet().iterator().next(), floor.sequence())) {
-      addBatches(Map.of(floor.getPosition(), List.of()), selectHolders(), false);
-    }
+  /** Returns whether {@code end} precedes the own message at {@code sequence}, on its branch. */
+  private boolean isPredecessor(FeedPosition end, long sequence) {
+    return end.sequence() < sequence
+        && !channel.getLog().isBelowFloor(end)
+        && channel.getLog().getHeads(context.getSelf()).size() == 1;
   }
 
   private void saveIfHeld(FeedPosition end) {
@@ -339,6 +337,7 @@ final class SaveTracker {
     }
     batches.remove(end);
     watermark.recordSaved(end, holders);
+    batchListener.run();
     lastSavedMillis = context.getTimeMillis();
     context.requestSync();
     if (batches.size() >= MAX_RETRY_BATCH_COUNT) {

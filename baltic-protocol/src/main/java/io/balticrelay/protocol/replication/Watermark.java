@@ -24,6 +24,9 @@ final class Watermark {
 
   private List<MemberId> holders = List.of();
 
+  /** Whether this process has set {@link #position}. */
+  private boolean hasSaved;
+
   Watermark(Channel channel) {
     this.channel = channel;
     // The value of release 0.1.0 also starts with the length. Its position has a shorter hash.
@@ -46,9 +49,14 @@ final class Watermark {
     return position;
   }
 
-  /** Returns the holders of {@link #getPosition}, and so of every earlier own message. */
+  /** Returns whether later own messages were saved, as before a crash or a restore. */
+  boolean isPositionStale() {
+    return !hasSaved && length > (position == null ? 0 : position.sequence());
+  }
+
+  /** Returns members that hold every saved own message, or none if they are unknown. */
   List<MemberId> getHolders() {
-    return holders;
+    return isPositionStale() ? List.of() : holders;
   }
 
   void raiseLength(long sequence) {
@@ -65,6 +73,7 @@ final class Watermark {
         || channel.getLog().getHeads(savedPosition.author()).size() > 1) {
       position = savedPosition;
       holders = savedHolders;
+      hasSaved = true;
       raiseLength(savedPosition.sequence());
       storedValue.markDirty();
     }

@@ -38,10 +38,16 @@ public final class FloorNegotiator implements OfferFilter {
   /** How long a poll waits for peers to be linked. */
   private static final int PEER_TIMEOUT_MILLIS = 2_000;
 
+  /** How often, during that wait, the end of the statements' comparison is checked. */
+  private static final int STATEMENT_CHECK_MILLIS = 50;
+
   private static final int ANSWER_TIMEOUT_MILLIS = 5_000;
 
   /** The limit on withheld heads. Further ones are offered again by the next comparison. */
   private static final int MAX_QUERY_COUNT = 32_768;
+
+  /** Exceeds the positions that an author requests at once. */
+  private static final int MAX_EXPIRED_COUNT = 1_024;
 
   private final Channel channel;
   private final NodeContext context;
@@ -68,6 +74,9 @@ public final class FloorNegotiator implements OfferFilter {
   /** The peers that have announced a head and then not answered that they hold it. */
   private final Set<ChannelPeer> unreliablePeers = new HashSet<>();
 
+  /** The latest positions below a floor that a poll has shown to be older than that floor. */
+  private final Set<FeedPosition> expiredPositions = new LinkedHashSet<>();
+
   private boolean isOwnFloorPolled;
   private @Nullable FloorPoll poll;
   private long pollCount;
@@ -90,7 +99,9 @@ public final class FloorNegotiator implements OfferFilter {
     void onOffersReleased();
   }
 
-  private record AwaitedMessage(long sequence, @Nullable ChannelPeer askedPeer) {}
+  /** With {@code isWithinFeed}, the feed was long enough, so the message is on another branch. */
+  private record AwaitedMessage(
+      long sequence, boolean isWithinFeed, @Nullable ChannelPeer askedPeer) {}
 
   public FloorNegotiator(
       Channel channel, StatementSet statements, HoldingTimes holdingTimes, Host host) {
@@ -136,15 +147,33 @@ public final class FloorNegotiator implements OfferFilter {
       }
       return getStartSequence(head) > 0;
     }
-    boolean mayHaveFloor =
-        selector.hasRetentionPolicy()
-            || selector.getSinceMillis(head) > 0
-            || hasOtherStatements(peer);
-    if (mayHaveFloor && log.getCredential(head.author()) == null) {
+    if (mayHaveFloor(peer, head) && log.getCredential(head.author()) == null) {
       addQuery(peer, head);
       return false;
     }
     return true;
+  }
+
+  private boolean mayHaveFloor(ChannelPeer peer, FeedPosition head) {
+    return selector.hasRetentionPolicy()
+        || selector.getSinceMillis(head) > 0
+        || hasOtherStatements(peer);
+  }
+
+  /** Admits the heads that waited only for their peers' statements, if those brought no policy. */
+  private void admitHeadsWithoutFloor() {
+    for (FeedPosition head : new ArrayList<>(queries.keySet())) {
+      FloorQuery query = Objects.requireNonNull(queries.get(head));
+      if (query.entry == null
+          && query.refusers.isEmpty()
+          && log.getFloors(head.author()).isEmpty()
+          && query.announcers.stream().noneMatch(peer -> mayHaveFloor(peer, head))) {
+        queries.remove(head);
+        query.announcers.stream()
+            .filter(ChannelPeer::isOpen)
+            .forEach(peer -> host.addAdmittedOffer(peer, head));
+      }
+    }
   }
 
   /** A peer's heads can overtake the policy, which a new device does not have yet. */
@@ -227,14 +256,15 @@ public final class FloorNegotiator implements OfferFilter {
 
   @Override
   public void requestFloor(MemberId author, long sequence) {
-    if (sequence <= channel.getFeedEnd(author)) {
+    if (log.isBelowFloor(new FeedPosition(author, sequence, Hash.ZERO))) {
       return;
     }
     AwaitedMessage previous = awaitedMessages.get(author);
     if (previous == null
         ? awaitedMessages.size() < MAX_QUERY_COUNT
         : previous.sequence() != sequence) {
-      awaitedMessages.put(author, new AwaitedMessage(sequence, null));
+      awaitedMessages.put(
+          author, new AwaitedMessage(sequence, sequence <= channel.getFeedEnd(author), null));
     }
   }
 
@@ -265,7 +295,11 @@ public final class FloorNegotiator implements OfferFilter {
     selector.removeFetchedHeads();
     awaitedMessages
         .entrySet()
-        .removeIf(entry -> entry.getValue().sequence() <= channel.getFeedEnd(entry.getKey()));
+        .removeIf(
+            entry ->
+                entry.getValue().isWithinFeed()
+                    ? entry.getValue().askedPeer() != null
+                    : entry.getValue().sequence() <= channel.getFeedEnd(entry.getKey()));
     if (selector.hasRetentionPolicy() && !channel.getPeers().isEmpty()) {
       awaitedMessages.replaceAll(this::askNewestPeer);
     }
@@ -283,7 +317,7 @@ public final class FloorNegotiator implements OfferFilter {
     if (awaited.askedPeer() != peer) {
       addQuery(peer, new FeedPosition(author, awaited.sequence(), Hash.ZERO)).isDependency = true;
     }
-    return new AwaitedMessage(awaited.sequence(), peer);
+    return new AwaitedMessage(awaited.sequence(), awaited.isWithinFeed(), peer);
   }
 
   private void consultPeer(ChannelPeer peer, ProvisionalFloors.Entry entry) {
@@ -328,6 +362,9 @@ public final class FloorNegotiator implements OfferFilter {
       }
       context.requestSync();
     }
+    if (!selector.hasRetentionPolicy() && selector.getSinceMillis() == 0) {
+      admitHeadsWithoutFloor();
+    }
     long waitMillis = firstPeerMillis + PEER_TIMEOUT_MILLIS - context.getTimeMillis();
     if (queries.isEmpty()) {
       for (ChannelPeer peer : channel.getPeers()) {
@@ -340,7 +377,7 @@ public final class FloorNegotiator implements OfferFilter {
     } else if (!channel.isWritable()) {
       alarm.scheduleWithin(PEER_TIMEOUT_MILLIS);
     } else if (channel.countPeers() < MAX_POLLED_PEER_COUNT - 1 && waitMillis > 0) {
-      alarm.scheduleWithin(waitMillis);
+      alarm.scheduleWithin(Math.min(waitMillis, STATEMENT_CHECK_MILLIS));
     } else {
       startPoll();
     }
@@ -388,10 +425,12 @@ public final class FloorNegotiator implements OfferFilter {
                 Math.max(0, context.getWallTimeMillis() - pollSinceMillis),
                 positions),
             new ArrayList<>(peers));
+    // The first round trip after a pause of this process may be as long as that pause.
+    long roundTripMillis = peers.iterator().next().getLink().getNeighbor().getRoundTripMillis();
     pollDeadlineMillis =
         context.getTimeMillis()
             + ANSWER_TIMEOUT_MILLIS
-            + 2L * peers.iterator().next().getLink().getNeighbor().getRoundTripMillis();
+            + Math.min(2 * roundTripMillis, ANSWER_TIMEOUT_MILLIS);
     alarm.scheduleWithin(ANSWER_TIMEOUT_MILLIS);
   }
 
@@ -423,8 +462,10 @@ public final class FloorNegotiator implements OfferFilter {
     if (ownFloor != null
         && position.sequence() <= ownFloor.sequence()
         && !channel.isFloor(position)
-        && finished.isCoveredBy(ownFloor, index)) {
-      return; // An old message, as opposed to a new branch that reuses its sequence number.
+        && finished.isCoveredBy(ownFloor, index, isHistoryExcluded(position.author()))) {
+      // An old message, as opposed to a new branch that reuses its sequence number.
+      addExpiredPosition(position);
+      return;
     }
     List<FloorPoll.Vote> votes = finished.getVotes(index);
     votes.removeIf(vote -> !selector.isValidVote(vote, query, position));
@@ -441,6 +482,18 @@ public final class FloorNegotiator implements OfferFilter {
           .filter(peer -> !finished.hasAnswered(peer))
           .forEach(consultedPeers::remove);
     }
+  }
+
+  private void addExpiredPosition(FeedPosition position) {
+    expiredPositions.add(position);
+    if (expiredPositions.size() > MAX_EXPIRED_COUNT) {
+      expiredPositions.remove(expiredPositions.iterator().next());
+    }
+  }
+
+  /** Returns whether {@code position} is a floor, or is known to precede one. */
+  public boolean isExpired(FeedPosition position) {
+    return expiredPositions.contains(position) || channel.isFloor(position);
   }
 
   public void close() {

@@ -23,8 +23,17 @@ final class FloorPoll {
    *
    * @param isHeld whether the peer can serve the chain from {@code floor}
    * @param floor null for the feed's first message
+   * @param clock the clock of the message at the polled position, if {@code isHeld}
+   * @param timestampMillis its timestamp, likewise
+   * @param hasPruned whether retention has ended part of the feed at the peer
    */
-  record Vote(ChannelPeer peer, boolean isHeld, @Nullable FeedFloor floor) {
+  record Vote(
+      ChannelPeer peer,
+      boolean isHeld,
+      @Nullable FeedFloor floor,
+      long clock,
+      long timestampMillis,
+      boolean hasPruned) {
     long getSequence() {
       return floor == null ? 0 : floor.sequence();
     }
@@ -74,11 +83,17 @@ final class FloorPoll {
 
   /**
    * Returns whether no holder reports the position at {@code index} as newer than {@code floor}.
+   *
+   * @param isSinceFloor whether the floor may be one of {@code since}, which no message without a
+   *     timestamp precedes
    */
-  boolean isCoveredBy(FeedFloor floor, int index) {
+  boolean isCoveredBy(FeedFloor floor, int index, boolean isSinceFloor) {
     return answers.values().stream()
         .map(peerAnswers -> peerAnswers.get(index))
-        .allMatch(answer -> floor.coversTimes(answer.clock(), answer.timestampMillis()));
+        .allMatch(
+            answer ->
+                floor.coversTimes(answer.clock(), answer.timestampMillis())
+                    && !(isSinceFloor && answer.isHeld() && answer.timestampMillis() == 0));
   }
 
   /**
@@ -98,9 +113,16 @@ final class FloorPoll {
                   : floor.credential().getMemberId().equals(position.author())
                       && (answer.isHeld()
                           ? floor.sequence() <= position.sequence()
-                          : isCoveredBy(floor, index));
+                          : isCoveredBy(floor, index, !answer.hasPruned()));
           if (isValid) {
-            votes.add(new Vote(peer, answer.isHeld(), floor));
+            votes.add(
+                new Vote(
+                    peer,
+                    answer.isHeld(),
+                    floor,
+                    answer.clock(),
+                    answer.timestampMillis(),
+                    answer.hasPruned()));
           }
         });
     votes.sort(Comparator.comparingLong(Vote::getSequence).reversed());

@@ -24,10 +24,16 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
    * @param timestampMillis its timestamp
    * @param floor if the position is held, the last message before it that is pruned or older than
    *     the request needs; otherwise the floor at or above it to which the peer has pruned
+   * @param hasPruned whether the peer has a floor in the feed that its own {@code since} does not
+   *     explain
    */
   public record Answer(
-      boolean isHeld, long clock, long timestampMillis, @Nullable FeedFloor floor) {
-    static final Answer UNKNOWN = new Answer(false, 0, 0, null);
+      boolean isHeld,
+      long clock,
+      long timestampMillis,
+      @Nullable FeedFloor floor,
+      boolean hasPruned) {
+    static final Answer UNKNOWN = new Answer(false, 0, 0, null, false);
   }
 
   public static FloorResponse readFrom(ChannelId channel, WireReader reader) {
@@ -38,7 +44,12 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
     for (RetentionSchema.FloorResponse.Answer answer : fields.getAnswersList()) {
       FeedFloor floor = answer.hasFloor() ? decodeFloor(answer.getFloor()) : null;
       answers.add(
-          new Answer(answer.getIsHeld(), answer.getClock(), answer.getTimestampMillis(), floor));
+          new Answer(
+              answer.getIsHeld(),
+              answer.getClock(),
+              answer.getTimestampMillis(),
+              floor,
+              answer.getHasPruned()));
     }
     return new FloorResponse(channel, fields.getId(), answers);
   }
@@ -65,6 +76,7 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
       RetentionSchema.FloorResponse.Answer.Builder encoded =
           RetentionSchema.FloorResponse.Answer.newBuilder()
               .setIsHeld(answer.isHeld())
+              .setHasPruned(answer.hasPruned())
               .setClock(answer.clock())
               .setTimestampMillis(answer.timestampMillis());
       FeedFloor floor = answer.floor();

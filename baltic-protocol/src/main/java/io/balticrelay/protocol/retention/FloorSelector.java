@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class FloorSelector {
   private final NodeContext context;
   private final ChannelLog log;
   private final FloorNegotiator.Host host;
+  private final StatementSet statements;
   private final ProvisionalFloors provisionalFloors;
   private final Consumer<List<ChannelPeer>> staleListener;
 
@@ -51,6 +53,7 @@ final class FloorSelector {
     this.context = channel.getContext();
     this.log = channel.getLog();
     this.host = host;
+    this.statements = statements;
     this.hadRecords = log.getAppendPosition() > 0;
     this.provisionalFloors = provisionalFloors;
     this.staleListener = staleListener;
@@ -91,7 +94,7 @@ final class FloorSelector {
     if (floor != null
         && floor.sequence() > channel.getFeedEnd(context.getSelf())
         && context.getAuthenticator().isTrusted(floor.credential())) {
-      addFloor(floor, votes.size() > 1 ? null : votes.get(0).peer().getId());
+      addFloor(selectVote(votes), votes.size() > 1 ? null : votes.get(0).peer().getId(), false);
     }
   }
 
@@ -100,15 +103,43 @@ final class FloorSelector {
     return votes.get(Math.min(1, votes.size() - 1));
   }
 
-  private void addFloor(FeedFloor floor, @Nullable MemberId soleWitness) {
+  /**
+   * With {@code isDependency}, a floor within the feed's length ends a branch that the log lacks.
+   */
+  private void addFloor(FloorPoll.Vote vote, @Nullable MemberId soleWitness, boolean isDependency) {
+    FeedFloor floor = Objects.requireNonNull(vote.floor());
     FeedPosition position = floor.getPosition();
     long feedSinceMillis = getSinceMillis(position);
-    provisionalFloors.putEntry(new ProvisionalFloors.Entry(position, feedSinceMillis, soleWitness));
     long feedEnd = channel.getFeedEnd(position.author());
-    boolean isExcluded = floor.timestampMillis() > 0 && floor.timestampMillis() < feedSinceMillis;
-    boolean isUnreadPruned = feedEnd > 0 || (!isExcluded && hasHadMessages());
-    log.addFloor(floor, hasRetentionPolicy && floor.sequence() > feedEnd && isUnreadPruned);
+    provisionalFloors.putEntry(new ProvisionalFloors.Entry(position, feedSinceMillis, soleWitness));
+
+    boolean isUnread =
+        (floor.sequence() > feedEnd
+                || isDependency
+                || channel.getFeedLength(position.author()) == 0)
+            && (feedEnd > 0 || hasHadMessages());
+    log.addFloor(
+        floor, isUnread && (vote.hasPruned() || !isExcluded(position, floor.timestampMillis())));
     host.onFloorAdded(position.author());
+  }
+
+  private boolean isExcluded(FeedPosition position, long timestampMillis) {
+    return timestampMillis > 0 && timestampMillis < getSinceMillis(position);
+  }
+
+  /**
+   * Returns whether a holder of the floor's own message shows that it is not owed. Fetching it then
+   * would only deliver old messages after newer ones.
+   */
+  private boolean isShownOld(ProvisionalFloors.Entry entry, FloorPoll.Vote vote) {
+    RetentionPolicy policy = RetentionPolicy.findPolicy(statements);
+    long periodMillis = policy == null ? 0 : policy.getPeriodMillis();
+    return vote.isHeld()
+        && entry.sinceMillis() <= sinceMillis
+        && (isExcluded(entry.position(), vote.timestampMillis())
+            || (periodMillis > 0
+                && vote.clock() > 0
+                && context.getWallTimeMillis() - vote.clock() >= periodMillis));
   }
 
   /** Floors that precede a log's first message are the start of its history, and no gaps. */
@@ -141,11 +172,15 @@ final class FloorSelector {
     if (!votes.stream().allMatch(vote -> host.isPenalized(vote.peer()))) {
       votes.removeIf(vote -> host.isPenalized(vote.peer()));
     }
+    if (query.entry == null && (log.contains(position) || channel.isFloor(position))) {
+      return; // Another poll has decided meanwhile.
+    }
     FloorPoll.Vote chosen = selectVote(votes);
     MemberId voter = chosen.peer().getId();
     ProvisionalFloors.Entry entry = query.entry;
     boolean isConfirmed = votes.size() > 1 || voter.equals(position.author());
-    if (entry != null && chosen.getSequence() >= position.sequence()) {
+    if (entry != null
+        && (chosen.getSequence() >= position.sequence() || isShownOld(entry, chosen))) {
       isConfirmed |= entry.sinceMillis() <= sinceMillis && !voter.equals(entry.soleWitness());
       provisionalFloors.putEntry(
           new ProvisionalFloors.Entry(
@@ -160,7 +195,7 @@ final class FloorSelector {
         staleListener.accept(query.announcers);
         return;
       }
-      addFloor(floor, isConfirmed ? null : voter);
+      addFloor(chosen, isConfirmed ? null : voter, query.isDependency);
       if (query.isDependency) {
         // The floor has voided any offers of a shorter branch.
         staleListener.accept(query.announcers);
@@ -189,7 +224,15 @@ final class FloorSelector {
   private boolean isFloorNeeded(
       FeedPosition position, FeedFloor floor, FloorQuery query, List<FloorPoll.Vote> votes) {
     long length = channel.getFeedLength(position.author());
+    // The poll about an unknown feed may end after another has started that feed lower.
+    boolean isStale =
+        length > 0
+            && floor.sequence() > length
+            && query.refusers.isEmpty()
+            && !query.isDependency
+            && isExcluded(position, floor.timestampMillis());
     return !isAttachable(floor)
+        && !isStale
         && (floor.sequence() > length
             || position.sequence() <= length
             || votes.stream()

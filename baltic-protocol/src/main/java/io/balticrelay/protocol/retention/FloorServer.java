@@ -63,7 +63,12 @@ final class FloorServer {
       long sinceMillis,
       long endPosition,
       Consumer<FloorResponse.Answer> callback) {
-    if (provisionalFloors.getSinceMillis(position.author()) > sinceMillis) {
+    long excludedMillis = provisionalFloors.getSinceMillis(position.author());
+    boolean hasPruned =
+        log.getFloors(position.author()).stream()
+            .anyMatch(
+                floor -> floor.timestampMillis() >= excludedMillis || floor.timestampMillis() == 0);
+    if (excludedMillis > sinceMillis) {
       // This device has excluded history that the requester needs.
       callback.accept(FloorResponse.Answer.UNKNOWN);
     } else if (log.contains(position)) {
@@ -81,12 +86,13 @@ final class FloorServer {
                 sinceMillis,
                 endPosition,
                 floor ->
-                    callback.accept(new FloorResponse.Answer(true, clock, timestampMillis, floor)));
+                    callback.accept(
+                        new FloorResponse.Answer(true, clock, timestampMillis, floor, hasPruned)));
           });
     } else {
       FeedFloor floor =
           log.isBelowFloor(position) ? channel.findHighestFloor(position.author()) : null;
-      callback.accept(new FloorResponse.Answer(false, 0, 0, floor));
+      callback.accept(new FloorResponse.Answer(false, 0, 0, floor, hasPruned));
     }
   }
 }

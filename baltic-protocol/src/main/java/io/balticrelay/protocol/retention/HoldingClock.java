@@ -7,6 +7,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +25,7 @@ final class HoldingClock {
   private static final int MIN_STEP_MILLIS = 10_000;
 
   /** An offline process has no tick, and must notice a step too. */
-  private static final int STEP_CHECK_INTERVAL_MILLIS = 10_000;
+  private static final int STEP_CHECK_INTERVAL_MILLIS = 1_000;
 
   private static final int MAX_WITNESS_COUNT = 5;
 
@@ -36,6 +37,16 @@ final class HoldingClock {
 
   /** Each answering neighbor's wall time, less this device's monotonic time. */
   private final List<Long> witnessOffsetsMillis = new ArrayList<>();
+
+  /** The forward steps that those neighbors have observed since the previous process ran. */
+  private final List<Long> witnessStepsMillis = new ArrayList<>();
+
+  /** The wall time at which the previous process last stored its uptime, if {@link #hasOrigin}. */
+  private final long previousWallTimeMillis;
+
+  // The last forward step that this process has observed, and the wall time after it.
+  private long lastStepMillis;
+  private long lastStepEndMillis;
 
   /** The wall time less the monotonic time, at the last check. */
   private long wallOffsetMillis;
@@ -77,6 +88,7 @@ final class HoldingClock {
     storedUptime.readEntries(reader -> uptimeOffsetMillis += reader.readVarint());
     storedConfirmation = new StoredValue(context, "confirmed-time", this::writeConfirmation);
     storedConfirmation.readEntries(this::readConfirmation);
+    previousWallTimeMillis = originMillis + stoppedMillis + getUptimeMillis();
     scheduleStepCheck();
   }
 
@@ -93,6 +105,10 @@ final class HoldingClock {
   void detectStep() {
     long stepMillis = getWallTimeMillis() - context.getTimeMillis() - wallOffsetMillis;
     wallOffsetMillis += stepMillis;
+    if (stepMillis >= MIN_STEP_MILLIS) {
+      lastStepMillis = stepMillis;
+      lastStepEndMillis = getWallTimeMillis();
+    }
     if (Math.abs(stepMillis) >= MIN_STEP_MILLIS && hasOrigin) {
       hasOrigin = false;
       storedConfirmation.markDirty();
@@ -104,6 +120,7 @@ final class HoldingClock {
   void askNeighbors() {
     askedLinks.clear();
     witnessOffsetsMillis.clear();
+    witnessStepsMillis.clear();
     for (Link link : context.getLinks()) {
       if (askedLinks.size() < MAX_WITNESS_COUNT && !link.isLiveLaneFull()) {
         askedLinks.add(link);
@@ -116,9 +133,13 @@ final class HoldingClock {
     if (!frame.isRequest()) {
       if (askedLinks.remove(link)) {
         witnessOffsetsMillis.add(frame.wallTimeMillis() - context.getTimeMillis());
+        if (frame.stepMillis() > 0 && frame.stepEndMillis() > previousWallTimeMillis) {
+          witnessStepsMillis.add(frame.stepMillis());
+        }
       }
     } else if (!link.isLiveLaneFull()) {
-      link.sendFrame(new ClockFrame(false, getWallTimeMillis()));
+      detectStep();
+      link.sendFrame(new ClockFrame(false, getWallTimeMillis(), lastStepMillis, lastStepEndMillis));
     }
   }
 
@@ -130,7 +151,7 @@ final class HoldingClock {
     askedLinks.clear();
     if (isWallClockWitnessed()) {
       long wallLeadMillis = getWallTimeMillis() - getUptimeMillis();
-      if (!isConfirmed && hasOrigin) {
+      if (!isConfirmed && hasOrigin && !isSharedStepWitnessed()) {
         // A clock that has gone back would later add the same time again.
         isConfirmed = wallLeadMillis - originMillis >= stoppedMillis - TOLERANCE_MILLIS;
         stoppedMillis = Math.max(stoppedMillis, wallLeadMillis - originMillis);
@@ -155,6 +176,20 @@ final class HoldingClock {
       agreeingCount += Math.abs(offsetMillis - wallOffsetMillis) <= TOLERANCE_MILLIS ? 1 : 0;
     }
     return agreeingCount >= 2 && 2 * agreeingCount > witnessOffsetsMillis.size();
+  }
+
+  /**
+   * Returns whether two neighbors have observed steps of one size, as after a change of their time
+   * server. Their agreement with this clock then proves nothing. Suspensions differ in size.
+   */
+  private boolean isSharedStepWitnessed() {
+    Collections.sort(witnessStepsMillis);
+    for (int index = 1; index < witnessStepsMillis.size(); index++) {
+      if (witnessStepsMillis.get(index) - witnessStepsMillis.get(index - 1) < MIN_STEP_MILLIS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void scheduleStepCheck() {

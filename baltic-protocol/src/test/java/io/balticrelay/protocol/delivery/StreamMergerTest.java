@@ -98,6 +98,19 @@ class StreamMergerTest {
   }
 
   @Test
+  void deliversMessageAboveFloorWhenTheScanCompletesTheOtherChannel() {
+    createEntry(CHAT, AUTHOR, 1);
+    streams.incompleteChannels.add(JOBS);
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 2));
+    assertThat(mergeAll()).isEmpty();
+
+    streams.isCompletedByRead = true;
+    streams.appendEntries(createEntry(JOBS, new MemberId(2), 1));
+
+    assertThat(mergeAll()).containsExactly(3, 2);
+  }
+
+  @Test
   void ordersMessageAboveFloorAfterEarlierMessagesOfOtherChannels() {
     StreamEntry job = createEntry(JOBS, AUTHOR, 1);
     createEntry(CHAT, AUTHOR, 1, job);
@@ -302,6 +315,9 @@ class StreamMergerTest {
     final Set<ChannelId> incompleteChannels = new TreeSet<>();
     final Set<Integer> skippedTags = new TreeSet<>();
 
+    /** As in a private channel, whose key is found to have arrived only by a read. */
+    boolean isCompletedByRead;
+
     void appendEntries(StreamEntry... entries) {
       for (StreamEntry entry : entries) {
         List<StreamEntry> log = getLog(entry.channel());
@@ -355,6 +371,9 @@ class StreamMergerTest {
 
     @Override
     public List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount) {
+      if (isCompletedByRead) {
+        incompleteChannels.remove(channel);
+      }
       return getLog(channel)
           .subList(
               (int) afterOffset, (int) Math.min(getLastOffset(channel), afterOffset + maxCount));

@@ -33,6 +33,36 @@ class ConversationOrderTest {
     assertThat(header.clock()).isBetween(nowMillis - 1_000, nowMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postDirectlyAfterForwardStepTakesTheNetworkTime(boolean hasOneNeighbor) {
+    if (hasOneNeighbor) {
+      skewedAuthor.disconnect();
+      fleet.linkDevices(skewedAuthor, busyAuthor);
+      fleet.advanceTime(4_000);
+    }
+    long nowMillis = fleet.scheduler.getWallTimeMillis() + START_MILLIS;
+    skewedAuthor.wallClockOffsetMillis = HOUR_MILLIS;
+
+    assertThat(postMessage(skewedAuthor).clock()).isBetween(nowMillis - 1_000, nowMillis);
+  }
+
+  @Test
+  void firstPostOfProcessWithWrongClockWaitsForSecondNeighbor() {
+    skewedAuthor.wallClockOffsetMillis = HOUR_MILLIS;
+    skewedAuthor.restartProcess();
+    skewedAuthor.service.followChannel(FakeFleet.CHANNEL);
+    long nowMillis = fleet.scheduler.getWallTimeMillis() + START_MILLIS;
+    long postId = skewedAuthor.postMessage();
+
+    fleet.linkDevices(skewedAuthor, busyAuthor);
+    fleet.advanceTime(1_000);
+    fleet.linkDevices(skewedAuthor, offlineAuthor);
+    fleet.advanceTime(1_000);
+
+    assertThat(readHeader(skewedAuthor, postId).clock()).isBetween(nowMillis - 1_000, nowMillis);
+  }
+
   @Test
   void oneWrongNeighborCorrectsNothing() {
     skewedAuthor.wallClockOffsetMillis = HOUR_MILLIS;

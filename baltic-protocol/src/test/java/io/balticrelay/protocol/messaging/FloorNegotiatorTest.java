@@ -2,6 +2,8 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
@@ -16,6 +18,8 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.SetStepFrame;
+import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.replication.Acknowledgement;
 import io.balticrelay.protocol.retention.FloorRequest;
 import io.balticrelay.protocol.retention.FloorResponse;
@@ -470,7 +474,9 @@ class FloorNegotiatorTest extends RetentionFleet {
         frame ->
             frame instanceof FloorResponse response
                 ? new FloorResponse(
-                    CHANNEL, response.id(), List.of(new FloorResponse.Answer(false, 0, 0, forged)))
+                    CHANNEL,
+                    response.id(),
+                    List.of(new FloorResponse.Answer(false, 0, 0, forged, true)))
                 : frame;
 
     long postId = postMessages(1).get(0);
@@ -527,5 +533,190 @@ class FloorNegotiatorTest extends RetentionFleet {
     fleet.advanceTime(5_000);
 
     assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+  }
+
+  @Test
+  void savesRestoredPostBelowFloorOfPeersOnly() {
+    setRetention(1, 7);
+    Post post = fleet.createPost(10);
+    author.service.postMessage(CHANNEL, post, failure -> {});
+    Post draft = author.store.getPendingPosts(CHANNEL).get(0);
+    postMessages(3);
+    List<VerifiedRange> ranges = author.getLog().getRanges();
+    skipDays(8);
+    author.restartWithEmptyDisk();
+    FakeFleet.storeRanges(List.of(author), ranges);
+    author.store.addPost(CHANNEL, draft);
+    author.restartProcess();
+
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(author.getHolders(post.id())).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsFloorOfOnePeerWhenAnotherHasItsOldMessages(boolean isExcluded) {
+    List<VerifiedRange> oldRanges = postOldMessages(isExcluded);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, isExcluded ? getWallTimeMillis() - DAY_MILLIS : 0);
+    List<Long> recentIds = postMessages(2);
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(10_000);
+    FakeDevice lateHolder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(lateHolder), oldRanges);
+
+    fleet.linkDevices(phone, lateHolder);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+  }
+
+  @Test
+  void appendsNoPushedRangeBelowItsFloor() {
+    VerifiedRange oldest = postOldMessages(true).get(0);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, getWallTimeMillis() - DAY_MILLIS);
+    fleet.linkToAll(phone, laptops);
+    List<Long> recentIds = postMessages(2);
+
+    author.findLink(phone).sendFrame(new GossipFrame(CHANNEL, oldest.range(), oldest.getEnd(), 1));
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+  }
+
+  @Test
+  void marksPrunedFloorAsGapBeforeThePolicyHasArrived() {
+    long sinceMillis = getWallTimeMillis();
+    createPrunedHistory();
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(1, 10));
+    phone.service.setSince(CHANNEL, sinceMillis);
+
+    fleet.linkToAll(phone, laptops);
+    phone.links.forEach(
+        link ->
+            link.reverse.filter = frame -> frame instanceof SetStepFrame.Statements ? null : frame);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+  }
+
+  @Test
+  void fetchesMessageThatDependsOnShorterPrunedBranch() {
+    setRetention(1, 7);
+    postMessages(1);
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHANNEL);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    skipDays(5);
+    List<Long> recentIds = postMessages(3);
+    author.disconnect();
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(20_000);
+    recentIds.addAll(postMessages(1));
+    skipDays(3);
+
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(phone, laptops.subList(1, 4));
+    fleet.advanceTime(15_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+  }
+
+  /** Returns messages of eight days ago, which retention has ended unless {@code areKept}. */
+  private List<VerifiedRange> postOldMessages(boolean areKept) {
+    setRetention(1, areKept ? 30 : 7);
+    postMessages(3);
+    List<VerifiedRange> ranges = author.getLog().getRanges();
+    skipDays(8);
+    return ranges;
+  }
+
+  @Test
+  void endsPollInTimeDespiteRoundTripOfLongPause() {
+    setRetention(1, 7);
+    for (FakeLink link : author.links) {
+      link.roundTripMillis = 86_400_000;
+      link.filter = frame -> frame instanceof FloorRequest ? null : frame;
+    }
+
+    long postId = author.postMessage();
+    fleet.advanceTime(12_000);
+
+    assertThat(author.getLog().getPostIds()).containsExactly(postId);
+  }
+
+  @Test
+  void fetchesUntimedBranchBelowFloorOfSince() {
+    postMessages(3);
+    skipDays(1);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, getWallTimeMillis());
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    List<VerifiedRange> untimed = fleet.extendFeed(author.authenticator, null, 1, 10);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(holder), untimed);
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().contains(untimed.get(0).getEnd())).isTrue();
+  }
+
+  @Test
+  void replacesRevokedHolderOfPrunedPost() {
+    setRetention(1, 7);
+    long postId = postMessages(1).get(0);
+    skipDays(8);
+    FakeDevice replacement = fleet.addFollower(DeviceClass.LAPTOP);
+    fleet.linkToAll(replacement, laptops);
+    laptops.get(1).disconnect();
+    author.revokedMembers.add(laptops.get(1).id);
+    assertThat(author.getHolders(postId)).isEmpty();
+
+    fleet.advanceTime(15_000);
+
+    assertThat(author.getHolders(postId)).hasSize(3).contains(replacement.id);
+  }
+
+  @Test
+  void marksLoweredFloorAsGapIfNothingFollowedTheHigherOne() {
+    setRetention(1, 7);
+    postMessages(2);
+    laptops.get(2).getLog().pruneBefore(laptops.get(2).getLog().getAppendPosition());
+    postMessages(2);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(1, 10));
+    laptops.get(1).getLog().pruneBefore(laptops.get(1).getLog().getAppendPosition());
+    phone.service.requestFloor(author.id, new Dependency(CHANNEL, 4, 0));
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(10_000);
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+
+    fleet.linkDevices(phone, laptops.get(2));
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(3);
+    assertThat(phone.getLog().gapCount).isEqualTo(2);
+  }
+
+  @Test
+  void waitsForNoPollIfOtherStatementsBringNoPolicy() {
+    List<Long> postIds = postMessages(1);
+    author
+        .service
+        .getStatements(CHANNEL)
+        .addStatement(
+            Statement.sign(author.authenticator, CHANNEL, "name", 0, 1, ByteString.EMPTY));
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+    fleet.linkDevices(phone, author);
+    fleet.advanceTime(500);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
   }
 }

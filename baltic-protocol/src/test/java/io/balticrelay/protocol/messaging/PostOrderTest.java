@@ -7,8 +7,10 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.replication.RecruitFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -193,11 +195,12 @@ class PostOrderTest {
     assertThat(reader.findRelease(chatHolders.get(0).id, lost)).isEqualTo(-1);
   }
 
-  @Test
-  void neverReleasesDependencyThatWasSaved() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverReleasesDependencyThatWasSaved(boolean isSavedAfterItsSuccessor) {
     linkToAllHolders();
     postMessage(JOBS);
-    fleet.advanceTime(1_000);
+    fleet.advanceTime(isSavedAfterItsSuccessor ? 0 : 1_000);
     long chatId = postMessage(CHAT);
     fleet.advanceTime(1_000);
     Dependency saved = readHeader(CHAT, chatId).dependencies().get(0);
@@ -334,5 +337,88 @@ class PostOrderTest {
     Dependency retry = readHeader(CHAT, chatId).dependencies().get(0);
     assertThat(jobHolders.get(0).service.findRelease(author.id, retry))
         .isEqualTo(getDependency(JOBS, jobId).sequence());
+  }
+
+  @Test
+  void marksOnlyTheUnsavedDependency() {
+    ChannelId third = ChannelId.fromName("third");
+    author.service.followChannel(third);
+    linkToAllHolders();
+    postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    postMessage(third);
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(4_000);
+
+    MessageHeader header = readHeader(CHAT, chatId);
+
+    assertThat(header.dependencies()).hasSize(2);
+    assertThat(HeaderExtension.getUnsavedDependencies(header))
+        .extracting(Dependency::channel)
+        .containsExactly(third);
+  }
+
+  @Test
+  void namesDraftOfRestoredAuthorAboveItsRecoveredMessages() {
+    linkToAllHolders();
+    postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    author.restartWithEmptyDisk();
+    followChannels();
+    long jobId = postMessage(JOBS);
+    long chatId = postMessage(CHAT);
+
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(200);
+    fleet.linkToAll(author, jobHolders);
+    fleet.advanceTime(3_000);
+
+    assertThat(readHeader(CHAT, chatId).dependencies())
+        .containsExactly(getDependency(JOBS, jobId))
+        .allMatch(dependency -> dependency.sequence() == 2);
+  }
+
+  @Test
+  void releasesNoDependencyWhileItsSavedPredecessorIsMissing() {
+    linkToAllHolders();
+    postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    jobHolders.forEach(FakeDevice::disconnect);
+    author.links.forEach(
+        link -> link.filter = frame -> frame instanceof RecruitFrame ? null : frame);
+    postMessage(JOBS);
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    Dependency lost = readHeader(CHAT, chatId).dependencies().get(0);
+    author.restartWithEmptyDisk();
+    followChannels();
+
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(200_000);
+    assertThat(author.service.findRelease(author.id, lost)).isEqualTo(-1);
+
+    fleet.linkToAll(author, jobHolders);
+    fleet.advanceTime(70_000);
+    assertThat(author.service.findRelease(author.id, lost)).isEqualTo(1);
+  }
+
+  @Test
+  void countsNoRetryOfRecoveredPostInTheBound() {
+    linkToAllHolders();
+    Post original = fleet.createPost(10);
+    author.service.postMessage(JOBS, original, failure -> {});
+    fleet.advanceTime(1_000);
+    author.restartWithEmptyDisk();
+    followChannels();
+    linkToAllHolders();
+    fleet.advanceTime(3_000);
+    author.disconnect();
+
+    author.service.postMessage(JOBS, original, failure -> {});
+    long jobId = postMessage(JOBS);
+    long chatId = postMessage(CHAT);
+    linkToAllHolders();
+
+    assertThat(readHeader(CHAT, chatId).dependencies()).containsExactly(getDependency(JOBS, jobId));
   }
 }

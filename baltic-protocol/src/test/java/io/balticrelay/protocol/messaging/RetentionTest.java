@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pruning by holding time. */
 class RetentionTest extends RetentionFleet {
@@ -103,7 +104,7 @@ class RetentionTest extends RetentionFleet {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,0", "false,2000", "true,11000"})
+  @CsvSource({"false,0", "false,2000", "true,1500", "true,11000"})
   void deletesNothingWhenAllClocksAreCorrectedTogether(boolean isOffline, int restartDelayMillis) {
     fleet.wallClockOffsetMillis = DAY_MILLIS;
     restartAll(0);
@@ -123,6 +124,30 @@ class RetentionTest extends RetentionFleet {
 
     skipDays(2);
     assertThat(laptops).allMatch(laptop -> laptop.getLog().getMessageCount() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsStoppedTimeUnlessNeighborsHaveStepsOfOneSize(boolean isSharedStep) {
+    setRetention(1, 7);
+    postMessages(3);
+    author.disconnect();
+    for (int index = 1; index < laptops.size(); index++) {
+      // An earlier suspension makes the last steps differ.
+      long suspendedMillis = isSharedStep ? 0 : index * DAY_MILLIS;
+      laptops.get(index).wallClockOffsetMillis = suspendedMillis;
+      fleet.advanceTime(2_000);
+      laptops.get(index).wallClockOffsetMillis = 10 * DAY_MILLIS;
+    }
+    fleet.advanceTime(2_000);
+
+    author.wallClockOffsetMillis = 10 * DAY_MILLIS;
+    author.restartProcess();
+    author.service.followChannel(CHANNEL);
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(20_000);
+
+    assertThat(author.getLog().getMessageCount()).isEqualTo(isSharedStep ? 3 : 0);
   }
 
   @Test

@@ -13,6 +13,8 @@ import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SavingTest {
   private static final ChannelId CHANNEL = FakeFleet.CHANNEL;
@@ -141,14 +143,16 @@ class SavingTest {
     assertThat(author.rejections).singleElement().asString().contains("forged acknowledgement");
   }
 
-  @Test
-  void replacesRevokedHolderOfSavedPostsAfterRestart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesRevokedHolderOfSavedPostsAfterRestart(boolean isWatermarkLost) {
     List<FakeDevice> laptops = fleet.addMesh(3);
     fleet.linkToAll(author, laptops);
     long firstId = author.postMessage();
     fleet.advanceTime(1_000);
     author.postMessage();
     fleet.advanceTime(2_000);
+    author.store.states.keySet().removeIf(key -> isWatermarkLost && key.startsWith("watermark-"));
     author.restartProcess();
     author.service.followChannel(CHANNEL);
     FakeDevice revoked = laptops.set(0, fleet.addDevice(DeviceClass.LAPTOP));

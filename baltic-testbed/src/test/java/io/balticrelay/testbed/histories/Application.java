@@ -76,7 +76,9 @@ final class Application {
     boolean wasFetched = following.isFetched();
     boolean wasFollowed = following.isFollowed;
     following.isPaused |= priority == FetchPriority.PAUSED;
+    following.mayHaveExtendedHistory |= sinceMillis < following.highestSinceMillis;
     following.highestSinceMillis = Math.max(following.highestSinceMillis, sinceMillis);
+    deviceReader.isFollowPending = !wasFollowed;
     if (!wasFollowed) {
       deviceReader.onChannelFollowed(channel);
     }
@@ -86,6 +88,7 @@ final class Application {
             .followChannel(
                 channel.name,
                 ChannelOptions.DEFAULT.withPriority(priority).withSince(sinceMillis)));
+    deviceReader.isFollowPending = false;
     following.isFollowed = true;
     following.isPaused = priority == FetchPriority.PAUSED;
     following.sinceMillis = sinceMillis;
@@ -103,6 +106,7 @@ final class Application {
   void unfollowChannel(ModelChannel channel) {
     world.traceStep("%s unfollows %s", device, channel);
     device.getFollowing(channel).isFollowed = false;
+    device.getFollowing(channel).mayHaveExtendedHistory = true;
     getReader(channel).stopReading();
     world.awaitResult(device.getNode().unfollowChannel(channel.name));
   }
@@ -120,7 +124,7 @@ final class Application {
     world.traceStep("%s posts %d from %s", device, posts.size(), posts.get(0));
     BitSet predecessors = (BitSet) device.store.ownPosts.clone();
     for (ModelPost post : posts) {
-      if (!device.store.ownPosts.get(post.index)) {
+      if (!device.store.ownPosts.get(post.index) || world.mayBePruned(post)) {
         recordAttempt(post, predecessors, roster);
       }
       predecessors.set(post.index);

@@ -7,6 +7,9 @@ final class Following {
   long sinceMillis;
   long highestSinceMillis;
 
+  /** Whether the application has lowered or, by unfollowing, dropped its {@code since}. */
+  boolean mayHaveExtendedHistory;
+
   /** The last time at which the channel was unfollowed or paused, if that has ended. */
   long resumedMillis = -1;
 

@@ -137,7 +137,7 @@ final class Operations {
     List<ModelPost> candidates =
         world.posts.stream()
             .filter(post -> post.author == device && device.getFollowing(post.channel).isFollowed)
-            .filter(post -> !post.isLegacy && !world.mayBePruned(post))
+            .filter(post -> !post.isLegacy)
             .toList();
     if (!candidates.isEmpty()) {
       int age = (int) world.drawLogUniform(candidates.size());

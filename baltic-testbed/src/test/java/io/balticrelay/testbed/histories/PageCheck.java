@@ -25,9 +25,14 @@ final class PageCheck {
   private final Device device;
   private final boolean hasOneWrongClockAtMost;
 
+  /** Otherwise the device may lack the earliest copy of a post that was signed twice. */
+  private final boolean hasAllBranches;
+
   PageCheck(World world, Device device, ModelChannel channel, HistoryQuery firstQuery) {
     this.world = world;
     this.device = device;
+    Following following = device.getFollowing(channel);
+    hasAllBranches = following.isFetched() && following.sinceMillis == 0;
     hasOneWrongClockAtMost =
         world.devices.stream().filter(other -> other.hasHadWrongClock).count() <= 1;
     HistoryQuery query = firstQuery.withLimit(4 + (int) world.drawLogUniform(500));
@@ -54,7 +59,7 @@ final class PageCheck {
     if (post != null && !postIndexes.get(post.index)) {
       postIndexes.set(post.index);
       posts.add(post);
-    } else if (post != null && !world.mayBeRepeated(post)) {
+    } else if (post != null) {
       world.reportViolation("page_duplicate", "the pages of %s repeat %s", device, post);
     }
   }
@@ -83,6 +88,8 @@ final class PageCheck {
         || other.isLegacy
         || (!post.author.hasPostedWithWrongClock
             && !other.author.hasPostedWithWrongClock
+            // A restored draft is signed again, and this device may lack the earlier copy.
+            && !other.isRestored
             && (post.readPosts.get(other.index)
                 || (post.postedMillis - ORDER_TOLERANCE_MILLIS > other.publishedMillis
                     && hasOneWrongClockAtMost)));
@@ -109,6 +116,10 @@ final class PageCheck {
     return posts.stream()
         .filter(post -> other.postIndexes.get(post.index) && !post.isLegacy)
         .filter(post -> !world.mayBeRepeated(post))
+        .filter(
+            post ->
+                !(post.isResubmitted || post.isRestored)
+                    || (hasAllBranches && other.hasAllBranches))
         .toList();
   }
 }

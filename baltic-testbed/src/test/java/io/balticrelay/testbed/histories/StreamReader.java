@@ -17,6 +17,9 @@ final class StreamReader {
   /** The posts delivered since the last read from the start. */
   final BitSet deliveredPosts = new BitSet();
 
+  /** Whether a call is running that follows a channel whose messages the reader may skip. */
+  boolean isFollowPending;
+
   private final World world;
   private final Device device;
 
@@ -122,13 +125,12 @@ final class StreamReader {
     boolean mayBeReplaced = device.storeReplacedMillis >= cursorMillis;
     if (refusal.getReason() == Reason.PRUNED) {
       world.prunedErrorCount++;
-      if (!mayBeReplaced && world.posts.stream().noneMatch(this::mayBePrunedUnread)) {
+      if (world.posts.stream().noneMatch(this::mayBePrunedUnread)) {
         world.reportViolation("false_pruned", "%s has had all that can be pruned", this);
       }
       Cursor resumeCursor = refusal.getResumeCursor();
-      // A cursor below the floor cannot be verified, so it may also be one of a lost store.
-      if (!mayBeReplaced && resumeCursor != null && !resumeCursor.equals(cursor)) {
-        world.channels.forEach(each -> notifiedMillis.put(each, world.getTimeMillis()));
+      if (resumeCursor != null && !resumeCursor.equals(cursor)) {
+        notifiedMillis.replaceAll((each, millis) -> world.getTimeMillis());
         cursor = resumeCursor;
         return true;
       }
@@ -137,7 +139,7 @@ final class StreamReader {
     }
     boolean canRestart = !cursor.equals(Cursor.START) || mayHaveSkippedChannel;
     cursor = Cursor.START;
-    mayHaveSkippedChannel = false;
+    mayHaveSkippedChannel = isFollowPending;
     deliveredPosts.clear();
     overtakenPosts.clear();
     deliveryOrder.clear();
@@ -147,7 +149,7 @@ final class StreamReader {
 
   private boolean mayBePrunedUnread(ModelPost post) {
     return (channel == null || post.channel == channel)
-        && (!deliveredPosts.get(post.index) || world.mayBeRepeated(post))
+        && !deliveredPosts.get(post.index)
         && world.mayBePruned(post);
   }
 
@@ -164,9 +166,7 @@ final class StreamReader {
     // A read from the start begins at the oldest message that is kept.
     notifiedMillis.putIfAbsent(post.channel, cursorMillis);
     if (deliveredPosts.get(post.index)) {
-      if (!world.mayBeRepeated(post)) {
-        world.reportViolation("duplicate", "%s repeats %s", this, post);
-      }
+      world.reportViolation("duplicate", "%s repeats %s", this, post);
       return;
     }
     checkPredecessors(post);
@@ -205,7 +205,8 @@ final class StreamReader {
   private void checkLateMessage(ModelPost post) {
     Following following = device.getFollowing(post.channel);
     // History that extends a feed downwards has no order with what was delivered before.
-    if (world.mayBeExcluded(post, following.highestSinceMillis)
+    if ((following.mayHaveExtendedHistory
+            && world.mayBeExcluded(post, following.highestSinceMillis))
         || post.mayBeUnlinked(following.highestSinceMillis)
         || world.mayBePruned(post)) {
       return;

@@ -1,0 +1,145 @@
+package io.balticrelay.store;
+
+import static io.balticrelay.store.TestMessage.ALICE;
+import static io.balticrelay.store.TestMessage.CAROL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a log still knows of its pruned messages. */
+class TombstoneTest {
+  private final List<TestMessage> feed = TestMessage.createTimedFeed(CAROL, 300);
+  private TestStore store;
+
+  @BeforeEach
+  void openStore(@TempDir Path directory) throws IOException {
+    store = new TestStore(directory, TestStore.SMALL_LIMITS);
+  }
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversNoRepeatOfHeldOrPrunedPost(boolean isPruned) throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    if (isPruned) {
+      pruneAll();
+      store.rebuildIndex();
+    }
+    TestMessage repeat = createRepeat(feed.get(2), feed.get(0).post());
+    TestMessage reusedId = createRepeat(repeat, new Post(2, ByteBuffer.allocate(20)));
+
+    store.appendSingly(List.of(repeat, reusedId));
+
+    ChannelReader reader = store.getReader();
+    assertThat(reader.read(3, 9, 999)).extracting(StoredMessage::sequence).containsExactly(5L);
+    assertThat(reader.readHistory(null, 9, 999).messages()).hasSize(isPruned ? 1 : 4);
+    assertThat(reader.findOffset(CAROL, 4, repeat.post().getTag()))
+        .isEqualTo(isPruned ? ChannelReader.REPEAT_OF_PRUNED : 1);
+  }
+
+  @Test
+  void deliversNoOriginalThatArrivesAfterItsRepeat() {
+    store.getLog().addFloor(feed.get(1).toFloor(), false);
+    store.appendSingly(List.of(createRepeat(feed.get(1), feed.get(0).post())));
+
+    store.appendSingly(feed.subList(0, 2));
+
+    assertThat(store.readMessages()).extracting(StoredMessage::postId).containsExactly(1L, 2L);
+    assertThat(store.getReader().readHistory(null, 9, 999).messages()).hasSize(2);
+  }
+
+  @Test
+  void recognizesOwnPostAfterItsPruning() {
+    List<TestMessage> ownFeed = TestMessage.createTimedFeed(ALICE, 2);
+    store.appendSingly(ownFeed.subList(0, 1));
+    pruneAll();
+
+    assertThat(store.getLog().mayBeBelowOwnFloor(ownFeed.get(0).post())).isTrue();
+    assertThat(store.getLog().mayBeBelowOwnFloor(ownFeed.get(1).post())).isFalse();
+  }
+
+  @Test
+  void checksEveryPrunedCursorAfterMergesAndRebuild() throws IOException {
+    int[] prefixHashes = new int[feed.size() + 1];
+    int start = 0;
+    for (int end : new int[] {1, 3, 10, 290, 300}) {
+      store.appendChain(feed.subList(start, end));
+      assertThat(store.syncStore()).isNull();
+      for (; start < end; start++) {
+        prefixHashes[start + 1] = store.getReader().getPrefixHash(start + 1);
+      }
+      pruneAll();
+    }
+    store.rebuildIndex();
+
+    ChannelReader reader = store.getReader();
+    assertThat(reader.getFloorOffset()).isEqualTo(300);
+    for (int offset = 1; offset <= 300; offset++) {
+      assertThat(reader.hasPrefix(offset, prefixHashes[offset])).isTrue();
+      assertThat(reader.hasPrefix(offset, prefixHashes[offset - 1])).isFalse();
+      assertThat(reader.hasMessage(offset, CAROL, offset)).isTrue();
+      assertThat(reader.hasMessage(offset, CAROL, offset + 1)).isFalse();
+    }
+  }
+
+  @Test
+  void prunesAndAppendsDespiteDamagedRun() throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    pruneAll();
+    TestStore.flipByte(TestStore.listFiles(store.directory, ".*" + Tombstones.SUFFIX).get(0), 12);
+    store.restartStore();
+    store.appendSingly(feed.subList(3, 20));
+    pruneAll();
+
+    store.appendSingly(List.of(createRepeat(feed.get(19), feed.get(5).post())));
+
+    assertThat(store.getReader().getFloorOffset()).isEqualTo(20);
+    assertThat(store.getReader().getMessageCount()).isEqualTo(20);
+  }
+
+  @Test
+  void prunesOnFullDisk() {
+    store.appendSingly(feed);
+    long position = store.getLog().getAppendPosition();
+    store.appendSingly(List.of(TestMessage.createAt(CAROL, feed.get(299), 301, 301)));
+    store.disk.unwritableSuffix = Tombstones.SUFFIX + Disk.TEMPORARY_SUFFIX;
+    store.pruneBefore(position);
+    assertThat(store.getReader().getFloorOffset()).as("without tombstones").isZero();
+    assertThat(store.getLogDirectory().resolve("0000000000000000.index")).doesNotExist();
+
+    store.disk.unwritableSuffix = null;
+    store.pruneBefore(position);
+
+    assertThat(store.getReader().getFloorOffset()).isGreaterThan(290);
+  }
+
+  private void pruneAll() {
+    store.pruneBefore(store.getLog().getAppendPosition());
+  }
+
+  private static TestMessage createRepeat(TestMessage parent, Post post) {
+    ByteString extension = HeaderExtension.markPossibleRepeat(ByteString.EMPTY);
+    long timeMillis = 1_000 + parent.sequence();
+    return TestMessage.create(
+        CAROL,
+        parent,
+        post.withHeader(new MessageHeader(timeMillis, timeMillis, List.of(), 0, extension)));
+  }
+}
