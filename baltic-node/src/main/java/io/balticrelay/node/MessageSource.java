@@ -40,6 +40,9 @@ interface MessageSource {
     /** Another read makes progress. */
     AVAILABLE,
     NONE,
+    /** Unknown until the log is open, which a delivery reports. */
+    OPENING,
+
     /** A damaged message, which a peer must supply again. */
     DAMAGED
   }

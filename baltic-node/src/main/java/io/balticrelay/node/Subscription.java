@@ -155,7 +155,7 @@ public final class Subscription implements AutoCloseable {
             "the message at offset "
                 + (batch.end().offset() + 1)
                 + " is damaged on the disk, and is not repaired yet");
-      } else if (mayBeEmpty && !hasMore) {
+      } else if (mayBeEmpty && batch.remainder() == MessageSource.Remainder.NONE) {
         currentRequest.complete(batch.messages());
       }
       cursor = batch.end();

@@ -132,7 +132,12 @@ final class Subscriptions {
       if (!ChannelReader.isIndexDamage(e)) {
         throw e;
       }
-      return new MessageSource.Batch(List.of(), cursor, MessageSource.Remainder.DAMAGED);
+      return new MessageSource.Batch(
+          List.of(),
+          cursor,
+          ChannelReader.isOpening(e)
+              ? MessageSource.Remainder.OPENING
+              : MessageSource.Remainder.DAMAGED);
     }
   }
 

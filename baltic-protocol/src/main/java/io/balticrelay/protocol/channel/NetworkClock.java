@@ -32,6 +32,11 @@ public final class NetworkClock {
 
   private long ownOffsetMillis;
   private long sampleDeadlineMillis;
+
+  // The own wall time before the last forward step, and the correction that applied until then.
+  private long stepStartMillis = -1;
+  private long previousErrorMillis;
+
   private Runnable stepListener = () -> {};
 
   NetworkClock(Scheduler scheduler) {
@@ -82,10 +87,12 @@ public final class NetworkClock {
   /** A step forward may be a suspension, in which the monotonic clock has stood still. */
   public void detectStep() {
     long stepMillis = scheduler.getWallTimeMillis() - scheduler.getTimeMillis() - ownOffsetMillis;
-    ownOffsetMillis += stepMillis;
     if (Math.abs(stepMillis) > TOLERANCE_MILLIS) {
+      stepStartMillis = stepMillis > 0 ? scheduler.getTimeMillis() + ownOffsetMillis : -1;
+      previousErrorMillis = computeError();
       scheduler.schedule(0, stepListener);
     }
+    ownOffsetMillis += stepMillis;
     if (stepMillis > TOLERANCE_MILLIS) {
       suspendedOffsetsMillis.clear();
       suspendedOffsetsMillis.putAll(offsetsMillis);
@@ -97,18 +104,25 @@ public final class NetworkClock {
   /** Returns the network's time at {@code timestampMillis} of the own clock, and at most now. */
   long correctTimestamp(long timestampMillis) {
     detectStep();
-    long wallTimeMillis = MessageHeader.clampTimestamp(scheduler.getWallTimeMillis());
+    long wallTimeMillis = scheduler.getWallTimeMillis();
+    long errorMillis = computeError();
+    return MessageHeader.clampTimestamp(
+        Math.min(
+            timestampMillis
+                + (timestampMillis <= stepStartMillis ? previousErrorMillis : errorMillis),
+            wallTimeMillis + errorMillis));
+  }
+
+  /** Returns the network's time less the own clock, or 0 within the tolerance. */
+  private long computeError() {
     List<Long> errorsMillis = new ArrayList<>(List.of(0L));
-    offsetsMillis
-        .values()
-        .forEach(offset -> errorsMillis.add(scheduler.getTimeMillis() + offset - wallTimeMillis));
+    offsetsMillis.values().forEach(offset -> errorsMillis.add(offset - ownOffsetMillis));
     Collections.sort(errorsMillis);
+
     // Of two medians, the one nearer to the own clock counts, so one neighbor corrects nothing.
     long lowerMillis = errorsMillis.get((errorsMillis.size() - 1) / 2);
     long upperMillis = errorsMillis.get(errorsMillis.size() / 2);
     long errorMillis = Math.max(lowerMillis, Math.min(0, upperMillis));
-    return MessageHeader.clampTimestamp(
-        Math.min(timestampMillis, wallTimeMillis)
-            + (Math.abs(errorMillis) > TOLERANCE_MILLIS ? errorMillis : 0));
+    return Math.abs(errorMillis) > TOLERANCE_MILLIS ? errorMillis : 0;
   }
 }

@@ -7,10 +7,12 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -342,7 +344,7 @@ public final class StreamMerger {
 
   /** Delivers up to one batch. Returns whether more messages may be deliverable. */
   private boolean deliverHeldMessages(MemberId author, List<StreamEntry> output) {
-    for (int count = 0; count < READ_BATCH_SIZE; count++) {
+    for (int count = deliverOldestMessages(author, output); count < READ_BATCH_SIZE; count++) {
       HeldRun run = selectRun(author);
       if (run == null) {
         return false;
@@ -355,6 +357,47 @@ public final class StreamMerger {
   }
 
   /**
+   * Delivers up to one batch while the author's oldest held message is deliverable, as it is in a
+   * backlog, and returns their number. Unlike {@link #selectRun}, it checks one run for a message.
+   */
+  private int deliverOldestMessages(MemberId author, List<StreamEntry> output) {
+    List<HeldRun> runs = fillBuffers(author);
+    PriorityQueue<HeldRun> queue =
+        new PriorityQueue<>(
+            Comparator.comparingLong(run -> run.buffer.getFirst().timestampMillis()));
+    Set<ChannelId> runChannels = new HashSet<>();
+    for (HeldRun run : runs) {
+      if (run.buffer.isEmpty() || !runChannels.add(run.channel)) {
+        return 0;
+      }
+      queue.add(run);
+    }
+
+    int count = 0;
+    while (count < READ_BATCH_SIZE && !queue.isEmpty()) {
+      HeldRun run = queue.remove();
+      StreamEntry entry = run.buffer.getFirst();
+      if (checkDependencies(author, run) != DependencyState.DELIVERED || isDetached(entry)) {
+        break;
+      }
+      removeFirstMessage(author, run, entry.offset());
+      deliverMessage(entry, output);
+      count++;
+      if (entry.offset() < run.lastOffset && fillBuffer(author, run) && !run.buffer.isEmpty()) {
+        queue.add(run);
+      }
+    }
+    return count;
+  }
+
+  /** Returns the author's runs in followed channels, with their first messages if readable. */
+  private List<HeldRun> fillBuffers(MemberId author) {
+    List<HeldRun> runs = new ArrayList<>(getRuns(author));
+    runs.removeIf(run -> !channels.contains(run.channel) || !fillBuffer(author, run));
+    return runs;
+  }
+
+  /**
    * Returns the run whose first message is the oldest deliverable one, or null. If all runs wait
    * only for one another, which no arrival can resolve, the oldest breaks the cycle: if possible,
    * one that follows a floor, or else one that waits only for a presumed predecessor, which may be
@@ -362,8 +405,7 @@ public final class StreamMerger {
    */
   private @Nullable HeldRun selectRun(MemberId author) {
     boolean isCycle = isScanComplete;
-    List<HeldRun> runs = new ArrayList<>(getRuns(author));
-    runs.removeIf(run -> !channels.contains(run.channel) || !fillBuffer(author, run));
+    List<HeldRun> runs = fillBuffers(author);
     HeldRun oldestReady = null;
     HeldRun oldestDetached = null;
     HeldRun oldestSuccessor = null;

@@ -64,6 +64,20 @@ class ConversationOrderTest {
   }
 
   @Test
+  void draftKeepsItsTimeAcrossLaterForwardStep() {
+    skewedAuthor.disconnect();
+    long postId = skewedAuthor.postMessage();
+    fleet.advanceTime(1_000);
+    skewedAuthor.wallClockOffsetMillis = HOUR_MILLIS;
+
+    fleet.linkToAll(skewedAuthor, mesh);
+    fleet.advanceTime(2_000);
+
+    MessageHeader header = readHeader(skewedAuthor, postId);
+    assertThat(header.clock()).isEqualTo(header.timestampMillis());
+  }
+
+  @Test
   void oneWrongNeighborCorrectsNothing() {
     skewedAuthor.wallClockOffsetMillis = HOUR_MILLIS;
     busyAuthor.restartProcess();

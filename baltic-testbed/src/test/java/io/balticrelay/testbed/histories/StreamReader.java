@@ -205,7 +205,8 @@ final class StreamReader {
   private void checkLateMessage(ModelPost post) {
     Following following = device.getFollowing(post.channel);
     // History that extends a feed downwards has no order with what was delivered before.
-    if ((following.mayHaveExtendedHistory
+    // A restored draft returns on a new branch, which no floor covers.
+    if (((following.mayHaveExtendedHistory || post.isRestored)
             && world.mayBeExcluded(post, following.highestSinceMillis))
         || post.mayBeUnlinked(following.highestSinceMillis)
         || world.mayBePruned(post)) {
