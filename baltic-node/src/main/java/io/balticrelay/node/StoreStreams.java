@@ -101,6 +101,13 @@ final class StoreStreams implements ChannelStreams {
     return channels;
   }
 
+  @Override
+  public boolean isCompleteFor(ChannelId channel, MemberId author, long afterOffset) {
+    return isAwaitingKey(channel)
+        && !incompleteChannels.getChannels().contains(channel)
+        && findNextOffset(channel, author, afterOffset) == ABSENT;
+  }
+
   private boolean isFetched(ChannelId channel) {
     String name = followedChannels.findName(channel);
     return name != null && followedChannels.getPriority(name) != FetchPriority.PAUSED;

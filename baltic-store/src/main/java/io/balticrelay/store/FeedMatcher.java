@@ -321,9 +321,11 @@ final class FeedMatcher {
     return false;
   }
 
-  private static boolean hasPossibleRepeat(List<Post> posts) {
+  /** A post of release 0.1.0 has no header to mark. */
+  private boolean hasPossibleRepeat(List<Post> posts) {
     for (int index = 0; index < posts.size(); index++) {
-      if (HeaderExtension.isPossibleRepeat(posts.get(index).header())) {
+      MessageHeader header = posts.get(index).header();
+      if (header == null ? !feed.getFloors().isEmpty() : HeaderExtension.isPossibleRepeat(header)) {
         return true;
       }
     }

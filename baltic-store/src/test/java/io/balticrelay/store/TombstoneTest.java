@@ -55,6 +55,17 @@ class TombstoneTest {
   }
 
   @Test
+  void deliversNoRepeatOfPrunedPostWithoutHeader() {
+    TestMessage original = TestMessage.create(CAROL, null, 7, 20);
+    store.appendSingly(List.of(original));
+    pruneAll();
+
+    store.appendSingly(List.of(TestMessage.create(CAROL, original, original.post())));
+
+    assertThat(store.getReader().getMessageCount()).isEqualTo(1);
+  }
+
+  @Test
   void deliversNoOriginalThatArrivesAfterItsRepeat() {
     store.getLog().addFloor(feed.get(1).toFloor(), false);
     store.appendSingly(List.of(createRepeat(feed.get(1), feed.get(0).post())));

@@ -31,6 +31,7 @@ public final class Channel {
   private long sinceMillis;
   private long savedSequence;
   private boolean isExpectingBacklog;
+  private boolean hasBacklog;
   private boolean isOwnFeedIncomplete;
   private boolean isOverQuota;
   private long writeRetryMillis;
@@ -99,6 +100,15 @@ public final class Channel {
   /** Returns whether the log is about to gain a backlog, which its peers may lack too. */
   public boolean isExpectingBacklog() {
     return isExpectingBacklog;
+  }
+
+  /** Returns whether there is evidence of a backlog, or a verified source announces one. */
+  public boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  public void setHasBacklog(boolean hasBacklog) {
+    this.hasBacklog = hasBacklog;
   }
 
   public void setSyncState(SyncState syncState, boolean isExpectingBacklog) {

@@ -17,6 +17,14 @@ public interface ChannelStreams {
   /** The offset of a message that is paused, excluded or pruned. Its predecessors may be here. */
   long SKIPPED = -2;
 
+  /**
+   * Returns whether only a missing key makes {@code channel} incomplete, and {@code author} has no
+   * message there after {@code afterOffset}.
+   */
+  default boolean isCompleteFor(ChannelId channel, MemberId author, long afterOffset) {
+    return false;
+  }
+
   /** Returns the last pruned offset, or 0. */
   long getFloorOffset(ChannelId channel);
 

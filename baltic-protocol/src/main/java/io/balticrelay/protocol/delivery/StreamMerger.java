@@ -425,7 +425,7 @@ public final class StreamMerger {
         oldestSuccessor = selectOlder(oldestSuccessor, run);
       } else if (state == DependencyState.DELIVERED && isDetached(run.buffer.getFirst())) {
         oldestDetached = selectOlder(oldestDetached, run);
-        isCycle &= isReleased(run) || areOtherChannelsComplete(run.channel);
+        isCycle &= isReleased(run) || areOtherChannelsComplete(run.channel, author);
       } else if (state == DependencyState.DELIVERED) {
         oldestReady = selectOlder(oldestReady, run);
       } else if (!hasPredecessor) {
@@ -450,9 +450,12 @@ public final class StreamMerger {
     return (last == null || last.sequence() != entry.sequence() - 1) && streams.followsFloor(entry);
   }
 
-  private boolean areOtherChannelsComplete(ChannelId channel) {
+  private boolean areOtherChannelsComplete(ChannelId channel, MemberId author) {
     return Stream.concat(incompleteChannels.stream(), streams.getIncompleteChannels().stream())
-        .allMatch(channel::equals);
+        .allMatch(
+            other ->
+                other.equals(channel)
+                    || streams.isCompleteFor(other, author, getScanOffset(other)));
   }
 
   private static boolean isReleased(HeldRun run) {

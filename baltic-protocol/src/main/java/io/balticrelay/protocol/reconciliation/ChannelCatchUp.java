@@ -34,6 +34,7 @@ public final class ChannelCatchUp {
   private final PreviewFetcher preview;
   private final SyncStateMachine state;
   private final Alarm previewAlarm;
+  private final Alarm pushAlarm;
   private boolean hadBacklog;
 
   /** The other parts of the channel. */
@@ -65,6 +66,7 @@ public final class ChannelCatchUp {
     this.scheduler = scheduler;
     this.listener = listener;
     previewAlarm = context.createAlarm(listener::onPreviewChanged);
+    pushAlarm = context.createAlarm(this::updateState);
     pushTimeout = new PushTimeout(channel);
     missingFeeds =
         new MissingFeeds(
@@ -84,12 +86,9 @@ public final class ChannelCatchUp {
     }
   }
 
-  /**
-   * Returns {@link Channel#getSyncState}, unless the next update will withdraw it. A backlog that
-   * only announcements show is {@link SyncState#UNKNOWN} to the application.
-   */
+  /** Returns {@link Channel#getSyncState}, unless the next update will withdraw it. */
   public SyncState getSyncState() {
-    return (channel.isCaughtUp() ? state.hasResumed() || state.hasLargeGap() : !state.hasEvidence())
+    return channel.isCaughtUp() && (state.hasResumed() || state.hasLargeGap())
         ? SyncState.UNKNOWN
         : channel.getSyncState();
   }
@@ -297,6 +296,7 @@ public final class ChannelCatchUp {
   public void close() {
     verifier.close();
     previewAlarm.cancel();
+    pushAlarm.cancel();
     scheduler.removeDownload(download);
   }
 
@@ -356,6 +356,11 @@ public final class ChannelCatchUp {
       state.onFetched(incoming);
     }
     listener.onAppended(incoming);
+    if (incoming.origin() == IncomingRange.Origin.PUSH
+        && channel.getSyncState() == SyncState.BEHIND) {
+      // No response follows a push that ends the backlog.
+      pushAlarm.scheduleWithin(0);
+    }
   }
 
   private void onDetached(IncomingRange incoming) {

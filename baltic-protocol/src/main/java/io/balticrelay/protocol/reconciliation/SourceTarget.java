@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
-import io.balticrelay.protocol.channel.SyncState;
 
 /**
  * The number of sources for one channel's backlog. It starts in proportion to the backlog, and is
@@ -68,9 +67,7 @@ final class SourceTarget {
     long dueBytes = download.getDueBytes();
     long nowMillis = channel.getContext().getTimeMillis();
     backlogStartMillis =
-        channel.getSyncState() == SyncState.BEHIND
-            ? Math.min(backlogStartMillis, nowMillis)
-            : Long.MAX_VALUE;
+        channel.hasBacklog() ? Math.min(backlogStartMillis, nowMillis) : Long.MAX_VALUE;
     if (nowMillis - SLOW_BACKLOG_MILLIS > backlogStartMillis) {
       channel.getContext().getOverlay().requestSources(channel.getId(), 0);
     }
@@ -90,7 +87,7 @@ final class SourceTarget {
     if (usesRelays && !usedRelays) {
       download.missingFeeds.requeueOffers();
     }
-    if (channel.getSyncState() != SyncState.BEHIND || download.hasLanSource()) {
+    if (!channel.hasBacklog() || download.hasLanSource()) {
       periodStartMillis = -1;
       return;
     }

@@ -262,7 +262,7 @@ final class SyncStateMachine {
     return channel.countPeers(peer -> condition.test(peer) && !missingFeeds.isPenalized(peer)) > 0;
   }
 
-  boolean hasEvidence() {
+  private boolean hasEvidence() {
     return channel.isOwnFeedIncomplete() || evidence.hasMissingPosition();
   }
 
@@ -277,10 +277,12 @@ final class SyncStateMachine {
     SyncState previous = channel.getSyncState();
     boolean isDue = isFetching() && missingFeeds.getDueCount() > 0;
     SyncState state = phase == Phase.CURRENT ? SyncState.CURRENT : SyncState.UNKNOWN;
-    if (hasEvidence()
-        || (isDue && verifiedSources.stream().anyMatch(missingFeeds::hasUnexpiredOffers))) {
+    if (hasEvidence()) {
       state = SyncState.BEHIND;
     }
+    channel.setHasBacklog(
+        state == SyncState.BEHIND
+            || (isDue && verifiedSources.stream().anyMatch(missingFeeds::hasUnexpiredOffers)));
     boolean isExpectingBacklog =
         isFetching()
             && channel.isFetchEnabled()

@@ -94,7 +94,7 @@ final class FloorSelector {
     if (floor != null
         && floor.sequence() > channel.getFeedEnd(context.getSelf())
         && context.getAuthenticator().isTrusted(floor.credential())) {
-      addFloor(selectVote(votes), votes.size() > 1 ? null : votes.get(0).peer().getId(), false);
+      addFloor(selectVote(votes), votes.size() > 1 ? null : votes.get(0).peer().getId());
     }
   }
 
@@ -103,21 +103,22 @@ final class FloorSelector {
     return votes.get(Math.min(1, votes.size() - 1));
   }
 
-  /**
-   * With {@code isDependency}, a floor within the feed's length ends a branch that the log lacks.
-   */
-  private void addFloor(FloorPoll.Vote vote, @Nullable MemberId soleWitness, boolean isDependency) {
+  private void addFloor(FloorPoll.Vote vote, @Nullable MemberId soleWitness) {
     FeedFloor floor = Objects.requireNonNull(vote.floor());
     FeedPosition position = floor.getPosition();
     long feedSinceMillis = getSinceMillis(position);
     long feedEnd = channel.getFeedEnd(position.author());
     provisionalFloors.putEntry(new ProvisionalFloors.Entry(position, feedSinceMillis, soleWitness));
 
-    boolean isUnread =
-        (floor.sequence() > feedEnd
-                || isDependency
-                || channel.getFeedLength(position.author()) == 0)
-            && (feedEnd > 0 || hasHadMessages());
+    // Below a known floor, readers have had the messages or have been told, unless none followed
+    // it.
+    FeedFloor known = channel.findHighestFloor(position.author());
+    boolean isNew =
+        known == null
+            || floor.sequence() >= known.sequence()
+            || !known.coversTimes(floor.clock(), floor.timestampMillis())
+            || channel.getFeedLength(position.author()) == 0;
+    boolean isUnread = isNew && (feedEnd > 0 || hasHadMessages());
     log.addFloor(
         floor, isUnread && (vote.hasPruned() || !isExcluded(position, floor.timestampMillis())));
     host.onFloorAdded(position.author());
@@ -195,7 +196,7 @@ final class FloorSelector {
         staleListener.accept(query.announcers);
         return;
       }
-      addFloor(chosen, isConfirmed ? null : voter, query.isDependency);
+      addFloor(chosen, isConfirmed ? null : voter);
       if (query.isDependency) {
         // The floor has voided any offers of a shorter branch.
         staleListener.accept(query.announcers);

@@ -111,6 +111,34 @@ class StreamMergerTest {
   }
 
   @Test
+  void holdsNoMessageAboveFloorForTheMissingKeyOfAnotherAuthor() {
+    createEntry(CHAT, AUTHOR, 1);
+    streams.incompleteChannels.add(JOBS);
+    streams.isAwaitingKey = true;
+
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 2));
+
+    assertThat(mergeAll()).containsExactly(2);
+  }
+
+  @Test
+  void checksNoOtherChannelForEachMessageOfBacklog() {
+    int channelCount = 100;
+    int messageCount = 100 * channelCount;
+    StreamEntry previous = createEntry(JOBS, AUTHOR, 1);
+    streams.appendEntries(previous);
+    for (int index = 1; index < messageCount; index++) {
+      ChannelId channel = new ChannelId(index % channelCount);
+      channels.add(channel);
+      previous = createEntry(channel, AUTHOR, 1 + index / channelCount, previous);
+      streams.appendEntries(previous);
+    }
+
+    assertThat(mergeAll()).hasSize(messageCount).isSorted();
+    assertThat(streams.versionReadCount).isLessThan(2 * messageCount);
+  }
+
+  @Test
   void ordersMessageAboveFloorAfterEarlierMessagesOfOtherChannels() {
     StreamEntry job = createEntry(JOBS, AUTHOR, 1);
     createEntry(CHAT, AUTHOR, 1, job);
@@ -318,6 +346,9 @@ class StreamMergerTest {
     /** As in a private channel, whose key is found to have arrived only by a read. */
     boolean isCompletedByRead;
 
+    boolean isAwaitingKey;
+    int versionReadCount;
+
     void appendEntries(StreamEntry... entries) {
       for (StreamEntry entry : entries) {
         List<StreamEntry> log = getLog(entry.channel());
@@ -360,12 +391,18 @@ class StreamMergerTest {
     }
 
     @Override
+    public boolean isCompleteFor(ChannelId channel, MemberId author, long afterOffset) {
+      return isAwaitingKey && findNextOffset(channel, author, afterOffset) == ABSENT;
+    }
+
+    @Override
     public long getLastOffset(ChannelId channel) {
       return getLog(channel).size();
     }
 
     @Override
     public long getVersion(ChannelId channel) {
+      versionReadCount++;
       return getLastOffset(channel);
     }
 
