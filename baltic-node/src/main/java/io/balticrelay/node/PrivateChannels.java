@@ -36,7 +36,7 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   /** Includes unfollowed channels, on whose messages later posts still depend. */
   private final Map<ChannelId, KnownChannel> knownChannels = new ConcurrentHashMap<>();
 
-  /** Replaced when it is full, and when a channel is attached. */
+  /** Replaced when it is full, and when a name is added. */
   private volatile Map<Alias, ChannelId> resolvedAliases = new ConcurrentHashMap<>();
 
   private record KnownChannel(String name, ChannelId ownAlias) {}
@@ -56,6 +56,7 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
       knownChannels.put(
           ChannelId.fromName(name),
           new KnownChannel(name, PrivateChannelNames.computeAlias(name, self)));
+      resolvedAliases = new ConcurrentHashMap<>();
     }
   }
 
@@ -72,7 +73,6 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     if (channel == null || !channel.getStatements().equals(statements)) {
       channel = new PrivateChannel(engine, name, statements, rosterFiles);
       channelsByName.put(name, channel);
-      resolvedAliases = new ConcurrentHashMap<>();
     }
     return channel;
   }
@@ -159,7 +159,7 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
 
   /** Returns {@code dependencies} with the ids of the known private channels for their aliases. */
   List<Dependency> resolveAliases(MemberId author, List<Dependency> dependencies) {
-    if (channelsByName.isEmpty()) {
+    if (knownChannels.isEmpty()) {
       return dependencies;
     }
     if (resolvedAliases.size() > MAX_CACHED_ALIAS_COUNT) {
@@ -176,9 +176,9 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   }
 
   private ChannelId resolveAlias(Alias alias) {
-    for (String name : channelsByName.keySet()) {
-      if (PrivateChannelNames.computeAlias(name, alias.author()).equals(alias.id())) {
-        return ChannelId.fromName(name);
+    for (KnownChannel known : knownChannels.values()) {
+      if (PrivateChannelNames.computeAlias(known.name(), alias.author()).equals(alias.id())) {
+        return ChannelId.fromName(known.name());
       }
     }
     return alias.id();
