@@ -242,3 +242,11 @@ threshold or less inlining to cut that. Neither does. CPU time of a return's fir
 
 R8 also needs ten minutes of CPU time for each build. Java 17 has no cache for compiled code, so the compiler's share falls only with the
 amount of code that a return runs.
+
+**Huge pages** had gained nothing in three earlier tries, all of which timed a start or a return. They help the cold wake-ups of live traffic:
+2.5 against 2.8 ms for a message on a phone (one pair). In `steady` with 900 processes, three alternating pairs, the nodes used 1,766, 1,761
+and 1,800 s of CPU time against 2,002 (a contended host), 1,838 and 1,877. The excess was 1.27 / 1.53, 1.22 / 1.43 and 1.22 / 1.68 s against
+1.44 / 2.38, 1.25 / 1.49 and 1.25 / 1.68. They cost 3 MiB.
+
+**A young generation of 18 MiB** in place of 12, with more free space in the old one, takes an eight-hour return's collections from 1.9 to
+1.0 s of 18.9, and its peak RSS from 117 to 129 MiB (one pair).
