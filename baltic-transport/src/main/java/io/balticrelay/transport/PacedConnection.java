@@ -189,7 +189,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   }
 
   @Override
-  public void setBulkWeight(int weight) {
+  public void setBulkWeight(double weight) {
     bulkWeight = weight;
   }
 

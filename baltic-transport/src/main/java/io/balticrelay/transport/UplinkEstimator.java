@@ -7,13 +7,15 @@ import io.balticrelay.transport.recovery.ReliableSender;
 import io.balticrelay.transport.recovery.RoundTripEstimator;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 
 /**
  * Detects that the device's own uplink is the bottleneck, and measures it.
  *
  * <p>A queue at one peer delays one connection, and a queue in the uplink delays all. So the
- * uplink's queue is the lowest outbound queueing delay of any connection. While all busy
+ * uplink's queue is a low quantile of the connections' outbound queueing delays. It is not their
+ * minimum, because a path that was first measured behind a queue does not show it. While the busy
  * connections show a queue, an idle one is pinged to confirm it. Rates are IP bytes per second.
  */
 final class UplinkEstimator {
@@ -61,15 +63,11 @@ final class UplinkEstimator {
   private static final class Sample {
     final List<PacedConnection> idleConnections = new ArrayList<>();
     long deliveredBytes;
+    long lostBytes;
     long inFlightBytes;
     long urgentBytes;
-    long minQueueMicros = Long.MAX_VALUE;
+    long queueMicros = Long.MAX_VALUE;
     int measuredCount;
-
-    // The same, of only the measurements within the interval.
-    long freshMinQueueMicros = Long.MAX_VALUE;
-    int freshCount;
-
     int lossyCount;
   }
 
@@ -100,8 +98,13 @@ final class UplinkEstimator {
       return;
     }
     Sample sample = collectSample(nowMicros);
+    // A full uplink drops the same part of the untracked bytes, which are most of a relay's.
+    double deliveredFraction =
+        (sample.deliveredBytes + 1.0) / (sample.deliveredBytes + sample.lostBytes + 1.0);
     rates[(int) (++sampleCount % RATE_SAMPLE_COUNT)] =
-        (sample.deliveredBytes + untrackedBytes) * 1_000_000 / elapsedMicros;
+        (sample.deliveredBytes + (long) (deliveredFraction * (double) untrackedBytes))
+            * 1_000_000
+            / elapsedMicros;
     boolean isLoaded =
         rateLimit > 0
             || sample.inFlightBytes + untrackedBytes * SAMPLE_MICROS / elapsedMicros / 2
@@ -112,14 +115,14 @@ final class UplinkEstimator {
     int connectionCount = sample.measuredCount + sample.idleConnections.size();
     boolean isConclusive =
         sample.measuredCount >= Math.max(2, Math.min(REQUIRED_CONNECTION_COUNT, connectionCount));
-    if (isLoaded && sample.minQueueMicros >= SATURATED_QUEUE_MICROS) {
+    if (isLoaded && sample.queueMicros >= SATURATED_QUEUE_MICROS) {
       pingIdleConnections(sample, scheduler);
     }
     if (!isLoaded || (connectionCount == 0 && sample.inFlightBytes == 0)) {
       queueMicros = 0;
     } else {
       queueMicros =
-          isConclusive ? sample.minQueueMicros : Math.min(queueMicros, sample.minQueueMicros);
+          isConclusive ? sample.queueMicros : Math.min(queueMicros, sample.queueMicros);
     }
     rebaseForeignDelay(nowMicros);
     boolean isPoliced = isLoaded && isConclusive && 2 * sample.lossyCount > sample.measuredCount;
@@ -142,6 +145,8 @@ final class UplinkEstimator {
 
   private Sample collectSample(long nowMicros) {
     Sample sample = new Sample();
+    List<Long> delays = new ArrayList<>();
+    List<Long> preferredDelays = new ArrayList<>();
     for (PacedConnection connection : connections) {
       ReliableSender sender = connection.sender;
       long deliveredBytes = sender.takeDeliveredBytes();
@@ -153,14 +158,18 @@ final class UplinkEstimator {
       RoundTripEstimator roundTrip = sender.getRoundTrip();
       boolean isMeasured = roundTrip.hasSampleSince(nowMicros - 2 * SAMPLE_MICROS);
       long freshMicros = roundTrip.takeMinOutboundQueueMicros();
-      if (isMeasured && freshMicros != Long.MAX_VALUE) {
-        sample.freshCount++;
-        sample.freshMinQueueMicros = Math.min(sample.freshMinQueueMicros, freshMicros);
-      }
       if (isMeasured) {
         sample.measuredCount++;
         sample.lossyCount += 8 * lostBytes > deliveredBytes ? 1 : 0;
-        sample.minQueueMicros = Math.min(sample.minQueueMicros, roundTrip.getOutboundQueueMicros());
+        sample.lostBytes += lostBytes;
+        delays.add(roundTrip.getOutboundQueueMicros());
+        if (queueMicros < SATURATED_QUEUE_MICROS / 2) {
+          roundTrip.markCalibrated();
+        }
+        // An old measurement of a quiet connection would hide the start of an overload.
+        if (rateLimit == 0 ? freshMicros != Long.MAX_VALUE : roundTrip.isCalibrated()) {
+          preferredDelays.add(rateLimit == 0 ? freshMicros : roundTrip.getOutboundQueueMicros());
+        }
       } else if (sender.getInFlightBytes() == 0) {
         sample.idleConnections.add(connection);
       }
@@ -170,11 +179,18 @@ final class UplinkEstimator {
             sender.getQueuedBytes(Lane.CONTROL) + sender.getQueuedBytes(Lane.LIVE);
       }
     }
-    // An old measurement of a quiet connection would hide the start of an overload.
-    if (rateLimit == 0 && sample.freshCount >= REQUIRED_CONNECTION_COUNT) {
-      sample.minQueueMicros = sample.freshMinQueueMicros;
+    if (!delays.isEmpty()) {
+      sample.queueMicros =
+          selectQuantile(
+              preferredDelays.size() >= REQUIRED_CONNECTION_COUNT ? preferredDelays : delays);
     }
     return sample;
+  }
+
+  /** Returns the least of up to four {@code delays}, and the lower tercile of many. */
+  private static long selectQuantile(List<Long> delays) {
+    Collections.sort(delays);
+    return delays.get(Math.max(0, delays.size() - 2) / 3);
   }
 
   private void pingIdleConnections(Sample sample, UplinkScheduler scheduler) {

@@ -38,7 +38,7 @@ final class UplinkScheduler {
     /** The virtual time at which the flow's last bulk burst ends. */
     private long finishTag;
 
-    int bulkWeight = 1;
+    double bulkWeight = 1;
 
     /** Returns the most urgent lane that could send now, or {@link ReliableSender#NO_LANE}. */
     abstract int getReadyLane(long nowMicros);
@@ -212,7 +212,7 @@ final class UplinkScheduler {
         }
         if (queueIndex == Chunk.BULK_LANE) {
           virtualTime = Math.max(virtualTime, flow.finishTag);
-          flow.finishTag = virtualTime + (chargedBytes - startBytes) / flow.bulkWeight;
+          flow.finishTag = virtualTime + (long) ((double) (chargedBytes - startBytes) / flow.bulkWeight);
         }
         nowMicros = network.getTimeMicros();
       }

@@ -266,6 +266,22 @@ class CongestionTest {
     assertThat(reverse.getPathStatistics().outboundQueueMillis()).isLessThan(5);
   }
 
+  /** Each new connection takes the queue that it finds for a part of its path. */
+  @Test
+  void keepsUplinkQueueShortWhileConnectionsOpenBehindIt() {
+    Transfer transfer = startTransfer(1, 4, 10);
+    for (int count = 0; count < 20; count++) {
+      VirtualHost receiver = new VirtualHost(transfer.clock);
+      receiver.downlink.delayMicros = transfer.getDownlink().delayMicros;
+      Connection connection = transfer.senders.get(0).dialContact(receiver);
+ transfer.clock.runFor(500);
+ Transfer.fillQueue(connection);
+    }
+    transfer.measureGoodput(5000);
+
+    assertThat(transfer.getLiveDelayMillis(90)).isLessThan(200);
+  }
+
   @Test
   void sharesSaturatedUplinkByWeight() {
     Transfer transfer = startTransfer(1, 5, 20);

@@ -249,6 +249,33 @@ class PathTest {
     assertThat(clock.runUntil(() -> acceptor.frames.contains(frame), 1000)).isLessThan(50);
   }
 
+  /** The relayed links offer far more than the uplink carries, and no peer reports their losses. */
+  @Test
+  void relayDoesNotCountDroppedPacketsAsCapacity() {
+    relay.uplink.mbitPerSecond = 2;
+    relay.uplink.queueMillis = 100;
+    List<Connection> senders = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      VirtualHost sender = new VirtualHost(clock);
+      VirtualHost receiver = new VirtualHost(clock);
+      sender.writableHandler = Transfer::fillQueue;
+      relay.transport.openRelay(index);
+      receiver.openLink(index, sender, false, relayed);
+      senders.add(sender.openLink(index, receiver, true, relayed));
+    }
+    for (int index = 0; index < 4; index++) {
+      Connection own = relay.dialContact(new VirtualHost(clock));
+      clock.repeatTask(50, () -> own.sendFrame(TestFrame.createRandom(Lane.LIVE, 100, 1)));
+    }
+    clock.runFor(5000);
+    senders.forEach(Transfer::fillQueue);
+
+    clock.runFor(3000);
+
+    assertThat(relay.transport.getUplinkStatus().capacityBytesPerSecond())
+        .isBetween(150_000L, 350_000L);
+  }
+
   @Test
   void relayLimitsItsRate() {
     openRelayedLink();

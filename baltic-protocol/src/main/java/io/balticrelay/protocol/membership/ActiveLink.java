@@ -81,7 +81,7 @@ final class ActiveLink implements Neighbor {
   }
 
   @Override
-  public void setBulkWeight(int weight) {
+  public void setBulkWeight(double weight) {
     session.getConnection().setBulkWeight(weight);
   }
 

@@ -48,6 +48,9 @@ final class DegreeController {
 
   private static final int THROTTLED_ATTEMPT_COUNT = 6;
 
+  /** A catch-up opens no further link that needs a punch while so many are relayed. */
+  private static final int MAX_RELAYED_COUNT = 12;
+
   private static final int MAX_INCREMENTED_TARGET = 10;
   private static final int REQUEST_LIFETIME_MILLIS = 3000;
 
@@ -271,6 +274,11 @@ final class DegreeController {
           || (isWaiting && !isRequested && rank != PeerRanking.LAPTOP && degree.totalCount() > 0)) {
         break;
       }
+      if (catchUpChannels.contains(scope)
+          && !needsBasePeer(scope, degree, rank)
+          && !canBecomeDirect(entry.getMember())) {
+        continue;
+      }
       boolean isHighPriority =
           degree.totalCount() == 0 && (isIsolated || !self.getCongestion().isCongested());
       if ((isHighPriority || peers.size() < activeView.getCapacity())
@@ -284,11 +292,23 @@ final class DegreeController {
     return isWaiting;
   }
 
+  /** A further source that stays relayed adds no uplink, and its upkeep loads the relay's. */
+  private boolean canBecomeDirect(PeerDescriptor member) {
+    return !dialer.needsRelay(member)
+        || (dialer.canPunch(member)
+            && activeView.selectLinks(ActiveLink::isRelayed).size()
+                    + dialer.getExpectedPeers().stream().filter(dialer::needsRelay).count()
+                < MAX_RELAYED_COUNT);
+  }
+
   private boolean needsPeer(ChannelId scope, Degree degree, PeerRanking rank) {
+    return degree.totalCount() < getRequestedCount(scope) || needsBasePeer(scope, degree, rank);
+  }
+
+  private boolean needsBasePeer(ChannelId scope, Degree degree, PeerRanking rank) {
     int target = getBaseTarget(scope);
     boolean lacksBackbone = degree.backboneCount() < target && !self.getCongestion().isCongested();
-    return degree.totalCount() < getRequestedCount(scope)
-        || switch (rank) {
+    return switch (rank) {
           case LAPTOP -> degree.totalCount() < target || lacksBackbone;
           case PUBLIC_LAPTOP ->
               degree.totalCount() < target || (lacksBackbone && self.getDescriptor().isLaptop());
@@ -419,7 +439,8 @@ final class DegreeController {
       releasable.removeIf(
           link ->
               link.isInScope(scope)
-                  && (degree.totalCount() <= getRequestedCount(scope)
+                  && ((degree.totalCount() <= getRequestedCount(scope)
+ && !(link.isRelayed() && catchUpChannels.contains(scope)))
                       || (isBackbone(link.getDescriptor())
                               ? degree.backboneCount()
                               : degree.totalCount())

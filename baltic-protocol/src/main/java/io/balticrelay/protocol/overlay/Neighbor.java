@@ -31,7 +31,7 @@ public interface Neighbor {
   boolean isWritable();
 
   /** Sets the positive weight, by default 1, of the bulk lane on a saturated uplink. */
-  void setBulkWeight(int weight);
+  void setBulkWeight(double weight);
 
   /** Returns whether the peer has missed heartbeats, or says that its access link is overloaded. */
   boolean isCongested();

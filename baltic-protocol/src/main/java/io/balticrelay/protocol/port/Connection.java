@@ -51,7 +51,7 @@ public interface Connection {
   void sendPing();
 
   /** Sets the positive weight, by default 1, of the bulk lane on a saturated uplink. */
-  void setBulkWeight(int weight);
+  void setBulkWeight(double weight);
 
   /** Returns the path in use; during an attempt, the first candidate. */
   Candidate getPath();

@@ -58,6 +58,8 @@ final class DownlinkWindow {
   private long deliveredBytes;
   private long arrivedBytes;
   private boolean hasFrame;
+  private long backlogStartMillis = -1;
+  private long backlogStartBytes;
   private long busySinceMillis;
 
   /** The shortest path of the sources. The others may have been measured behind the queue. */
@@ -77,6 +79,10 @@ final class DownlinkWindow {
   /** Precedes a request for {@code byteCount} bytes on a path of {@code pathMillis}. */
   void recordRequest(int byteCount, int pathMillis, long nowMillis) {
     inFlightBytes += byteCount;
+    if (backlogStartMillis < 0) {
+ backlogStartMillis = nowMillis;
+ backlogStartBytes = arrivedBytes;
+ }
     if (requestedBytes == 0) {
       busySinceMillis = nowMillis + pathMillis;
       roundStartMillis = busySinceMillis;
@@ -134,6 +140,7 @@ final class DownlinkWindow {
       rate.addSample(byteCount, busySinceMillis, nowMillis, getLatencyMillis(), isFull() ? 3 : 1);
     }
     if (dueBytes == 0) {
+      backlogStartMillis = -1;
       queueTimeMillis = INITIAL_QUEUE_TIME_MILLIS;
       meanDelayMillis = 0;
       roundStartBytesPerMilli = 0;
@@ -153,8 +160,7 @@ final class DownlinkWindow {
 
   /** Returns whether the downlink has had no queue for so long that the queue time has grown. */
   boolean isUnderused() {
-    return queueTimeMillis > 2 * Math.max(INITIAL_QUEUE_TIME_MILLIS, roundTripMillis)
-        && meanDelayMillis < getTargetDelayMillis() / 4;
+    return queueTimeMillis > 2 * Math.max(INITIAL_QUEUE_TIME_MILLIS, roundTripMillis);
   }
 
   /** Returns the round trip without the queue, of a link that has just measured {@code millis}. */
@@ -175,6 +181,11 @@ final class DownlinkWindow {
   /** Returns how long the downlink needs for the bytes that are on their way. */
   double getDrainMillis() {
     return rate.estimateMillis(inFlightBytes);
+  }
+
+  /** Returns the delivery rate since the first request of this backlog. */
+  int getMeanBytesPerMilli(long nowMillis) {
+    return backlogStartMillis < 0 ? 0 : (int) ((arrivedBytes - backlogStartBytes) / (nowMillis - backlogStartMillis + 1));
   }
 
   long getDueBytes() {

@@ -254,7 +254,7 @@ public final class FetchScheduler {
     List<MissingFeed.Claim> claims = download.missingFeeds.claimSuccessors(peer, messageCount);
     if (!claims.isEmpty()) {
       pipeline.sendRequest(
-          new RangeRequest(download, peer, createRequestId(), true, false, requestBytes, claims));
+          new RangeRequest(download, peer, createRequestId(), true, false, requestBytes, 0, claims));
     }
   }
 
@@ -287,6 +287,7 @@ public final class FetchScheduler {
               pipeline.isBulk,
               isFallback,
               requestBytes,
+ window.getMeanBytesPerMilli(context.getTimeMillis()),
               claims));
     } else if (pipeline.isEmpty()) {
       for (ChannelPeer other : download.channel.getPeers()) {

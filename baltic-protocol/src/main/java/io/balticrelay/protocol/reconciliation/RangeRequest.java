@@ -38,6 +38,7 @@ final class RangeRequest {
       boolean isBulk,
       boolean isFallback,
       int requestBytes,
+      int meanBytesPerMilli,
       List<MissingFeed.Claim> claims) {
     this.download = download;
     this.peer = peer;
@@ -61,6 +62,7 @@ final class RangeRequest {
             isFallback,
             download.channel.getContext().getCompressor().isAvailable(),
             Math.min(2 * Math.max(estimatedBytes, requestBytes), RequestFrame.MAX_RESPONSE_BYTES),
+ meanBytesPerMilli,
             spans);
   }
 
@@ -72,7 +74,7 @@ final class RangeRequest {
     context.addToCounter(Counter.FETCHED_MESSAGES, messageCount);
     if (messageCount > 0) {
       int overheadBytes = messageCount * MissingFeeds.MESSAGE_OVERHEAD_BYTES;
-      pipeline.recordFrame(this, response.getPayloadBytes() + overheadBytes, compressedBytes);
+      pipeline.recordFrame(this, response.getPayloadBytes() + overheadBytes, compressedBytes, response.uplinkQueueMillis());
     }
     IncomingRange.Origin origin =
         frame.isBulk() ? IncomingRange.Origin.CATCH_UP : IncomingRange.Origin.REPAIR;

@@ -6,13 +6,14 @@ import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.message.MessageRange;
-import io.balticrelay.protocol.overlay.Neighbor;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.uplink.SendScheduler;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,14 @@ public final class RangeServer {
   /** A client of a saturated uplink gets a frame this often, and so does not time out. */
   private static final int FRAME_INTERVAL_MILLIS = 1_000;
 
-  /** A member behind a symmetric NAT has a fifth to a quarter of the direct links of others. */
-  private static final int SYMMETRIC_WEIGHT = 5;
+  /** The factor by which a client's share may differ from an equal one, whatever it reports. */
+  private static final double MAX_WEIGHT = 8;
+
+  /** A client with half the sources of the others then gets 84% of their rate. */
+  private static final int WEIGHT_EXPONENT = 3;
+
+  /** How far the queue of a saturated uplink swings above its estimate. */
+  private static final int QUEUE_MARGIN_MILLIS = 20;
 
   private static final int RETRY_MILLIS = 400;
   private static final int POLL_MILLIS = 20;
@@ -46,6 +53,9 @@ public final class RangeServer {
   private static final class Client {
     final ArrayDeque<ReadJob> jobs = new ArrayDeque<>();
     boolean isReading;
+
+    /** The rate that the client has reported, from all its sources. */
+    int meanBytesPerMilli;
   }
 
   public RangeServer(NodeContext context, SendScheduler scheduler) {
@@ -59,6 +69,9 @@ public final class RangeServer {
   }
 
   public void onRequest(Channel channel, ChannelPeer peer, RequestFrame request) {
+    if (request.isBulk()) {
+      getClient(peer.getLink(), true).meanBytesPerMilli = request.meanBytesPerMilli();
+    }
     addJob(new ReadJob(channel, peer, request), request.isFallback());
   }
 
@@ -84,20 +97,47 @@ public final class RangeServer {
       sendRefusal(job, ResponseFrame.Status.METERED, RETRY_MILLIS);
       return;
     }
-    Client client =
-        (job.isBulk ? bulkClients : liveClients).computeIfAbsent(link, unused -> new Client());
+    Client client = getClient(link, job.isBulk);
     if (client.jobs.size() > RequestFrame.MAX_OPEN_COUNT) {
       refuseJob(job, RETRY_MILLIS);
       return;
     }
     if (job.isBulk) {
-      Neighbor neighbor = link.getNeighbor();
-      context.getOverlay().retainLink(neighbor);
-      neighbor.setBulkWeight(
-          neighbor.getDescriptor().isSymmetric() && !neighbor.isRelayed() ? SYMMETRIC_WEIGHT : 1);
+      context.getOverlay().retainLink(link.getNeighbor());
+      link.getNeighbor().setBulkWeight(computeWeight(client));
     }
     client.jobs.add(job);
     serveClient(client);
+  }
+
+  private Client getClient(Link link, boolean isBulk) {
+    return (isBulk ? bulkClients : liveClients).computeIfAbsent(link, unused -> new Client());
+  }
+
+  /**
+   * Favors the clients that get least from all their sources together. A return that has just
+   * begun has got nothing, so its preview and a small backlog pass the long ones.
+   */
+  private double computeWeight(Client client) {
+    List<Client> competitors = listBusyClients();
+    double rateSum = client.meanBytesPerMilli + 1.0;
+    for (Client other : competitors) {
+      rateSum += other.meanBytesPerMilli;
+    }
+    double ratio = rateSum / (competitors.size() + 1) / (client.meanBytesPerMilli + 1.0);
+    return Math.max(1 / MAX_WEIGHT, Math.min(MAX_WEIGHT, StrictMath.pow(ratio, WEIGHT_EXPONENT)));
+  }
+
+  /** Returns the clients whose responses wait for the uplink. */
+  private List<Client> listBusyClients() {
+    List<Client> clients = new ArrayList<>();
+    bulkClients.forEach(
+        (link, client) -> {
+          if (link.getNeighbor().getQueuedBytes(Lane.BULK) > 0) {
+            clients.add(client);
+          }
+        });
+    return clients;
   }
 
   private void refuseJob(ReadJob job, int retryMillis) {
@@ -153,11 +193,7 @@ public final class RangeServer {
     if (capacity == 0) {
       return MAX_READ_BYTES;
     }
-    int clientCount = 1;
-    for (Link link : bulkClients.keySet()) {
-      clientCount += link.getNeighbor().getQueuedBytes(Lane.BULK) > 0 ? 1 : 0;
-    }
-    long shareBytes = capacity * FRAME_INTERVAL_MILLIS / 1_000 / clientCount;
+    long shareBytes = capacity * FRAME_INTERVAL_MILLIS / 1_000 / (listBusyClients().size() + 1);
     return (int) Math.max(MIN_READ_BYTES, Math.min(MAX_READ_BYTES, shareBytes));
   }
 
@@ -204,6 +240,16 @@ public final class RangeServer {
             block,
             isLast,
             statuses,
-            retryMillis));
+            retryMillis,
+            estimateUplinkQueueMillis()));
+  }
+
+  /** Errs upwards, since a client that takes this queue for its own shrinks its window to nothing. */
+  private int estimateUplinkQueueMillis() {
+    UplinkStatus uplink = context.getOverlay().getUplinkStatus();
+    boolean isFull =
+        uplink.capacityBytesPerSecond() > 0
+            && 5 * uplink.sendBytesPerSecond() > 4 * uplink.capacityBytesPerSecond();
+    return uplink.queueMillis() + (isFull ? QUEUE_MARGIN_MILLIS : 0);
   }
 }

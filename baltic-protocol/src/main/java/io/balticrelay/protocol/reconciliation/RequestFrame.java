@@ -14,6 +14,7 @@ import java.util.List;
  * @param isBulk true for catch-up, answered on the bulk lane; false for the repair of a broadcast
  * @param isFallback whether no unmetered peer offers the spans to the sender
  * @param maxBytes the payload bytes after which the receiver starts no further range
+ * @param meanBytesPerMilli the rate at which the sender's backlog has arrived from all its sources
  */
 public record RequestFrame(
     ChannelId channel,
@@ -22,6 +23,7 @@ public record RequestFrame(
     boolean isFallback,
     boolean acceptsCompression,
     int maxBytes,
+    int meanBytesPerMilli,
     List<FeedSpan> spans)
     implements ChannelFrame {
   static final int MAX_SPAN_COUNT = 256;
@@ -39,6 +41,7 @@ public record RequestFrame(
         proto.getIsFallback(),
         proto.getAcceptsZstd(),
         WireReader.requireCount("maxBytes", proto.getMaxBytes(), MAX_RESPONSE_BYTES),
+ WireReader.requireCount("meanBytesPerMilli", proto.getMeanBytesPerMilli(), Integer.MAX_VALUE),
         WireReader.decodePacked(proto.getSpans(), MAX_SPAN_COUNT, FeedSpan::readFrom));
   }
 
@@ -55,7 +58,7 @@ public record RequestFrame(
             .setIsBulk(isBulk)
             .setIsFallback(isFallback)
             .setAcceptsZstd(acceptsCompression)
-            .setMaxBytes(maxBytes)
+            .setMaxBytes(maxBytes).setMeanBytesPerMilli(meanBytesPerMilli)
             .setSpans(WireWriter.encodePacked(spans, FeedSpan::writeTo))
             .build());
   }

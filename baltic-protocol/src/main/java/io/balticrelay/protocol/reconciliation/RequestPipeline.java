@@ -158,8 +158,11 @@ final class RequestPipeline {
     return null;
   }
 
-  /** Measures a frame of {@code byteCount} bytes, which had {@code compressedBytes} or else 0. */
-  void recordFrame(RangeRequest request, int byteCount, int compressedBytes) {
+  /**
+   * Measures a frame of {@code byteCount} bytes, which had {@code compressedBytes} or else 0, and
+   * has waited for {@code uplinkQueueMillis} at its source.
+   */
+  void recordFrame(RangeRequest request, int byteCount, int compressedBytes, int uplinkQueueMillis) {
     arrivalMillis = stalls.getRunningMillis();
     // Otherwise a peer could defer one request for ever by answering later ones.
     if (countUnansweredBytes(request) == request.estimatedBytes) {
@@ -169,7 +172,7 @@ final class RequestPipeline {
       long nowMillis = context.getTimeMillis();
       PathStatistics path = neighbor.getPathStatistics();
       int pathMillis = Math.min(baseRoundTripMillis, path.minRoundTripMillis());
-      int queueMillis = path.inboundQueueMillis() + path.minRoundTripMillis() - pathMillis;
+      int queueMillis = path.inboundQueueMillis() + path.minRoundTripMillis() - pathMillis - uplinkQueueMillis;
       window.recordFrame(byteCount, pathMillis, queueMillis, nowMillis);
       long earliestMillis = request.sentMillis + path.minRoundTripMillis();
       rate.addSample(byteCount, earliestMillis, nowMillis, window.getLatencyMillis(), 2);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param block the compressed ranges, in which case {@code ranges} is empty
  * @param spanStatuses in the last part, the status of each span that the sender has tried to read
+ * @param uplinkQueueMillis the part of this frame's delay that is due to the sender's uplink
  * @param retryMillis the delay before the next request, after a status of {@link Status#RETRY}
  */
 public record ResponseFrame(
@@ -29,7 +30,8 @@ public record ResponseFrame(
     RangeCompressor.@Nullable Block block,
     boolean isLast,
     List<Status> spanStatuses,
-    int retryMillis)
+    int retryMillis,
+    int uplinkQueueMillis)
     implements ChannelFrame {
   public static final int MAX_RANGE_COUNT = 256;
 
@@ -53,7 +55,7 @@ public record ResponseFrame(
   public static ResponseFrame createRefusal(
       ChannelId channel, long requestId, Status status, int retryMillis) {
     return new ResponseFrame(
-        channel, requestId, false, List.of(), null, true, List.of(status), retryMillis);
+        channel, requestId, false, List.of(), null, true, List.of(status), retryMillis, 0);
   }
 
   public static ResponseFrame readFrom(ChannelId channel, WireReader reader) {
@@ -77,7 +79,8 @@ public record ResponseFrame(
         compressed == null ? null : () -> compressed,
         proto.getIsLast(),
         statuses,
-        WireReader.requireCount("retryMillis", proto.getRetryMillis(), MAX_RETRY_MILLIS));
+        WireReader.requireCount("retryMillis", proto.getRetryMillis(), MAX_RETRY_MILLIS),
+ WireReader.requireCount("uplinkQueueMillis", proto.getUplinkQueueMillis(), Integer.MAX_VALUE));
   }
 
   @Override
@@ -99,7 +102,7 @@ public record ResponseFrame(
             .setIsBulk(isBulk)
             .setIsLast(isLast)
             .setIsZstd(block != null)
-            .setRetryMillis(retryMillis);
+            .setRetryMillis(retryMillis).setUplinkQueueMillis(uplinkQueueMillis);
     for (Status status : spanStatuses) {
       proto.addSpanStatusesValue(status.ordinal());
     }
@@ -114,7 +117,7 @@ public record ResponseFrame(
   /** Returns this frame with the uncompressed {@code newRanges}. */
   public ResponseFrame withRanges(List<MessageRange> newRanges) {
     return new ResponseFrame(
-        channel, requestId, isBulk, newRanges, null, isLast, spanStatuses, retryMillis);
+        channel, requestId, isBulk, newRanges, null, isLast, spanStatuses, retryMillis, uplinkQueueMillis);
   }
 
   @Override

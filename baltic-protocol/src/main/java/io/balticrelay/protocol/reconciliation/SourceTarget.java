@@ -10,10 +10,10 @@ final class SourceTarget {
   /** With this many direct sources, relayed ones are not worth the relays' uplinks. */
   private static final int MIN_DIRECT_COUNT = 3;
 
-  /** Relays add connections, as a lossy link needs. Above this rate they would displace others. */
-  private static final int MAX_RELAYED_BYTES_PER_MILLI = 750;
+  /** Below this rate, loss may limit each connection. */
+  private static final int LOW_BYTES_PER_MILLI = 750;
 
-  private static final int MAX_SOURCE_COUNT = 16;
+  private static final int MAX_SOURCE_COUNT = 24;
 
   /** A smaller backlog is worth neither a further link nor a relay's uplink. */
   private static final int MIN_BACKLOG_BYTES = 2 * 1024 * 1024;
@@ -44,7 +44,6 @@ final class SourceTarget {
   private long backlogStartMillis = Long.MAX_VALUE;
   private int sourceCount;
   private int periodCount;
-  private boolean needsRelays;
   private boolean usesRelays;
   private boolean wasFull;
   private long periodStartMillis = -1;
@@ -74,7 +73,6 @@ final class SourceTarget {
     if (dueBytes <= Download.SMALL_BACKLOG_BYTES) {
       sourceCount = 0;
       maxBytesPerMilli = 0;
-      needsRelays = false;
       usesRelays = false;
     }
     if (dueBytes < MIN_BACKLOG_BYTES) {
@@ -83,7 +81,7 @@ final class SourceTarget {
     }
     int presentCount = countSources();
     boolean usedRelays = usesRelays;
-    usesRelays = needsRelays || presentCount < MIN_DIRECT_COUNT;
+    usesRelays = presentCount < MIN_DIRECT_COUNT;
     if (usesRelays && !usedRelays) {
       download.missingFeeds.requeueOffers();
     }
@@ -120,12 +118,11 @@ final class SourceTarget {
       boolean isLong = window.getDueBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
       // On a lossy link one period's rate is noisy, and may hide the gain of a source.
       boolean isRetry =
-          ++periodCount % RETRY_PERIOD_COUNT == 0 && bytesPerMilli < MAX_RELAYED_BYTES_PER_MILLI;
+          ++periodCount % RETRY_PERIOD_COUNT == 0 && bytesPerMilli < LOW_BYTES_PER_MILLI;
       if ((isRetry || bytesPerMilli >= DownlinkWindow.MIN_RATE_GAIN * maxBytesPerMilli)
           && bytesPerMilli * window.getRoundTripMillis() > MIN_BYTES_PER_ROUND_TRIP * linkCount
           && (isLong || !wasFull)) {
         addedCount = 1 + (wasFull ? 0 : presentCount / 2);
-        needsRelays = maxBytesPerMilli > 0 && bytesPerMilli < MAX_RELAYED_BYTES_PER_MILLI;
       }
       maxBytesPerMilli = Math.max(maxBytesPerMilli, bytesPerMilli);
     }
@@ -139,7 +136,7 @@ final class SourceTarget {
     return download.channel.countPeers(
         peer -> {
           Announcer announcer = download.missingFeeds.getAnnouncer(peer);
-          return (needsRelays || !peer.getLink().getNeighbor().isRelayed())
+          return !peer.getLink().getNeighbor().isRelayed()
               && (!peer.isCompared() || announcer.offerCount > announcer.expiredCount);
         });
   }

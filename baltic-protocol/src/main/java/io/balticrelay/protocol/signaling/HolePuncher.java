@@ -78,8 +78,7 @@ final class HolePuncher implements SessionTable.Listener {
                   || paths.findNatAddress(remote) == null))) {
         return false;
       }
-      int mappingCount = isSymmetric ? LEASED_SOCKET_COUNT : LEASED_PROBE_COUNT;
-      lease = budget.tryLease(isBirthdayPunch() ? mappingCount : 0, isUrgent);
+      lease = budget.tryLease(isBirthdayPunch() ? getLeasedCount() : 0, isUrgent);
       if (lease != null) {
         attemptCount++;
         wasUrgent = isUrgent;
@@ -125,6 +124,15 @@ final class HolePuncher implements SessionTable.Listener {
     this.paths = paths;
     this.isCatchUpPeer = isCatchUpPeer;
     budget = new MappingBudget(self.getScheduler());
+  }
+
+  /** Returns whether this end could now lease the mappings of an urgent birthday punch. */
+  boolean canAffordPunch() {
+    return !paths.isUdpBlocked() && budget.canAdd(getLeasedCount(), true);
+  }
+
+  private int getLeasedCount() {
+    return self.getDescriptor().isSymmetric() ? LEASED_SOCKET_COUNT : LEASED_PROBE_COUNT;
   }
 
   /** Takes a relayed link, and the peer's endpoint in its ticket. */

@@ -93,6 +93,17 @@ public final class RouteDialer {
         || handshakes.isLinkPending(member);
   }
 
+  /** Returns whether a link to {@code member} would start on a relay. */
+  public boolean needsRelay(PeerDescriptor member) {
+    return PathSelector.needsRelay(self.getDescriptor(), member);
+  }
+
+  /** Returns whether a punch could now give a new link to {@code member} a direct path. */
+  public boolean canPunch(PeerDescriptor member) {
+    return self.getDescriptor().isSymmetric() != member.isSymmetric()
+        && tickets.puncher.canAffordPunch();
+  }
+
   public boolean hasAttempts() {
     return !attempts.isEmpty();
   }

@@ -52,7 +52,7 @@ public final class TicketExchange implements SessionTable.Listener {
   private final PathSelector paths;
   private final Listener listener;
   private final Broker broker;
-  private final HolePuncher puncher;
+  final HolePuncher puncher;
   final HandshakeTable handshakes;
   final PathNegotiator negotiator;
   private final ExpiringSet<Long> answeredNonces;

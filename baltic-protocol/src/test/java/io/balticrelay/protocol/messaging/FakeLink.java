@@ -31,6 +31,8 @@ final class FakeLink implements Neighbor {
   int roundTripMillis = ROUND_TRIP_MILLIS;
   int bulkBytesPerMilli = 2_500;
   long queuedLiveBytes;
+  int inboundQueueMillis;
+  double bulkWeight = 1;
   int delayMillis = DELAY_MILLIS;
   final List<Frame> sentFrames = new ArrayList<>();
 
@@ -142,9 +144,11 @@ final class FakeLink implements Neighbor {
 
   @Override
   public PathStatistics getPathStatistics() {
-    return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0);
+    return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, inboundQueueMillis, 0);
   }
 
   @Override
-  public void setBulkWeight(int weight) {}
+  public void setBulkWeight(double weight) {
+ bulkWeight = weight;
+ }
 }

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.reconciliation.FeedSpan;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a source shares its uplink among the peers that request messages. */
 class ServingTest {
@@ -45,6 +48,48 @@ class ServingTest {
     assertThat(source.getCounter("requests_refused")).isZero();
   }
 
+  /** The four links need 2 s for the 20 MB. The estimate of a queue may be 15 ms too low. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 85})
+  void clientDoesNotTakeTheQueuesOfItsSourcesForItsOwn(int estimatedQueueMillis) {
+    List<FakeDevice> sources = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      sources.add(fleet.addFollower(DeviceClass.LAPTOP));
+    }
+    for (int index = 0; index < 100; index++) {
+      FakeFleet.storeRanges(sources, fleet.createFeed(200, 1_000));
+    }
+    FakeDevice client = fleet.addFollower(DeviceClass.PHONE);
+    for (FakeDevice source : sources) {
+      source.uplinkStatus = new UplinkStatus(9_000_000, 9_000_000, estimatedQueueMillis);
+      fleet.linkDevices(client, source);
+      source.findLink(client).delayMillis += 100;
+      client.findLink(source).inboundQueueMillis = 100;
+    }
+
+    fleet.advanceTime(6_000);
+
+    assertThat(client.getLog().getMessageCount()).isEqualTo(20_000);
+  }
+
+  @Test
+  void favorsTheClientThatGetsLeastFromAllItsSources() {
+    FakeDevice source = addSource(100);
+    FakeDevice poorClient = fleet.addFollower(DeviceClass.PHONE);
+    FakeDevice richClient = fleet.addFollower(DeviceClass.PHONE);
+    FakeDevice otherSource = fleet.addFollower(DeviceClass.LAPTOP);
+    fleet.linkDevices(otherSource, source);
+    fleet.advanceTime(10_000);
+    fleet.linkDevices(poorClient, source);
+    fleet.linkDevices(richClient, source);
+    fleet.linkDevices(richClient, otherSource);
+
+    fleet.advanceTime(3_000);
+
+    assertThat(source.findLink(poorClient).bulkWeight).isGreaterThan(1.5);
+    assertThat(source.findLink(richClient).bulkWeight).isLessThan(0.75);
+  }
+
   @Test
   void fullRequestQueueRefusesWithARetryDelayAndServesTheRestInOrder() {
     FakeDevice source = addSource(1);
@@ -59,7 +104,7 @@ class ServingTest {
     for (long requestId = 1_000; requestId < 1_100; requestId++) {
       link.reverse.sendFrame(
           new RequestFrame(
-              FakeFleet.CHANNEL, requestId, true, false, false, 10_000, List.of(span)));
+              FakeFleet.CHANNEL, requestId, true, false, false, 10_000, 0, List.of(span)));
     }
     fleet.advanceTime(3_000);
 

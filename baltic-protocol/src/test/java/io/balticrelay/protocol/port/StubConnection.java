@@ -18,7 +18,7 @@ public interface StubConnection extends Connection {
   }
 
   @Override
-  default void setBulkWeight(int weight) {}
+  default void setBulkWeight(double weight) {}
 
   @Override
   default Candidate getPath() {

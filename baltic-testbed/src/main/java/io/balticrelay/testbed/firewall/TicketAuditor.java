@@ -259,7 +259,7 @@ public final class TicketAuditor implements Transport {
     }
 
     @Override
-    public void setBulkWeight(int weight) {
+    public void setBulkWeight(double weight) {
       inner.setBulkWeight(weight);
     }
 

@@ -377,7 +377,7 @@ class TicketAuditorTest {
     public void sendPing() {}
 
     @Override
-    public void setBulkWeight(int weight) {}
+    public void setBulkWeight(double weight) {}
 
     @Override
     public Candidate getPath() {

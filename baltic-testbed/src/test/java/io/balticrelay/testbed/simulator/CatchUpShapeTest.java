@@ -11,12 +11,11 @@ import static io.balticrelay.testbed.simulator.Simulations.runUntil;
 import static io.balticrelay.testbed.simulator.Simulations.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.protocol.channel.FetchPriority;
-import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -24,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 2 on links and backlogs that the standard workloads lack. All times are virtual. */
 class CatchUpShapeTest {
@@ -94,28 +94,30 @@ class CatchUpShapeTest {
   }
 
   /** The backlog fills three public uplinks for 5.4 s, and only one has its smaller channel. */
-  @Test
-  void fetchesChannelWithFewestSourcesFirst() {
-    Scenario scenario = new Scenario("scarce channel", 1, 30);
-    int carrier = scenario.addLaptop(NatType.PUBLIC, CREW, "common");
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void fetchesChannelWithFewestSourcesFirst(long seed) {
+    Scenario scenario = new Scenario("scarce channel", seed, 40);
+    scenario.addLaptop(NatType.PUBLIC, CREW, "common");
     List<Integer> contacts =
         IntStream.range(0, 2)
             .mapToObj(index -> scenario.addLaptop(NatType.PUBLIC, "common"))
             .toList();
+    // With three other holders the author recruits no replica, which would be a further source.
+    List<Integer> formerHolders = addLaptops(scenario, 4, CREW);
     AccessLink link = new AccessLink(100, 10, 25, 0.1);
     int phone =
-        scenario.addDevice(DeviceClass.PHONE, NatType.SYMMETRIC, link, false, CREW, "common");
-    scenario.addHistory(CREW, List.of(carrier), 12_000);
+        scenario.addDevice(
+            DeviceClass.PHONE, NatType.SYMMETRIC, link, false, CREW, "common", "empty");
+    scenario.addHistory(CREW, formerHolders.subList(0, 1), 12_000);
     scenario.addHistory("common", contacts, 12_000);
-    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    formerHolders.forEach(holder -> scenario.addOffline(0, holder, Event.OfflineMode.KILL));
+    scenario.addEvent(
+        new Event.Online(
+            20 * Micros.SECOND, phone, Event.Disk.INTACT, true, scenario.getChannel("empty")));
     try (Simulation simulation = createSimulation(scenario)) {
-      // The simulator gives the busiest channel priority, which would take the scarce source too.
-      runUntil(simulation, 1.6);
-      simulation
-          .getDevice(phone)
-          .getMessaging()
-          .setPriority(ChannelId.fromName("common"), FetchPriority.NORMAL);
-      runUntil(simulation, 8);
+      runUntil(simulation, 27);
+
       assertThat(getCounter(simulation, phone, "stored_messages")).isEqualTo(36_000);
       finishCleanly(simulation);
     }

@@ -15,6 +15,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.LocalNetwork;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -99,6 +100,30 @@ class DownlinkUseTest {
 
       assertThat(getLinkedDevices(simulation, PHONE)).hasSizeLessThanOrEqualTo(6);
       finishCleanly(simulation);
+    }
+  }
+
+  /** The phone's mappings last for a few punches, and its downlink is never full. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void releasesRelayedSourcesThatItCannotPunch(long seed) {
+    Scenario scenario = new Scenario("relayed sources", seed, 30);
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    List<Integer> laptops = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      AccessLink link = new AccessLink(100, 2, 10, 0);
+      laptops.add(scenario.addDevice(DeviceClass.LAPTOP, NatType.CONE, link, true, CREW));
+    }
+    AccessLink link = new AccessLink(100, 10, 25, 0.1);
+    int phone = scenario.addDevice(DeviceClass.PHONE, NatType.SYMMETRIC, link, false, CREW);
+    scenario.addHistory(CREW, laptops, 5_000);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 25);
+
+      assertThat(simulation.getDevice(phone).getMembership().getLinks())
+          .filteredOn(status -> status.isRelayed())
+          .hasSizeLessThanOrEqualTo(3);
     }
   }
 

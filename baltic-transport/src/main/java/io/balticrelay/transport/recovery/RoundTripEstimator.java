@@ -24,6 +24,7 @@ public final class RoundTripEstimator {
   private long minMicros;
 
   private short clockOffsetMillis;
+  private boolean isCalibrated;
   private long latestOutboundMicros;
   private long untakenOutboundMicros = Long.MAX_VALUE;
   private final StandingQueue outboundQueue = new StandingQueue();
@@ -136,6 +137,16 @@ public final class RoundTripEstimator {
     long micros = untakenOutboundMicros;
     untakenOutboundMicros = Long.MAX_VALUE;
     return micros;
+  }
+
+  /** Records that the path has been measured while the device's uplink had no queue. */
+  public void markCalibrated() {
+    isCalibrated = true;
+  }
+
+  /** Returns false if the minimum may include the uplink's queue, which the path then misses. */
+  public boolean isCalibrated() {
+    return isCalibrated;
   }
 
   public long getInboundQueueMicros() {

@@ -1,0 +1,59 @@
+# Returns that compete for uplinks
+
+All figures are simulated, one run for each seed. `mass-return` is cut to 150 s. Its p99 is the second slowest of 150 returns and varies by
+5 s between equivalent builds, so the later comparisons use the mean of the slowest seven on seeds 71 to 74.
+
+## Problem
+
+`mass-return` missed promise 2 on every seed (p99 64 to 69 s), and three remedies had failed. The suspects were the punch budget and the
+loss of serving slots. **Both guesses were wrong.** I sampled each device every 2 s: its rates, window, pipelines, and the true queue of its modem.
+The late phones, cone ones too, ran at 2 to 5 of 80 Mbit/s, with idle pipelines and a window of 55 KB.
+
+1. **The window took its sources' queues for its own.** Every saturated uplink holds 35 to 100 ms. With all sources saturated, the least
+   delay stays above the target, and the queue time falls to its floor. A request then takes longer than the window assumes, so the rate
+   and the window shrink each other to the minimum.
+2. **The uplink's estimator was blind.** It read 0 behind a full modem, because it took the minimum over its connections, and a connection that
+   opens behind a queue never sees it. Without a rate limit the fair queueing does nothing. That is why a symmetric weight of 10 had had no effect.
+3. **A relay counted dropped packets as capacity**: 15 Mbit/s on a link of 7, with 25 offered.
+4. **A phone behind a symmetric NAT opened 20 relayed links** beyond those that it could punch, and kept them.
+
+## Steps, on seed 71
+
+| Change, each added to the one before unless marked | p50 / p99 / max, s | Live p99, ms | Violations |
+| --- | --- | --- | --- |
+| None | 32.8 / 68.7 / 76.2 | 664 | 5 |
+| Responses report the uplink's queue | 31.7 / 72.9 / 75.4 | 791 | 8 |
+| With 100 ms added while the uplink is full | 31.2 / 49.5 / 49.7 | 848 | 0 |
+| Weights by the client's rate | 31.5 / 48.5 / 48.7 | 922 | 0 |
+| The estimator takes a quantile; 20 ms added in place of 100; at most 8 relayed links | 32.4 / 45.6 / 53.9 | 449 | 0 |
+| It prefers the paths that have seen an empty uplink | 31.6 / 40.1 / 40.4 | 432 | 0 |
+| The last row without weights | 30.9 / 46.9 / 53.4 | 557 | 0 |
+| The last row with 0 or 50 ms added | p99 45.4; 47.7 | 453; 481 | 0 |
+
+The second row gained nothing because of cause 2. Printing each connection's reading beside the true queue showed a cluster at the truth and
+a tail of low readings. The median was exact, but clients' own downlink queues can be half of the readings, so the estimator takes the lower tercile.
+
+**Failed: correcting a new path by the current estimate.** With the minimum, errors accumulated downwards (p99 62 s). With the median it was
+the best variant (42 s, live 350 ms), but upward errors were never refuted, and a relay throttled itself from 7 to 3 Mbit/s with an empty modem.
+
+## Weights
+
+| What a request reports | Slowest seven, s | Slowest, s |
+| --- | --- | --- |
+| Nothing: equal shares | 47.1 | 54.0 |
+| The number of direct sources; squared | 46.0; 44.7 | 53.6; 50.5 |
+| **The mean rate since the backlog began, cubed** | 45.0 | 48.2 |
+| That, with 16 relayed links in place of 8 | 42.7 | 45.7 |
+| Rate times sources | 44.1 | 50.0 |
+| That, with up to 22 sources in place of 16 | 41.7 | 45.7 |
+| Rate squared times sources; with 12 relayed links | 41.9; 43.4 | 44.8; 49.5 |
+
+The differences among the weights are within the noise, so I kept the one that needs a single number, and which is the promise's own notion of a
+share. A new return has a rate of 0 and so the highest weight, which took `recent_ready_s` p99 from 2.0 to 1.6 s. When previews still had the lowest weight
+it was 3.5 s. **Weights cost something:** with 24 phones on 20 laptops the slowest took 40.7 s against 36.6 s, since the phones that finish early no longer leave.
+
+A request at a source that now favors others could hold a small window. An idle pipeline may therefore send whenever the queue time has grown,
+whatever the mean delay: the slowest of those 24 phones took 40.7 s in place of 43.8.
+
+Asking laptops before phones for punches was worse (86 violations against 28 in a shift change), as was using relays only without any
+direct source (53). Relays at a low rate are gone: TCP paths now have several connections, and in an overload every rate is low.
