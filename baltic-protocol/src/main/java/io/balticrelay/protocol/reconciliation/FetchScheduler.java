@@ -104,6 +104,11 @@ public final class FetchScheduler {
     return memory;
   }
 
+  /** Returns how long the downlink needs for the bulk responses that are on their way. */
+  long getDrainMillis() {
+ return (long) window.getDrainMillis();
+ }
+
   long createRequestId() {
     return ++lastRequestId;
   }

@@ -93,7 +93,9 @@ final class PreviewFetcher {
 
   /** Requests the newest messages, until a current peer has sent them. */
   void requestPreview() {
-    if (hasNewestMessages || context.getTimeMillis() < nextPreviewMillis) {
+    // On a slow downlink an open preview waits behind the other responses.
+    long delayMillis = hasOpenPreview() ? 2 * scheduler.getDrainMillis() : 0;
+    if (hasNewestMessages || context.getTimeMillis() < nextPreviewMillis + delayMillis) {
       return;
     }
     List<ChannelPeer> peers = download.channel.getPeers();

@@ -231,6 +231,9 @@ final class RequestPipeline {
    * Releases the requests of a silent neighbor, and expires its offers at {@code timeoutMillis}.
    */
   void expireRequests(long timeoutMillis) {
+    if (requestedBytes > 0) {
+      context.getOverlay().retainLink(neighbor);
+    }
     for (RangeRequest request : new ArrayList<>(requests)) {
       long silenceMillis = getSilenceMillis(request);
       if (silenceMillis > timeoutMillis || neighbor.isSuspected()) {

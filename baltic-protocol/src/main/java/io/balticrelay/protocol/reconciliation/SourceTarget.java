@@ -10,9 +10,6 @@ final class SourceTarget {
   /** With this many direct sources, relayed ones are not worth the relays' uplinks. */
   private static final int MIN_DIRECT_COUNT = 3;
 
-  /** Below this rate, loss may limit each connection. */
-  private static final int LOW_BYTES_PER_MILLI = 750;
-
   private static final int MAX_SOURCE_COUNT = 24;
 
   /** A smaller backlog is worth neither a further link nor a relay's uplink. */
@@ -31,10 +28,8 @@ final class SourceTarget {
   /** A backlog of this duration tries one more source in spite of a queue. */
   private static final int LONG_BACKLOG_MILLIS = 10_000;
 
-  /**
-   * Links that each deliver less in a round trip overflow the downlink with their least windows.
-   */
-  private static final int MIN_BYTES_PER_ROUND_TRIP = 6 * 1024;
+  /** A link that delivers less in a round trip costs more in upkeep and drops than it adds. */
+  private static final int MIN_BYTES_PER_ROUND_TRIP = 12 * 1024;
 
   /** A smaller backlog that lasts this long may be waiting for a relay, and is worth a punch. */
   private static final int SLOW_BACKLOG_MILLIS = 2000;
@@ -97,7 +92,9 @@ final class SourceTarget {
     }
     long initialCount = Math.max(MIN_DIRECT_COUNT, dueBytes / BACKLOG_BYTES_PER_INITIAL_SOURCE);
     int addedCount = probeRate(presentCount);
-    long count = Math.max(initialCount, addedCount == 0 ? 0 : presentCount + addedCount);
+    // On an underused downlink, the sources that could not be had must not keep others away.
+    int baseCount = window.isUnderused() ? Math.max(sourceCount, presentCount) : presentCount;
+    long count = Math.max(initialCount, addedCount == 0 ? 0 : baseCount + addedCount);
     sourceCount = (int) Math.min(MAX_SOURCE_COUNT, Math.max(sourceCount, count));
     int linkCount = Math.min(channel.countPeers() + sourceCount - presentCount, 2 * sourceCount);
     channel.getContext().getOverlay().requestSources(channel.getId(), linkCount);
@@ -116,13 +113,14 @@ final class SourceTarget {
       }
       double bytesPerMilli = (double) (window.getArrivedBytes() - periodStartBytes) / elapsedMillis;
       boolean isLong = window.getDueBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
-      // On a lossy link one period's rate is noisy, and may hide the gain of a source.
+      // Noise may hide the gain of a source, and a new link may have stayed relayed.
       boolean isRetry =
-          ++periodCount % RETRY_PERIOD_COUNT == 0 && bytesPerMilli < LOW_BYTES_PER_MILLI;
+          ++periodCount % RETRY_PERIOD_COUNT == 0 && window.isUnderused();
       if ((isRetry || bytesPerMilli >= DownlinkWindow.MIN_RATE_GAIN * maxBytesPerMilli)
-          && bytesPerMilli * window.getRoundTripMillis() > MIN_BYTES_PER_ROUND_TRIP * linkCount
           && (isLong || !wasFull)) {
-        addedCount = 1 + (wasFull ? 0 : presentCount / 2);
+        double usefulCount = bytesPerMilli * window.getRoundTripMillis() / MIN_BYTES_PER_ROUND_TRIP;
+        int roomCount = Math.max(0, (int) Math.ceil(usefulCount) - linkCount);
+        addedCount = Math.min(roomCount, 1 + (wasFull ? 0 : presentCount / 2));
       }
       maxBytesPerMilli = Math.max(maxBytesPerMilli, bytesPerMilli);
     }

@@ -105,7 +105,7 @@ class CatchUpShapeTest {
             .toList();
     // With three other holders the author recruits no replica, which would be a further source.
     List<Integer> formerHolders = addLaptops(scenario, 4, CREW);
-    AccessLink link = new AccessLink(100, 10, 25, 0.1);
+    AccessLink link = new AccessLink(100, 10, 25, 0);
     int phone =
         scenario.addDevice(
             DeviceClass.PHONE, NatType.SYMMETRIC, link, false, CREW, "common", "empty");

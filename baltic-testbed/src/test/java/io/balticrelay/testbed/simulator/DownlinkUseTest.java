@@ -2,6 +2,7 @@ package io.balticrelay.testbed.simulator;
 
 import static io.balticrelay.testbed.simulator.Simulations.CREW;
 import static io.balticrelay.testbed.simulator.Simulations.addLaptops;
+import static io.balticrelay.testbed.simulator.Simulations.addOfflinePhone;
 import static io.balticrelay.testbed.simulator.Simulations.createSimulation;
 import static io.balticrelay.testbed.simulator.Simulations.finishCleanly;
 import static io.balticrelay.testbed.simulator.Simulations.getCounter;
@@ -124,6 +125,51 @@ class DownlinkUseTest {
       assertThat(simulation.getDevice(phone).getMembership().getLinks())
           .filteredOn(status -> status.isRelayed())
           .hasSizeLessThanOrEqualTo(3);
+    }
+  }
+
+  /** Each further link costs announcements in four channels, and each preview 72 messages. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void spendsLittleOfWeakDownlinkOnLinksAndPreviews(long seed) {
+    Scenario scenario = new Scenario("weak link", seed, 50);
+    String[] channels = {CREW, "second", "third", "fourth"};
+    scenario.addLaptop(NatType.PUBLIC, channels);
+    List<Integer> laptops = addLaptops(scenario, 20, channels);
+    AccessLink link = new AccessLink(2.5, 0.5, 100, 2, 40);
+    int phone = scenario.addDevice(DeviceClass.PHONE, NatType.CONE, link, false, channels);
+    for (String channel : channels) {
+      scenario.addHistory(channel, laptops, channel.equals(CREW) ? 350 : 50);
+    }
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 20);
+      assertThat(getLinkedDevices(simulation, phone)).hasSizeLessThanOrEqualTo(8);
+      runUntil(simulation, 45);
+
+      assertThat(getCounter(simulation, phone, "stored_messages")).isEqualTo(10_000);
+      assertThat(getCounter(simulation, phone, "fetched_messages")).isLessThan(10_100);
+    }
+  }
+
+  /** Most sources have so little uplink that one more seldom raises the rate by a tenth. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsTryingSourcesWhileTheDownlinkIsUnderused(long seed) {
+    Scenario scenario = new Scenario("underused", seed, 30);
+    scenario.addLaptop(NatType.PUBLIC);
+    List<Integer> laptops = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      AccessLink link = new AccessLink(100, 2, 10, 0);
+      laptops.add(scenario.addDevice(DeviceClass.LAPTOP, NatType.CONE, link, true, CREW));
+    }
+    int phone = addOfflinePhone(scenario, CREW);
+    scenario.addHistory(CREW, laptops, 1_500);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 12);
+
+      assertThat(getCounter(simulation, phone, "stored_messages")).isGreaterThan(24_000);
     }
   }
 
