@@ -121,8 +121,7 @@ final class UplinkEstimator {
     if (!isLoaded || (connectionCount == 0 && sample.inFlightBytes == 0)) {
       queueMicros = 0;
     } else {
-      queueMicros =
-          isConclusive ? sample.queueMicros : Math.min(queueMicros, sample.queueMicros);
+      queueMicros = isConclusive ? sample.queueMicros : Math.min(queueMicros, sample.queueMicros);
     }
     rebaseForeignDelay(nowMicros);
     boolean isPoliced = isLoaded && isConclusive && 2 * sample.lossyCount > sample.measuredCount;

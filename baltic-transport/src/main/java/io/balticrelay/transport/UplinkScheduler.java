@@ -212,7 +212,8 @@ final class UplinkScheduler {
         }
         if (queueIndex == Chunk.BULK_LANE) {
           virtualTime = Math.max(virtualTime, flow.finishTag);
-          flow.finishTag = virtualTime + (long) ((double) (chargedBytes - startBytes) / flow.bulkWeight);
+          flow.finishTag =
+              virtualTime + (long) ((double) (chargedBytes - startBytes) / flow.bulkWeight);
         }
         nowMicros = network.getTimeMicros();
       }

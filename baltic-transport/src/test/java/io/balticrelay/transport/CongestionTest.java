@@ -274,8 +274,8 @@ class CongestionTest {
       VirtualHost receiver = new VirtualHost(transfer.clock);
       receiver.downlink.delayMicros = transfer.getDownlink().delayMicros;
       Connection connection = transfer.senders.get(0).dialContact(receiver);
- transfer.clock.runFor(500);
- Transfer.fillQueue(connection);
+      transfer.clock.runFor(500);
+      Transfer.fillQueue(connection);
     }
     transfer.measureGoodput(5000);
 

@@ -309,12 +309,12 @@ final class DegreeController {
     int target = getBaseTarget(scope);
     boolean lacksBackbone = degree.backboneCount() < target && !self.getCongestion().isCongested();
     return switch (rank) {
-          case LAPTOP -> degree.totalCount() < target || lacksBackbone;
-          case PUBLIC_LAPTOP ->
-              degree.totalCount() < target || (lacksBackbone && self.getDescriptor().isLaptop());
-          case PHONE -> degree.totalCount() < target;
-          case SYMMETRIC_LAPTOP, SYMMETRIC_PHONE -> degree.totalCount() < MINIMUM_TARGET;
-        };
+      case LAPTOP -> degree.totalCount() < target || lacksBackbone;
+      case PUBLIC_LAPTOP ->
+          degree.totalCount() < target || (lacksBackbone && self.getDescriptor().isLaptop());
+      case PHONE -> degree.totalCount() < target;
+      case SYMMETRIC_LAPTOP, SYMMETRIC_PHONE -> degree.totalCount() < MINIMUM_TARGET;
+    };
   }
 
   /**
@@ -440,7 +440,7 @@ final class DegreeController {
           link ->
               link.isInScope(scope)
                   && ((degree.totalCount() <= getRequestedCount(scope)
- && !(link.isRelayed() && catchUpChannels.contains(scope)))
+                          && !(link.isRelayed() && catchUpChannels.contains(scope)))
                       || (isBackbone(link.getDescriptor())
                               ? degree.backboneCount()
                               : degree.totalCount())

@@ -80,9 +80,9 @@ final class DownlinkWindow {
   void recordRequest(int byteCount, int pathMillis, long nowMillis) {
     inFlightBytes += byteCount;
     if (backlogStartMillis < 0) {
- backlogStartMillis = nowMillis;
- backlogStartBytes = arrivedBytes;
- }
+      backlogStartMillis = nowMillis;
+      backlogStartBytes = arrivedBytes;
+    }
     if (requestedBytes == 0) {
       busySinceMillis = nowMillis + pathMillis;
       roundStartMillis = busySinceMillis;
@@ -185,7 +185,9 @@ final class DownlinkWindow {
 
   /** Returns the delivery rate since the first request of this backlog. */
   int getMeanBytesPerMilli(long nowMillis) {
-    return backlogStartMillis < 0 ? 0 : (int) ((arrivedBytes - backlogStartBytes) / (nowMillis - backlogStartMillis + 1));
+    return backlogStartMillis < 0
+        ? 0
+        : (int) ((arrivedBytes - backlogStartBytes) / (nowMillis - backlogStartMillis + 1));
   }
 
   long getDueBytes() {

@@ -106,8 +106,8 @@ public final class FetchScheduler {
 
   /** Returns how long the downlink needs for the bulk responses that are on their way. */
   long getDrainMillis() {
- return (long) window.getDrainMillis();
- }
+    return (long) window.getDrainMillis();
+  }
 
   long createRequestId() {
     return ++lastRequestId;
@@ -259,7 +259,8 @@ public final class FetchScheduler {
     List<MissingFeed.Claim> claims = download.missingFeeds.claimSuccessors(peer, messageCount);
     if (!claims.isEmpty()) {
       pipeline.sendRequest(
-          new RangeRequest(download, peer, createRequestId(), true, false, requestBytes, 0, claims));
+          new RangeRequest(
+              download, peer, createRequestId(), true, false, requestBytes, 0, claims));
     }
   }
 
@@ -292,7 +293,7 @@ public final class FetchScheduler {
               pipeline.isBulk,
               isFallback,
               requestBytes,
- window.getMeanBytesPerMilli(context.getTimeMillis()),
+              window.getMeanBytesPerMilli(context.getTimeMillis()),
               claims));
     } else if (pipeline.isEmpty()) {
       for (ChannelPeer other : download.channel.getPeers()) {

@@ -62,7 +62,7 @@ final class RangeRequest {
             isFallback,
             download.channel.getContext().getCompressor().isAvailable(),
             Math.min(2 * Math.max(estimatedBytes, requestBytes), RequestFrame.MAX_RESPONSE_BYTES),
- meanBytesPerMilli,
+            meanBytesPerMilli,
             spans);
   }
 
@@ -74,7 +74,11 @@ final class RangeRequest {
     context.addToCounter(Counter.FETCHED_MESSAGES, messageCount);
     if (messageCount > 0) {
       int overheadBytes = messageCount * MissingFeeds.MESSAGE_OVERHEAD_BYTES;
-      pipeline.recordFrame(this, response.getPayloadBytes() + overheadBytes, compressedBytes, response.uplinkQueueMillis());
+      pipeline.recordFrame(
+          this,
+          response.getPayloadBytes() + overheadBytes,
+          compressedBytes,
+          response.uplinkQueueMillis());
     }
     IncomingRange.Origin origin =
         frame.isBulk() ? IncomingRange.Origin.CATCH_UP : IncomingRange.Origin.REPAIR;

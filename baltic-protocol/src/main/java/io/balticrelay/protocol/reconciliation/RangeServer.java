@@ -6,9 +6,9 @@ import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.message.MessageRange;
-import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.RangeCompressor;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.uplink.SendScheduler;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -115,8 +115,8 @@ public final class RangeServer {
   }
 
   /**
-   * Favors the clients that get least from all their sources together. A return that has just
-   * begun has got nothing, so its preview and a small backlog pass the long ones.
+   * Favors the clients that get least from all their sources together. A return that has just begun
+   * has got nothing, so its preview and a small backlog pass the long ones.
    */
   private double computeWeight(Client client) {
     List<Client> competitors = listBusyClients();
@@ -244,7 +244,9 @@ public final class RangeServer {
             estimateUplinkQueueMillis()));
   }
 
-  /** Errs upwards, since a client that takes this queue for its own shrinks its window to nothing. */
+  /**
+   * Errs upwards, since a client that takes this queue for its own shrinks its window to nothing.
+   */
   private int estimateUplinkQueueMillis() {
     UplinkStatus uplink = context.getOverlay().getUplinkStatus();
     boolean isFull =

@@ -41,7 +41,8 @@ public record RequestFrame(
         proto.getIsFallback(),
         proto.getAcceptsZstd(),
         WireReader.requireCount("maxBytes", proto.getMaxBytes(), MAX_RESPONSE_BYTES),
- WireReader.requireCount("meanBytesPerMilli", proto.getMeanBytesPerMilli(), Integer.MAX_VALUE),
+        WireReader.requireCount(
+            "meanBytesPerMilli", proto.getMeanBytesPerMilli(), Integer.MAX_VALUE),
         WireReader.decodePacked(proto.getSpans(), MAX_SPAN_COUNT, FeedSpan::readFrom));
   }
 
@@ -58,7 +59,8 @@ public record RequestFrame(
             .setIsBulk(isBulk)
             .setIsFallback(isFallback)
             .setAcceptsZstd(acceptsCompression)
-            .setMaxBytes(maxBytes).setMeanBytesPerMilli(meanBytesPerMilli)
+            .setMaxBytes(maxBytes)
+            .setMeanBytesPerMilli(meanBytesPerMilli)
             .setSpans(WireWriter.encodePacked(spans, FeedSpan::writeTo))
             .build());
   }

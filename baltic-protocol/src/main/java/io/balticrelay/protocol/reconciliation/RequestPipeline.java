@@ -162,7 +162,8 @@ final class RequestPipeline {
    * Measures a frame of {@code byteCount} bytes, which had {@code compressedBytes} or else 0, and
    * has waited for {@code uplinkQueueMillis} at its source.
    */
-  void recordFrame(RangeRequest request, int byteCount, int compressedBytes, int uplinkQueueMillis) {
+  void recordFrame(
+      RangeRequest request, int byteCount, int compressedBytes, int uplinkQueueMillis) {
     arrivalMillis = stalls.getRunningMillis();
     // Otherwise a peer could defer one request for ever by answering later ones.
     if (countUnansweredBytes(request) == request.estimatedBytes) {
@@ -172,7 +173,8 @@ final class RequestPipeline {
       long nowMillis = context.getTimeMillis();
       PathStatistics path = neighbor.getPathStatistics();
       int pathMillis = Math.min(baseRoundTripMillis, path.minRoundTripMillis());
-      int queueMillis = path.inboundQueueMillis() + path.minRoundTripMillis() - pathMillis - uplinkQueueMillis;
+      int queueMillis =
+          path.inboundQueueMillis() + path.minRoundTripMillis() - pathMillis - uplinkQueueMillis;
       window.recordFrame(byteCount, pathMillis, queueMillis, nowMillis);
       long earliestMillis = request.sentMillis + path.minRoundTripMillis();
       rate.addSample(byteCount, earliestMillis, nowMillis, window.getLatencyMillis(), 2);

@@ -80,7 +80,8 @@ public record ResponseFrame(
         proto.getIsLast(),
         statuses,
         WireReader.requireCount("retryMillis", proto.getRetryMillis(), MAX_RETRY_MILLIS),
- WireReader.requireCount("uplinkQueueMillis", proto.getUplinkQueueMillis(), Integer.MAX_VALUE));
+        WireReader.requireCount(
+            "uplinkQueueMillis", proto.getUplinkQueueMillis(), Integer.MAX_VALUE));
   }
 
   @Override
@@ -102,7 +103,8 @@ public record ResponseFrame(
             .setIsBulk(isBulk)
             .setIsLast(isLast)
             .setIsZstd(block != null)
-            .setRetryMillis(retryMillis).setUplinkQueueMillis(uplinkQueueMillis);
+            .setRetryMillis(retryMillis)
+            .setUplinkQueueMillis(uplinkQueueMillis);
     for (Status status : spanStatuses) {
       proto.addSpanStatusesValue(status.ordinal());
     }
@@ -117,7 +119,15 @@ public record ResponseFrame(
   /** Returns this frame with the uncompressed {@code newRanges}. */
   public ResponseFrame withRanges(List<MessageRange> newRanges) {
     return new ResponseFrame(
-        channel, requestId, isBulk, newRanges, null, isLast, spanStatuses, retryMillis, uplinkQueueMillis);
+        channel,
+        requestId,
+        isBulk,
+        newRanges,
+        null,
+        isLast,
+        spanStatuses,
+        retryMillis,
+        uplinkQueueMillis);
   }
 
   @Override

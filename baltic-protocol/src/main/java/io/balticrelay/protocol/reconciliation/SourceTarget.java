@@ -114,8 +114,7 @@ final class SourceTarget {
       double bytesPerMilli = (double) (window.getArrivedBytes() - periodStartBytes) / elapsedMillis;
       boolean isLong = window.getDueBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
       // Noise may hide the gain of a source, and a new link may have stayed relayed.
-      boolean isRetry =
-          ++periodCount % RETRY_PERIOD_COUNT == 0 && window.isUnderused();
+      boolean isRetry = ++periodCount % RETRY_PERIOD_COUNT == 0 && window.isUnderused();
       if ((isRetry || bytesPerMilli >= DownlinkWindow.MIN_RATE_GAIN * maxBytesPerMilli)
           && (isLong || !wasFull)) {
         double usefulCount = bytesPerMilli * window.getRoundTripMillis() / MIN_BYTES_PER_ROUND_TRIP;

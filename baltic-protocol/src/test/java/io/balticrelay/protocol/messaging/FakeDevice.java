@@ -37,6 +37,7 @@ final class FakeDevice implements Overlay {
   long wallClockOffsetMillis;
   NatType natType = NatType.CONE;
   FakeStore store;
+  CongestionLevel congestionLevel = CongestionLevel.NORMAL;
   UplinkStatus uplinkStatus = UplinkStatus.IDLE;
   MessagingService service;
   private Ports ports;
@@ -230,7 +231,7 @@ final class FakeDevice implements Overlay {
 
   @Override
   public CongestionLevel getCongestionLevel() {
-    return CongestionLevel.NORMAL;
+    return congestionLevel;
   }
 
   @Override

@@ -149,6 +149,6 @@ final class FakeLink implements Neighbor {
 
   @Override
   public void setBulkWeight(double weight) {
- bulkWeight = weight;
- }
+    bulkWeight = weight;
+  }
 }

@@ -3,15 +3,19 @@ package io.balticrelay.protocol.messaging;
 import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +41,29 @@ class FetchSchedulingTest {
   private void linkSlowly(FakeDevice device) {
     fleet.linkToAll(device, laptops);
     laptops.forEach(laptop -> laptop.findLink(device).bulkBytesPerMilli = 200);
+  }
+
+  /** With a fixed limit the 900 KB would need over 6 s. */
+  @Test
+  void congestedDeviceLimitsItsRepairsToItsThroughput() {
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(4_000);
+    phone.congestionLevel = CongestionLevel.CONGESTED;
+    List<FeedPosition> heads = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      List<VerifiedRange> feed = fleet.createFeed(1, 30_000);
+      FakeFleet.storeRanges(laptops, feed);
+      heads.add(feed.get(feed.size() - 1).getEnd());
+    }
+    for (FakeDevice laptop : laptops) {
+      laptop.findLink(phone).delayMillis = 600;
+      laptop.findLink(phone).sendFrame(new IHaveFrame(CHANNEL, heads, 1, false));
+    }
+
+    fleet.advanceTime(2_500);
+    assertThat(phone.getLog().getMessageCount()).isLessThan(16);
+    fleet.advanceTime(2_000);
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(30);
   }
 
   @Test

@@ -106,9 +106,11 @@ class CatchUpShapeTest {
     // With three other holders the author recruits no replica, which would be a further source.
     List<Integer> formerHolders = addLaptops(scenario, 4, CREW);
     AccessLink link = new AccessLink(100, 10, 25, 0);
-    int phone =
-        scenario.addDevice(
-            DeviceClass.PHONE, NatType.SYMMETRIC, link, false, CREW, "common", "empty");
+    String[] channels =
+        seed % 2 == 0
+            ? new String[] {CREW, "common", "empty"}
+            : new String[] {"common", CREW, "empty"};
+    int phone = scenario.addDevice(DeviceClass.PHONE, NatType.SYMMETRIC, link, false, channels);
     scenario.addHistory(CREW, formerHolders.subList(0, 1), 12_000);
     scenario.addHistory("common", contacts, 12_000);
     formerHolders.forEach(holder -> scenario.addOffline(0, holder, Event.OfflineMode.KILL));
