@@ -19,6 +19,10 @@ final class FairShareLimit {
   /** The time that TCP gets to refill the queue after its own decrease. */
   private static final long RELEASE_MICROS = 2_000_000;
 
+  /** A loss this many packets after the last one is more likely a radio's than a shared queue's. */
+  private static final int ISOLATED_LOSS_DISTANCE = 200;
+
+  private long lostNumber = Long.MIN_VALUE / 2;
   private double totalBytes = NO_LIMIT;
   private long decreaseMicros = Long.MIN_VALUE;
   private long queueSeenMicros = Long.MIN_VALUE / 2;
@@ -33,6 +37,11 @@ final class FairShareLimit {
 
   /** Reacts, once in a round trip, to a loss at a window of {@code windowBytes}. */
   void onCongestion(SentPacket packet, long windowBytes, int sourceCount, long nowMicros) {
+    boolean isIsolated = packet.number - lostNumber > ISOLATED_LOSS_DISTANCE;
+    lostNumber = packet.number;
+    if (isIsolated && !isActive()) {
+      return;
+    }
     if (nowMicros - queueSeenMicros < QUEUE_MEMORY_MICROS && packet.sentMicros > decreaseMicros) {
       decreaseMicros = nowMicros;
       double factor = 1 - Math.min(MAX_DECREASE, TOTAL_DECREASE * sourceCount);
