@@ -98,13 +98,14 @@ class ApplicationDigestIT {
         "the reader has grafted a lazy peer",
         () -> {
           writer.runCommand("append 10");
-          return !reader.getStatus().eagerPeers().equals(before.eagerPeers());
+          Status status = reader.getStatus();
+          return status.graftCount() > before.graftCount()
+              && !status.eagerPeers().equals(before.eagerPeers());
         });
 
     String expectedContent = writer.getStatus().content();
     waitUntil(
         "the reader has the state", () -> reader.getStatus().content().equals(expectedContent));
-    assertThat(reader.getStatus().graftCount()).isGreaterThan(before.graftCount());
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.PunchPacket;
 import io.balticrelay.transport.packet.VersionPacket;
+import io.balticrelay.transport.recovery.PacketTrain;
 import io.balticrelay.transport.recovery.ReliableReceiver;
 import io.balticrelay.transport.recovery.ReliableSender;
 import io.balticrelay.transport.recovery.RoundTripEstimator;
@@ -56,6 +57,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   private final List<Network.Socket> ownedSockets = new ArrayList<>();
 
   final Traffic inboundTraffic = new Traffic();
+  final InboundLoss inboundLoss = new InboundLoss();
 
   /** When the last bulk data arrived or left. */
   long bulkMicros = Long.MIN_VALUE / 2;
@@ -419,6 +421,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       return;
     }
     inboundTraffic.deliveredBytes += byteCount;
+    inboundLoss.recordPacket(skippedCount);
     inboundTraffic.lostBytes += byteCount * Math.max(-1, skippedCount);
     if (packet.isBulk()) {
       recordBulkData(byteCount, nowMicros);
@@ -493,6 +496,11 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   @Override
   void sendBurst(int laneIndex, long maxBytes, long nowMicros) {
     sender.sendBurst(laneIndex, maxBytes, output, nowMicros);
+  }
+
+  PacketTrain sendTrain() {
+    transport.scheduler.requestTurn(this);
+    return sender.sendTrain(output, getTimeMicros());
   }
 
   @Override

@@ -43,6 +43,7 @@ public abstract class PacedTransport implements Transport {
   final ConnectionTable connections = new ConnectionTable();
   final Downlink downlink = new Downlink();
   final UplinkEstimator uplink = new UplinkEstimator(connections.getAll());
+  private final UplinkProbe uplinkProbe = new UplinkProbe(connections.getAll());
   final UplinkScheduler scheduler;
   final TcpPool tcpPool;
   final BirthdayPuncher puncher = new BirthdayPuncher(this);
@@ -141,7 +142,17 @@ public abstract class PacedTransport implements Transport {
   @Override
   public final UplinkStatus getUplinkStatus() {
     uplink.updateEstimate(network.getTimeMicros(), scheduler);
-    return uplink.getStatus();
+    return uplinkProbe.addCapacity(uplink.getStatus(), network.getTimeMicros());
+  }
+
+  @Override
+  public final long probeUplink() {
+    return uplinkProbe.updateEstimate(uplink.getStatus(), network.getTimeMicros());
+  }
+
+  @Override
+  public final int takeInboundLossPercent() {
+    return InboundLoss.takePercent(connections.getAll());
   }
 
   @Override

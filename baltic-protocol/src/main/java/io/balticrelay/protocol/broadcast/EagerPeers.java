@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class EagerPeers implements SendScheduler.Tree {
   private static final Backoff REFUSAL_BACKOFF = new Backoff(1_000, 1_000);
 
+  /** An overload stalls the channel, so its measured rate understates the load for a while. */
+  private static final int OVERLOAD_MEMORY_MILLIS = 10_000;
+
   /** A child that can forward supplies those that are shed. */
   private static final Comparator<ChannelPeer> CHILD_ORDER =
       Comparator.comparing((ChannelPeer child) -> child.getLink().isUplinkReserved())
@@ -42,6 +45,11 @@ public final class EagerPeers implements SendScheduler.Tree {
 
   /** In the order in which they are served, and the reverse of that in which they are shed. */
   private final List<ChannelPeer> children = new ArrayList<>();
+
+  /** The message rate when the last child was shed. */
+  private double shedRate;
+
+  private long overloadEndMillis = Long.MIN_VALUE;
 
   EagerPeers(
       Channel channel, SendScheduler scheduler, Supplier<@Nullable ByteString> applicationSummary) {
@@ -125,10 +133,6 @@ public final class EagerPeers implements SendScheduler.Tree {
     return messageRate.getBytesPerSecond(channel.getContext().getTimeMillis());
   }
 
-  long getBurstBytes() {
-    return messageRate.getBurstBytes();
-  }
-
   private double getOwnRate() {
     return ownRate.getBytesPerSecond(channel.getContext().getTimeMillis());
   }
@@ -146,7 +150,19 @@ public final class EagerPeers implements SendScheduler.Tree {
   }
 
   boolean hasCapacityForChild() {
-    return getLinkCount() == 0 || scheduler.getSpareRate() >= getMessageRate();
+    double rate = getMessageRate();
+    double stalledRate = hasRecentlyShed() ? Math.max(0, shedRate - rate) : 0;
+    return getLinkCount() == 0
+        || scheduler.getSpareRate() >= rate + stalledRate * (getLinkCount() + 1);
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return hasRecentlyShed() && !hasCapacityForChild();
+  }
+
+  private boolean hasRecentlyShed() {
+    return channel.getContext().getTimeMillis() < overloadEndMillis;
   }
 
   boolean hasCapacityForOwnCopies(int copyCount) {
@@ -169,6 +185,8 @@ public final class EagerPeers implements SendScheduler.Tree {
       return null;
     }
     channel.getContext().incrementCounter(Counter.CHILDREN_SHED);
+    overloadEndMillis = channel.getContext().getTimeMillis() + OVERLOAD_MEMORY_MILLIS;
+    shedRate = getMessageRate();
     refuseChild(shed);
     return shed;
   }

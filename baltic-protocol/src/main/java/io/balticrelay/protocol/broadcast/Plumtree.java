@@ -114,7 +114,7 @@ public final class Plumtree {
     policy = treePolicy.createPolicy(channel, eagerPeers);
     lazyQueue = new LazyQueue(channel);
     dispatchTimer = context.createAlarm(this::dispatchAnnouncements);
-    scheduler.addTree(eagerPeers);
+    scheduler.addTree(channel.getId(), eagerPeers);
   }
 
   /**
@@ -348,6 +348,6 @@ public final class Plumtree {
 
   /** Releases the channel's share of the uplink, after its last peer is down. */
   public void close() {
-    scheduler.removeTree(eagerPeers);
+    scheduler.removeTree(channel.getId());
   }
 }

@@ -9,12 +9,9 @@ import java.util.ArrayDeque;
 final class RateMeter {
   private static final int WINDOW_SAMPLE_COUNT = 10;
   private static final int WINDOW_MILLIS = 250;
-  private static final int PEAK_MEMORY_MILLIS = 60_000;
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>(0);
   private long windowBytes;
-  private long peakBytes;
-  private long peakMillis;
 
   /** The time of the last sample before the window, so that a stall and its backlog cancel out. */
   private long startMillis = -1;
@@ -34,22 +31,11 @@ final class RateMeter {
       windowBytes -= oldest.byteCount();
       startMillis = oldest.timeMillis();
     }
-    boolean isBurst = nowMillis - samples.getFirst().timeMillis() <= WINDOW_MILLIS;
-    long burstBytes = isBurst ? windowBytes : 0;
-    if (burstBytes >= peakBytes || nowMillis - peakMillis > PEAK_MEMORY_MILLIS) {
-      peakBytes = burstBytes;
-      peakMillis = nowMillis;
-    }
   }
 
   double getBytesPerSecond(long nowMillis) {
     return 1_000.0
         * (double) windowBytes
         / (double) Math.max(WINDOW_MILLIS, nowMillis - startMillis);
-  }
-
-  /** Returns the most bytes that have lately filled the window within its time. */
-  long getBurstBytes() {
-    return peakBytes;
   }
 }

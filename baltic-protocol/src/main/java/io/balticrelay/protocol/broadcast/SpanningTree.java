@@ -8,6 +8,7 @@ import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.overlay.CongestionLevel;
+import io.balticrelay.protocol.overlay.Overlay;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class SpanningTree implements EagerPeerPolicy {
   private static final int HOP_COST = 2;
 
-  // Each earlier child costs the time of the channel's recent bursts on a laptop's uplink.
-  private static final int MIN_CHILD_COST = 3;
-  private static final int MAX_CHILD_COST = 10;
-  private static final int USUAL_UPLINK_BYTES_PER_MILLI = 3_000;
+  /** A child costs the time that a batch of this size takes on the uplink. */
+  private static final int BATCH_BYTES = 8 * 1024;
 
+  /** Until the uplink is measured: a laptop's 20 Mbit/s. */
+  private static final int DEFAULT_UPLINK_BYTES_PER_SECOND = 2_500_000;
+
+  private static final int SLOW_MESSAGE_MILLIS = 10;
   private static final int RESERVED_UPLINK_COST = 40;
   private static final int PHONE_COST = 150;
   private static final int CATCHING_UP_COST = 300;
@@ -41,6 +44,12 @@ final class SpanningTree implements EagerPeerPolicy {
 
   private static final int SWITCH_MARGIN = 8;
   private static final int USUAL_BYTES_PER_SECOND = 4_000;
+
+  // A busy channel keeps spare links, which cost little beside its traffic. A new one takes
+  // seconds.
+  private static final int BUSY_BYTES_PER_SECOND = 10 * USUAL_BYTES_PER_SECOND;
+  private static final int BUSY_LINK_COUNT = 5;
+
   private static final int ADVERTISEMENT_INTERVAL_MILLIS = 100;
 
   /** While routes converge, the old parent still carries messages. */
@@ -74,6 +83,7 @@ final class SpanningTree implements EagerPeerPolicy {
   private @Nullable RouteFrame advertisedRoute;
   private long advertisedMillis;
   private long lastParentPushMillis;
+  private double childCost;
   private int bypassCount;
   private int redundantGraftCount;
   private long nextRepairGraftMillis;
@@ -89,6 +99,10 @@ final class SpanningTree implements EagerPeerPolicy {
 
     Edge(ChannelPeer peer) {
       this.peer = peer;
+    }
+
+    boolean isFull() {
+      return route != null && route.isFull();
     }
   }
 
@@ -210,8 +224,15 @@ final class SpanningTree implements EagerPeerPolicy {
     long nowMillis = context.getTimeMillis();
     MemberId root = context.getOverlay().getRoot(channel.getId());
     boolean isRoot = root.equals(context.getSelf());
+    childCost = computeChildCost();
+    if (eagerPeers.getMessageRate() > BUSY_BYTES_PER_SECOND) {
+      context.getOverlay().requestLinks(channel.getId(), BUSY_LINK_COUNT);
+    }
     Edge previousHop = nextHop;
     nextHop = isRoot ? null : selectNextHop(root);
+    if (!isRoot && nextHop == null && edges.values().stream().anyMatch(Edge::isFull)) {
+      context.getOverlay().requestLink(channel.getId());
+    }
     boolean isPathChanged = advertiseRoute(root, isRoot);
     if (isPathChanged || nextHop != previousHop) {
       graftTimer.cancel();
@@ -317,16 +338,18 @@ final class SpanningTree implements EagerPeerPolicy {
     RouteFrame route = Objects.requireNonNull(advertisedRoute);
     int childIndex = eagerPeers.getChildren().indexOf(edge.peer);
     int earlierCount = childIndex < 0 ? eagerPeers.getChildren().size() : childIndex;
-    long capacity = context.getOverlay().getUplinkStatus().capacityBytesPerSecond();
-    int transmissionMillis =
-        capacity == 0 ? 0 : (int) (1_000 * channel.getMeanPayloadBytes() / capacity);
-    // Children leave an uplink that is slow for single messages, even if it can carry them all.
-    int queueCost =
-        transmissionMillis > MAX_CHILD_COST
-            ? transmissionMillis * (earlierCount + 1)
-            : getChildCost() * earlierCount;
-    int cost = Math.min(RouteFrame.MAX_COST, route.cost() + queueCost);
+    int cost = (int) Math.min(RouteFrame.MAX_COST, route.cost() + childCost * (earlierCount + 1));
     RouteFrame sent = edge.sentRoute;
+    // The route of a congested member changes often, and it has no bandwidth to tell all peers.
+    if (sent != null
+        && !edge.peer.isEager()
+        && isLastResort(sent)
+        && !route.path().isEmpty()
+        && (route.isFull() || isCongested())
+        && sent.isFull() == route.isFull()
+        && sent.root().equals(route.root())) {
+      return;
+    }
     if (sent == null
         || !sent.path().equals(route.path())
         || sent.isFull() != route.isFull()
@@ -338,17 +361,36 @@ final class SpanningTree implements EagerPeerPolicy {
     }
   }
 
-  private int getChildCost() {
-    long burstMillis = eagerPeers.getBurstBytes() / USUAL_UPLINK_BYTES_PER_MILLI;
-    return (int) Math.max(MIN_CHILD_COST, Math.min(MAX_CHILD_COST, burstMillis));
+  private static boolean isLastResort(RouteFrame route) {
+    return !route.path().isEmpty() && (route.isFull() || route.cost() >= LAST_RESORT_COST);
+  }
+
+  /** Weak uplinks thus have few children before a burst begins. Phones do not pay for a probe. */
+  private double computeChildCost() {
+    Overlay overlay = context.getOverlay();
+    long probedRate =
+        context.isLaptop() && !context.isMetered() && channel.isCaughtUp()
+            ? overlay.probeUplink()
+            : 0;
+    double batchMillis =
+        1_000.0
+            * BATCH_BYTES
+            / (double) (probedRate > 0 ? probedRate : DEFAULT_UPLINK_BYTES_PER_SECOND);
+    long capacity = overlay.getUplinkStatus().capacityBytesPerSecond();
+    long messageMillis = capacity == 0 ? 0 : 1_000 * channel.getMeanPayloadBytes() / capacity;
+    // Children leave an uplink that is slow for single messages, even if it can carry them all.
+    return Math.max(
+        batchMillis, (double) (messageMillis > SLOW_MESSAGE_MILLIS ? messageMillis : 1));
   }
 
   private int getForwardingCost() {
     return (context.isLaptop() ? 0 : PHONE_COST)
         + (channel.isCaughtUp() ? 0 : CATCHING_UP_COST)
-        + (context.getOverlay().getCongestionLevel() == CongestionLevel.NORMAL
-            ? 0
-            : LAST_RESORT_COST);
+        + (isCongested() ? LAST_RESORT_COST : 0);
+  }
+
+  private boolean isCongested() {
+    return context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL;
   }
 
   private int getLinkCost(Edge edge) {

@@ -15,6 +15,11 @@ import java.util.Collection;
 public final class CongestionMonitor {
   private static final int MAX_QUEUE_MILLIS = 200;
 
+  /** A downlink with a short queue shows its overload as this loss at this delay. */
+  private static final int OVERFLOW_LOSS_PERCENT = 15;
+
+  private static final int OVERFLOW_QUEUE_MILLIS = 40;
+
   /** One stall of the process inflates every round-trip estimate for a sample or two. */
   private static final int CONGESTED_SAMPLE_COUNT = 3;
 
@@ -52,9 +57,11 @@ public final class CongestionMonitor {
   }
 
   /** Takes the sample of one tick. */
-  void addSample(UplinkStatus uplink, Collection<Session> sessions) {
+  void addSample(UplinkStatus uplink, int inboundLossPercent, Collection<Session> sessions) {
     sampleIndex++;
-    isMeasuringStalls = areMostDelayed(sessions);
+    boolean isLossy = inboundLossPercent >= OVERFLOW_LOSS_PERCENT;
+    isMeasuringStalls =
+        areMostDelayed(sessions, isLossy ? OVERFLOW_QUEUE_MILLIS : MAX_QUEUE_MILLIS);
     if (isMeasuringStalls) {
       stalls.requestTick();
     }
@@ -62,7 +69,9 @@ public final class CongestionMonitor {
         uplink.queueMillis() > MAX_QUEUE_MILLIS
             || (isMeasuringStalls && sampleIndex >= stalledUntilIndex);
     queueingSampleCount = isQueueing ? queueingSampleCount + 1 : 0;
-    if (queueingSampleCount >= CONGESTED_SAMPLE_COUNT || (isQueueing && isCongested())) {
+    if (queueingSampleCount >= CONGESTED_SAMPLE_COUNT
+        || (isQueueing && isLossy)
+        || (isQueueing && isCongested())) {
       congestedUntilIndex = sampleIndex + CONGESTED_HOLD_SAMPLE_COUNT;
     }
     if (queueingSampleCount >= OVERLOADED_SAMPLE_COUNT) {
@@ -80,7 +89,7 @@ public final class CongestionMonitor {
   }
 
   /** Silent peers may be dead, so they count as delayed only if many of the others are. */
-  private static boolean areMostDelayed(Collection<Session> sessions) {
+  private static boolean areMostDelayed(Collection<Session> sessions, int maxQueueMillis) {
     int timelyCount = 0;
     int delayedCount = 0;
     for (Session session : sessions) {
@@ -88,7 +97,7 @@ public final class CongestionMonitor {
       int queueMillis =
           Math.max(path.inboundQueueMillis(), path.roundTripMillis() - path.minRoundTripMillis());
       if (session.getFailureDetector().hasJustRecovered()
-          || (session.isAlive() && queueMillis > MAX_QUEUE_MILLIS)) {
+          || (session.isAlive() && queueMillis > maxQueueMillis)) {
         delayedCount++;
       } else if (!session.getFailureDetector().isOverdue()) {
         timelyCount++;

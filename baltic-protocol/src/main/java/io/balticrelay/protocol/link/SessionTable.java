@@ -181,7 +181,10 @@ public final class SessionTable {
     }
     CongestionMonitor congestion = self.getCongestion();
     boolean wasCongested = congestion.isCongested();
-    congestion.addSample(self.getTransport().getUplinkStatus(), getAll());
+    congestion.addSample(
+        self.getTransport().getUplinkStatus(),
+        self.getTransport().takeInboundLossPercent(),
+        getAll());
     if (!wasCongested && congestion.isCongested()) {
       self.incrementCounter(Counter.CONGESTION_PERIODS);
     }

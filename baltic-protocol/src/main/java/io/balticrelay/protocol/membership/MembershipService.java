@@ -383,6 +383,11 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
+  public long probeUplink() {
+    return self.getPorts().transport().probeUplink();
+  }
+
+  @Override
   public void requestLink(ChannelId channel) {
     degrees.requestLink(channel);
   }
@@ -390,6 +395,11 @@ public final class MembershipService implements Membership, Overlay {
   @Override
   public void requestNonCarrier(ChannelId channel) {
     degrees.requestNonCarrier(channel);
+  }
+
+  @Override
+  public void requestLinks(ChannelId channel, int linkCount) {
+    degrees.requestLinks(channel, linkCount);
   }
 
   @Override

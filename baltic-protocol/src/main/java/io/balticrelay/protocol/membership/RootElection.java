@@ -42,11 +42,10 @@ final class RootElection {
   /** A joiner listens first, so that it signs nothing where a better root exists. */
   private static final int CANDIDACY_DELAY_MILLIS = 1000;
 
-  /**
-   * How long an overloaded member is no directory. As a channel's root it keeps one tree link, and
-   * forwards nothing.
-   */
+  /** How long an overloaded member is no root. All routes would depend on its one tree link. */
   private static final int DEMOTION_MILLIS = 600_000;
+
+  private static final int JOINER_MILLIS = 10_000;
 
   private static final int MAX_EXPIRED_COUNT = 8;
 
@@ -291,7 +290,7 @@ final class RootElection {
   private boolean outranksCandidate(ChannelId scope, RootCertificate other) {
     return Scopes.isDirectory(scope)
         ? compareRanks(scope, getOwnPenalty(scope), self.getId(), other) < 0
-        : getOwnPenalty(scope) < other.penalty();
+        : getOwnPenalty(scope) / 2 < other.penalty() / 2;
   }
 
   private static int compareRanks(
@@ -311,9 +310,13 @@ final class RootElection {
     PeerDescriptor own = self.getDescriptor();
     // A tree's root forwards the most, which a public or relayed uplink should not.
     boolean isUplinkReserved = !Scopes.isDirectory(scope) && own.natType() != NatType.CONE;
-    return (Scopes.isDirectory(scope) && getTimeMillis() < demotedUntilMillis ? 4 : 0)
-        + (own.isLaptop() ? 0 : 2)
-        + (isUplinkReserved ? 1 : 0);
+    int unsuitability =
+        (getTimeMillis() < demotedUntilMillis ? 4 : 0)
+            + (own.isLaptop() ? 0 : 2)
+            + (isUplinkReserved ? 1 : 0);
+    // The lowest bit only breaks ties, against a joiner that has heard of no root in time.
+    boolean isJoiner = !Scopes.isDirectory(scope) && getTimeMillis() - joinMillis < JOINER_MILLIS;
+    return 2 * unsuitability + (isJoiner ? 1 : 0);
   }
 
   private boolean isOverdue(Election election, int marginMillis) {

@@ -34,6 +34,9 @@ public interface Overlay {
    */
   void requestLink(ChannelId channel);
 
+  /** Raises the link target of {@code channel} to {@code linkCount} for the next few seconds. */
+  void requestLinks(ChannelId channel, int linkCount);
+
   /** Starts at most one attempt to link to a member that does not carry {@code channel}. */
   void requestNonCarrier(ChannelId channel);
 
@@ -76,4 +79,7 @@ public interface Overlay {
   MemberId getRoot(ChannelId channel);
 
   UplinkStatus getUplinkStatus();
+
+  /** See {@link io.balticrelay.protocol.port.Transport#probeUplink}. */
+  long probeUplink();
 }

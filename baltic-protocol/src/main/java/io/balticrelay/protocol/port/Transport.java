@@ -83,6 +83,15 @@ public interface Transport {
   /** Returns the state of this device's uplink. */
   UplinkStatus getUplinkStatus();
 
+  /**
+   * Estimates the uplink's capacity even while it is idle, for about 6 kB a minute while it is
+   * called every second. Returns bytes a second, or 0 during the first seconds.
+   */
+  long probeUplink();
+
+  /** Returns the loss since the last call that is common to the packets of several peers. */
+  int takeInboundLossPercent();
+
   /** Receives events on the protocol thread, never from within a call to the transport. */
   interface Listener {
     /**

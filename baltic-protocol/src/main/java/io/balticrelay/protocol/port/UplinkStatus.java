@@ -4,7 +4,7 @@ package io.balticrelay.protocol.port;
  * What a device has measured about its uplink, across all connections and relayed links.
  *
  * @param capacityBytesPerSecond the rate at which the uplink was last saturated, raised whenever it
- *     carries more; 0 if it has not been saturated recently
+ *     carries more. If that was not recently, the result of {@link Transport#probeUplink}, or 0.
  * @param sendBytesPerSecond the current rate of all lanes
  * @param queueMillis how long a new live frame waits, in this device and in the network queue that
  *     all its connections share. Bulk frames that wait in the device do not count.

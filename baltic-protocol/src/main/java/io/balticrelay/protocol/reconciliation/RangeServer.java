@@ -158,7 +158,7 @@ public final class RangeServer {
     while (!client.isReading && !client.jobs.isEmpty()) {
       ReadJob job = client.jobs.element();
       Link link = job.peer.getLink();
-      int delayMillis = job.isBulk ? 0 : scheduler.getRepairDelayMillis(job.peer);
+      int delayMillis = isRepair(job) ? scheduler.getRepairDelayMillis(job.peer) : 0;
       if (!job.peer.isOpen()) {
         client.jobs.remove();
       } else if (job.isBulk && !link.getNeighbor().isWritable()) {
@@ -172,6 +172,11 @@ public final class RangeServer {
         readRanges(client, job);
       }
     }
+  }
+
+  /** The children that an overload has shed must not fetch the same bytes on the bulk lane. */
+  private boolean isRepair(ReadJob job) {
+    return !job.isBulk || (!job.peer.isEager() && scheduler.isOverloaded(job.channel.getId()));
   }
 
   private void readRanges(Client client, ReadJob job) {
@@ -221,7 +226,7 @@ public final class RangeServer {
         job.acceptsCompression && !ranges.isEmpty()
             ? context.getCompressor().compressRanges(ranges)
             : null;
-    if (!job.isBulk) {
+    if (isRepair(job)) {
       scheduler.recordRepair(job.peer, byteCount);
     }
     context.addToCounter(Counter.SERVED_BYTES, byteCount);

@@ -63,6 +63,7 @@ final class SaveTracker {
   private int postCount;
   private long lastSavedMillis;
   private boolean areHoldersRequested;
+  private long lastRetryMillis;
 
   /** Consecutive own messages that are acknowledged together. */
   private static final class Batch {
@@ -206,6 +207,17 @@ final class SaveTracker {
 
   private void retryBatches() {
     long nowMillis = context.getTimeMillis();
+    // As in TCP, progress restarts the timer. Otherwise each batch of a burst would go to all
+    // peers.
+    long waitMillis =
+        Math.max(lastSavedMillis, lastRetryMillis)
+            + HEDGE_MARGIN_MILLIS
+            + context.getOverlay().getUplinkStatus().queueMillis()
+            - nowMillis;
+    if (batches.size() > 1 && waitMillis > 0) {
+      retryAlarm.scheduleWithin(Math.min(RETRY_MILLIS, waitMillis));
+      return;
+    }
     List<FeedPosition> lateEnds = new ArrayList<>();
     for (FeedPosition end : getOldestEnds(MAX_RETRY_BATCH_COUNT)) {
       Batch batch = Objects.requireNonNull(batches.get(end));
@@ -222,6 +234,7 @@ final class SaveTracker {
       retryAlarm.scheduleWithin(batch.retryMillis - nowMillis);
     }
     if (!lateEnds.isEmpty() && !channel.getPeers().isEmpty()) {
+      lastRetryMillis = nowMillis;
       // Peers that fetch from a saturated uplink would only delay the tree's copy.
       boolean isStalled =
           getStallMillis() >= RETRY_MILLIS + context.getOverlay().getUplinkStatus().queueMillis();

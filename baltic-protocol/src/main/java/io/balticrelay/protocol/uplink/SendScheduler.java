@@ -4,6 +4,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayDeque;
@@ -64,7 +65,7 @@ public final class SendScheduler {
 
   private final NodeContext context;
   private final Alarm pollTimer;
-  private final List<Tree> trees = new ArrayList<>();
+  private final Map<ChannelId, Tree> trees = new LinkedHashMap<>();
   private final Map<ChannelPeer, PeerQueue> queues = new LinkedHashMap<>();
   private final Set<Link> shedLinks = new LinkedHashSet<>();
 
@@ -80,6 +81,9 @@ public final class SendScheduler {
     double getLoad();
 
     boolean isEager(Link link);
+
+    /** Returns whether the channel has lately had to shed a child. */
+    boolean isOverloaded();
 
     /**
      * Prunes and returns one child, or returns null if the channel needs all that it has.
@@ -122,12 +126,18 @@ public final class SendScheduler {
     pollTimer = context.createAlarm(this::serveQueues);
   }
 
-  public void addTree(Tree tree) {
-    trees.add(tree);
+  public void addTree(ChannelId channel, Tree tree) {
+    trees.put(channel, tree);
   }
 
-  public void removeTree(Tree tree) {
-    trees.remove(tree);
+  public void removeTree(ChannelId channel) {
+    trees.remove(channel);
+  }
+
+  /** Returns whether {@code channel} has no bandwidth beyond that of repairs for its lazy peers. */
+  public boolean isOverloaded(ChannelId channel) {
+    Tree tree = trees.get(channel);
+    return tree != null && tree.isOverloaded();
   }
 
   /** Returns the bytes a second by which the pushes may grow. It is negative in an overload. */
@@ -139,7 +149,7 @@ public final class SendScheduler {
 
   private double getLoad() {
     double load = 0;
-    for (Tree tree : trees) {
+    for (Tree tree : trees.values()) {
       load += tree.getLoad();
     }
     return load;
@@ -233,7 +243,7 @@ public final class SendScheduler {
   }
 
   private void shedChildren() {
-    List<Tree> candidates = new ArrayList<>(trees);
+    List<Tree> candidates = new ArrayList<>(trees.values());
     while (getSpareRate() < 0 && !candidates.isEmpty()) {
       Tree busiest = Collections.max(candidates, Comparator.comparingDouble(Tree::getLoad));
       ChannelPeer child =
@@ -251,7 +261,7 @@ public final class SendScheduler {
   private void closeShedLinks() {
     shedLinks.removeIf(link -> link.getNeighbor().getQueuedBytes(Lane.LIVE) == 0);
     if (getUplink().queueMillis() > MAX_TRANSPORT_QUEUE_MILLIS) {
-      shedLinks.removeIf(link -> trees.stream().anyMatch(tree -> tree.isEager(link)));
+      shedLinks.removeIf(link -> trees.values().stream().anyMatch(tree -> tree.isEager(link)));
       shedLinks.forEach(link -> context.getOverlay().closeLink(link.getNeighbor()));
       shedLinks.clear();
     }

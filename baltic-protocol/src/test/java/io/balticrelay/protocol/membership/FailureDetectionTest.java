@@ -84,7 +84,10 @@ class FailureDetectionTest {
       laptop.queueMillis += 1000;
       network.runFor(4000);
     }
-    assertThat(contact.getPeers()).contains(laptop.id);
+    assertThat(network.sumCounter("leases_expired")).isZero();
+    assertThat(network.members)
+        .filteredOn(member -> member.getPeers().contains(laptop.id))
+        .hasSizeGreaterThanOrEqualTo(3);
 
     laptop.isRunning = false;
     network.runFor(30_000);
@@ -107,6 +110,19 @@ class FailureDetectionTest {
     }
 
     assertThat(laptop.getCounter("congestion_periods")).isPositive();
+  }
+
+  /** A policer or a radio link loses packets without a queue. */
+  @ParameterizedTest
+  @CsvSource({"100, 30, true", "100, 5, false", "0, 30, false"})
+  void shortQueueIndicatesCongestionOnlyWithLoss(
+      int queueMillis, int lossPercent, boolean isCongested) {
+    laptop.queueMillis = queueMillis;
+    laptop.inboundLossPercent = lossPercent;
+
+    network.runFor(4_000);
+
+    assertThat(laptop.getCounter("congestion_periods") > 0).isEqualTo(isCongested);
   }
 
   @Test

@@ -98,12 +98,32 @@ class RootElectionTest {
   }
 
   @Test
-  void overloadedRootOfAChannelStays() {
-    root.queueMillis = 500;
+  void joinersThatElectTheirOwnRootDoNotReplaceTheExistingOne() {
+    List<TestMember> joiners = network.addMembers(40, CONE, LAPTOP, "alpha");
+    network.frameFilter =
+        (sender, frame) ->
+            joiners.contains(sender)
+                || !(frame instanceof Heartbeat heartbeat)
+                || heartbeat.beacons().stream().noneMatch(beacon -> beacon.scope().equals(ALPHA));
+    network.runFor(2_500);
+    assertThat(joiners).anyMatch(joiner -> joiner.membership.getRoot(ALPHA).equals(joiner.id));
 
-    network.runFor(25_000);
+    network.frameFilter = (sender, frame) -> true;
+    network.runFor(40_000);
 
     assertThat(findCommonRoot()).isEqualTo(root);
+  }
+
+  @Test
+  void overloadedRootOfAChannelIsReplacedOnce() {
+    root.queueMillis = 500;
+    network.runFor(25_000);
+    TestMember successor = findCommonRoot();
+
+    root.queueMillis = 0;
+    network.runFor(60_000);
+
+    assertThat(findCommonRoot()).isEqualTo(successor).isNotEqualTo(root);
   }
 
   @Test

@@ -52,6 +52,8 @@ final class TestMember
   /** Delays every frame that this member sends. */
   int queueMillis;
 
+  int inboundLossPercent;
+
   int resumeEventCount;
   int pingCount;
   final FakeRevocationStore revocations = new FakeRevocationStore();

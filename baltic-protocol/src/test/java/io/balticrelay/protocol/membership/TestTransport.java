@@ -137,6 +137,11 @@ final class TestTransport implements StubTransport {
   }
 
   @Override
+  public int takeInboundLossPercent() {
+    return owner.inboundLossPercent;
+  }
+
+  @Override
   public void closeRelays() {
     relayedNonces.clear();
   }

@@ -200,6 +200,11 @@ final class FakeDevice implements Overlay {
   }
 
   @Override
+  public long probeUplink() {
+    return 0;
+  }
+
+  @Override
   public UplinkStatus getUplinkStatus() {
     return uplinkStatus;
   }
@@ -233,6 +238,9 @@ final class FakeDevice implements Overlay {
   public CongestionLevel getCongestionLevel() {
     return congestionLevel;
   }
+
+  @Override
+  public void requestLinks(ChannelId channel, int linkCount) {}
 
   @Override
   public void requestSources(ChannelId channel, int linkCount) {

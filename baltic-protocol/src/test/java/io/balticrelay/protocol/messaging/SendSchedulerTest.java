@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The scheduler's invariants, with eight eager peers whose rank is their index. */
@@ -167,7 +168,7 @@ class SendSchedulerTest {
   @Test
   void stalledPeerNeitherDelaysNorShedsOthers() {
     device.uplinkStatus = new UplinkStatus(2_000_000, 0, 0);
-    scheduler.addTree(new TestTree());
+    scheduler.addTree(FakeFleet.CHANNEL, new TestTree());
     receivers.get(0).link.queuedLiveBytes = 100_000;
 
     pushToEagerPeers(2_000);
@@ -178,7 +179,7 @@ class SendSchedulerTest {
   @Test
   void shedsChildrenUntilTheLoadFits() {
     device.uplinkStatus = new UplinkStatus(500_000, 0, 0);
-    scheduler.addTree(new TestTree());
+    scheduler.addTree(FakeFleet.CHANNEL, new TestTree());
 
     pushToEagerPeers(300);
 
@@ -189,7 +190,7 @@ class SendSchedulerTest {
   @Test
   void closesOnlyTheShedLinksThatHoldACollapsedUplink() {
     device.uplinkStatus = new UplinkStatus(500_000, 0, 1_000);
-    scheduler.addTree(new TestTree());
+    scheduler.addTree(FakeFleet.CHANNEL, new TestTree());
     receivers.forEach(receiver -> receiver.link.reverse = new FakeLink(device, fleet.scheduler));
     receivers.forEach(receiver -> receiver.link.reverse.isOpen = false);
     receivers.subList(4, PEER_COUNT).forEach(receiver -> receiver.link.queuedLiveBytes = 50_000);
@@ -197,6 +198,63 @@ class SendSchedulerTest {
     pushToEagerPeers(100);
 
     assertThat(receivers).allMatch(receiver -> receiver.link.isOpen == (receiver.rank < 4));
+  }
+
+  @Test
+  void keepsShedLinksOpenWhileTheUplinksQueueIsShort() {
+    device.uplinkStatus = new UplinkStatus(500_000, 0, 400);
+    scheduler.addTree(FakeFleet.CHANNEL, new TestTree());
+    receivers.forEach(receiver -> receiver.link.queuedLiveBytes = 50_000);
+
+    pushToEagerPeers(100);
+
+    assertThat(channel.countPeers(ChannelPeer::isEager)).isOne();
+    assertThat(receivers).allMatch(receiver -> receiver.link.isOpen);
+  }
+
+  /** The load is 80% of the capacity, and the bucket pays for 1,100 bytes a millisecond. */
+  @ParameterizedTest
+  @CsvSource({"200, 8", "250, 6"})
+  void shedsOnlyIfABurstExceedsTheTargetDelay(int burstKilobytes, int expectedEagerCount) {
+    device.uplinkStatus = new UplinkStatus(1_000_000, 0, 0);
+    scheduler.addTree(FakeFleet.CHANNEL, new TestTree());
+
+    IntStream.range(0, burstKilobytes).forEach(index -> receivers.get(0).addPush(1_000));
+    fleet.advanceTime(500);
+
+    assertThat(channel.countPeers(ChannelPeer::isEager)).isEqualTo(expectedEagerCount);
+  }
+
+  @Test
+  void sendsAShortBurstAtOnceAndThenExceedsTheMeasuredCapacity() {
+    device.uplinkStatus = new UplinkStatus(1_000_000, 0, 0);
+
+    IntStream.range(0, 1_000).forEach(index -> receivers.get(0).addPush(1_000));
+    assertThat(sentBytes).isBetween(50_000L, 60_000L);
+    fleet.advanceTime(500);
+
+    assertThat(sentBytes).isBetween(590_000L, 610_000L);
+  }
+
+  @Test
+  void discardsThePushesOfALinkThatHasNotDrainedForHalfASecond() {
+    receivers.get(0).link.queuedLiveBytes = 100_000;
+
+    pushToEagerPeers(450);
+    assertThat(receivers.get(0).discardedCount).isZero();
+    pushToEagerPeers(100);
+
+    assertThat(receivers.get(0).discardedCount).isEqualTo(55);
+  }
+
+  @Test
+  void limitsTheRepairsOfLazyPeersWhileTheCapacityIsUnknown() {
+    ChannelPeer lazyPeer = receivers.get(0).peer;
+    lazyPeer.setEager(false);
+
+    scheduler.recordRepair(lazyPeer, 200_000);
+
+    assertThat(scheduler.getRepairDelayMillis(lazyPeer)).isBetween(400, 500);
   }
 
   @Test
@@ -214,7 +272,7 @@ class SendSchedulerTest {
     device.uplinkStatus = new UplinkStatus(1_000_000, 0, 0);
     ChannelPeer lazyPeer = receivers.get(0).peer;
     lazyPeer.setEager(false);
-    scheduler.addTree(new TestTree());
+    scheduler.addTree(FakeFleet.CHANNEL, new TestTree());
     List<Integer> repairTimes = new ArrayList<>();
 
     for (int millis = 0; millis < 10_000; millis++) {
@@ -233,6 +291,11 @@ class SendSchedulerTest {
     @Override
     public double getLoad() {
       return 100_000.0 * channel.countPeers(ChannelPeer::isEager);
+    }
+
+    @Override
+    public boolean isOverloaded() {
+      return false;
     }
 
     @Override

@@ -38,6 +38,16 @@ public interface StubTransport extends Transport {
   }
 
   @Override
+  default long probeUplink() {
+    return 0;
+  }
+
+  @Override
+  default int takeInboundLossPercent() {
+    return 0;
+  }
+
+  @Override
   default UplinkStatus getUplinkStatus() {
     return UplinkStatus.IDLE;
   }

@@ -135,6 +135,16 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
+  public long probeUplink() {
+    return transport.probeUplink();
+  }
+
+  @Override
+  public int takeInboundLossPercent() {
+    return transport.takeInboundLossPercent();
+  }
+
+  @Override
   public Connection openLink(Ticket ticket) {
     Exchange exchange = ledger.consumeForNewLink(ticket);
     if (exchange != null) {

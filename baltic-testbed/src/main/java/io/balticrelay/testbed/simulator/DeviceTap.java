@@ -110,7 +110,7 @@ final class DeviceTap implements TrafficTap {
       livePayloadCount += frame.getPayloadCount();
     }
     if (trace != null) {
-      trace.addLine("<- " + peer + " " + frame);
+      trace.addLine("<- " + peer + " " + FrameCodec.getEncodedSize(frame) + " B " + frame);
     }
     if (interceptor == null) {
       delivery.run();

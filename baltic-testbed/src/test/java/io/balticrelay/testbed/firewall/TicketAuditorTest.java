@@ -325,6 +325,16 @@ class TicketAuditorTest {
     }
 
     @Override
+    public long probeUplink() {
+      return 0;
+    }
+
+    @Override
+    public int takeInboundLossPercent() {
+      return 0;
+    }
+
+    @Override
     public UplinkStatus getUplinkStatus() {
       return UplinkStatus.IDLE;
     }

@@ -98,6 +98,7 @@ public final class ReliableSender implements LossDetector.Listener {
   /** The highest packet in the window that the current acknowledgement covers. */
   private @Nullable SentPacket newestInFlight;
 
+  private @Nullable PacketTrain train;
   private long deliveredBytes;
   private long lostBytes;
 
@@ -354,6 +355,23 @@ public final class ReliableSender implements LossDetector.Listener {
     }
   }
 
+  /** Sends a train, regardless of the window and the pacer. */
+  public PacketTrain sendTrain(Output output, long nowMicros) {
+    DataPacket packet = output.createPacket(nowMicros);
+    train = new PacketTrain(packet.number);
+    for (int index = 0; index <= PacketTrain.PACKET_COUNT; index++) {
+      if (index > 0) {
+        packet = output.createPacket(nowMicros);
+        packet.paddingBytes = Packet.BASE_BYTES - packet.getByteCount();
+      }
+      boolean isEnd = index % PacketTrain.PACKET_COUNT == 0;
+      packet.ackMode = isEnd ? DataPacket.AckMode.IMMEDIATE : DataPacket.AckMode.DELAYED;
+      trackPacket(packet, false, nowMicros);
+      output.sendPacket(packet);
+    }
+    return train;
+  }
+
   private SentPacket trackPacket(DataPacket packet, boolean isInFlight, long nowMicros) {
     SentPacket sent = new SentPacket(packet, nowMicros);
     detector.addPacket(sent);
@@ -393,6 +411,9 @@ public final class ReliableSender implements LossDetector.Listener {
             isExact ? sampleMicros : Math.max(sampleMicros, roundTrip.getMinMicros()),
             (short) (acknowledgement.arrivalMillis() - newest.sentMicros / 1000),
             nowMicros);
+      }
+      if (train != null) {
+        train.recordArrival(newest.number, acknowledgement.arrivalMillis(), traffic.deliveredBytes);
       }
       if (acknowledgement.queueMillis() >= 0) {
         roundTrip.limitInboundQueue(1000L * acknowledgement.queueMillis());
