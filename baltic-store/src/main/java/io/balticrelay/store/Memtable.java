@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -243,7 +244,7 @@ final class Memtable implements RowSource {
                   .createOrderRow((int) indexes & ((1 << MESSAGE_BIT_COUNT) - 1)));
         }
         if (group.size() > 1) {
-          group.sort((left, right) -> RowCursor.compareRows(right, left));
+          group.sort(Collections.reverseOrder(RowCursor::compareRows));
         }
       }
       return group.isEmpty() ? null : group.remove(group.size() - 1);
