@@ -277,6 +277,10 @@
             <baltic.launcher>${project.build.directory}/baltic/bin/baltic</baltic.launcher>
             <baltic.release>${project.build.directory}/baltic-${project.version}.tar.gz</baltic.release>
           </systemPropertyVariables>
+          <!-- All tests share the launcher's archives, which belong to one JVM. -->
+          <environmentVariables>
+            <JAVA_HOME>${java.home}</JAVA_HOME>
+          </environmentVariables>
         </configuration>
         <executions>
           <execution>

@@ -250,3 +250,9 @@ and 1,800 s of CPU time against 2,002 (a contended host), 1,838 and 1,877. The e
 
 **A young generation of 18 MiB** in place of 12, with more free space in the old one, takes an eight-hour return's collections from 1.9 to
 1.0 s of 18.9, and its peak RSS from 117 to 129 MiB (one pair).
+
+## One JVM under two names
+
+When the integration tests first ran in parallel, several stalled together for about 100 s. I blamed the machine's load, and gave a test
+more time, which did not help. The launcher compared the JVM's path as text, so `/usr/bin/java` and `$JAVA_HOME/bin/java` replaced
+each other's archives at every call. A service and its operator's shell would have done the same. It now compares the files.

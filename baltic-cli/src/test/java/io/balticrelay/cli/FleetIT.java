@@ -8,7 +8,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,16 +108,13 @@ class FleetIT {
     Files.writeString(directory.resolve("hosts"), "127.0.0.1\r\n127.0.0.1\r\n");
     int firstPort = 5_000 + new Random().nextInt(4_000);
     List<String> shards = new ArrayList<>();
-    Instant preparationStart = Instant.now();
     for (int shard = 0; shard < 2; shard++) {
       shards.add(
           "fleet run workload --hosts hosts --trace --warm-up-s 6 --first-port %d --shard %d --out out%d"
               .formatted(firstPort, shard, shard));
       expectExit(0, startCommand(shards.get(shard) + " --prepare-only"));
     }
-    // The preparation shows how long this machine needs to start two runners.
-    long preparationSeconds = Duration.between(preparationStart, Instant.now()).toSeconds();
-    long startEpochSeconds = Instant.now().getEpochSecond() + 10 + preparationSeconds;
+    long startEpochSeconds = Instant.now().getEpochSecond() + 10;
     String startOption = " --start-at " + startEpochSeconds;
     Process first = startCommand(shards.get(0) + startOption);
     Process second = startCommand(shards.get(1) + startOption);

@@ -120,7 +120,6 @@ final class ProcessFleet implements AutoCloseable {
     command.add(launcher.toString());
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
-    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     return builder;
   }
 
