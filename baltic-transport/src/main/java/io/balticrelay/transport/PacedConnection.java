@@ -38,7 +38,6 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   private static final int IPV4_UDP_HEADER_BYTES = 28;
   private static final int IPV6_UDP_HEADER_BYTES = 48;
   private static final int PATH_FAILURE_TIMEOUT_COUNT = 3;
-  private static final int MAX_TIMEOUT_COUNT = 90;
   private static final long NEVER = Long.MAX_VALUE;
 
   private enum State {
@@ -607,8 +606,6 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     if (isEstablished()) {
       if (sender.onTimer(nowMicros) && sender.getTimeoutCount() == PATH_FAILURE_TIMEOUT_COUNT) {
         paths.probeAlternatives(nowMicros);
-      } else if (sender.getTimeoutCount() > MAX_TIMEOUT_COUNT) {
-        failConnection("the peer sends, but acknowledges nothing");
       }
       if (handshake != null) {
         handshake.repeatLastFlight(paths.getCurrent(), nowMicros);

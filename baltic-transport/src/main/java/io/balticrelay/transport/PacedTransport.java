@@ -32,6 +32,13 @@ public abstract class PacedTransport implements Transport {
   private static final long SWEEP_INTERVAL_MICROS = 5_000_000;
   private static final long INBOUND_HANDSHAKE_TIMEOUT_MICROS = 10_000_000;
   private static final long IDLE_TIMEOUT_MICROS = 60_000_000;
+
+  /**
+   * A TCP queue can deliver a dead peer's packets for a minute, and each renews its lease. With a
+   * heartbeat interval and a sweep, this still ends such a link within 30 s.
+   */
+  private static final long ACKNOWLEDGEMENT_TIMEOUT_MICROS = 22_000_000;
+
   private static final long COOKIE_PERIOD_MICROS = 30_000_000;
 
   /** Exceeds the longest backoff with which an earlier release dials a contact. */
@@ -398,6 +405,9 @@ public abstract class PacedTransport implements Transport {
           : connection.isInboundSignaling()
               && nowMicros - connection.startMicros >= INBOUND_HANDSHAKE_TIMEOUT_MICROS) {
         connection.failConnection("the peer is silent");
+      } else if (connection.sender.getUnacknowledgedSinceMicros()
+          < Math.min(connection.receivedMicros, nowMicros - ACKNOWLEDGEMENT_TIMEOUT_MICROS)) {
+        connection.failConnection("the peer's packets acknowledge nothing");
       }
     }
     tcpPool.closeSilentSockets(tcpPaths, IDLE_TIMEOUT_MICROS, nowMicros);

@@ -267,7 +267,8 @@ class ConnectionTest {
     sender.uplink.lossPercent = 100;
     sendFrames(Lane.LIVE, 1, 10);
     long receiverId = ((PacedConnection) connection).localId;
-    for (int number = 1000; number < 1100; number++) {
+    for (int number = 1000; number < 1027; number++) {
+      assertThat(number > 1021 || sender.closed.isEmpty()).isTrue();
       Packet packet = receiver.lastSession.sealPacket(new DataPacket(receiverId, number));
       sender.receiveBytes(VirtualHost.encodePacket(packet), receiver.address);
       clock.runFor(1000);

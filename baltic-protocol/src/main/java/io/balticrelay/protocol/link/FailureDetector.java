@@ -101,10 +101,7 @@ public final class FailureDetector {
   }
 
   boolean isExpired() {
-    // The last frame may have been sent a round trip before it arrived.
-    int transitMillis = Math.max(0, connection.getRoundTripMillis() - EXPIRY_MARGIN_MILLIS);
-    return clock.getRunningMillis()
-            > receiveMillis + Math.max(MIN_LEASE_MILLIS, MAX_LEASE_MILLIS - transitMillis)
+    return clock.getRunningMillis() > receiveMillis + MAX_LEASE_MILLIS
         || (hasPassed(dueMillis + EXPIRY_MARGIN_MILLIS)
             && (isUnconfirmed || hasPassed(receiveMillis + MIN_LEASE_MILLIS)));
   }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leases, congestion and resumptions. */
 class FailureDetectionTest {
@@ -74,25 +73,6 @@ class FailureDetectionTest {
     laptop.queueMillis = 0;
     network.runFor(40_000);
     assertThat(laptop.membership.getCongestionLevel()).isEqualTo(CongestionLevel.NORMAL);
-  }
-
-  /** The frames that are still queued must not renew the lease in full. */
-  @ParameterizedTest
-  @ValueSource(ints = {8000, 14_000})
-  void dropsAPeerWithin30SecondsOfItsDeathBehindALongQueue(int queueMillis) {
-    while (laptop.queueMillis < queueMillis) {
-      laptop.queueMillis += 1000;
-      network.runFor(4000);
-    }
-    assertThat(network.sumCounter("leases_expired")).isZero();
-    assertThat(network.members)
-        .filteredOn(member -> member.getPeers().contains(laptop.id))
-        .hasSizeGreaterThanOrEqualTo(3);
-
-    laptop.isRunning = false;
-    network.runFor(30_000);
-
-    assertThat(network.members).noneMatch(member -> member.getPeers().contains(laptop.id));
   }
 
   /** Under heavy loss no round trip is measured, and frames arrive late instead. */

@@ -486,6 +486,12 @@ public final class ReliableSender implements LossDetector.Listener {
     packet.chunks = Collections.emptyList();
   }
 
+  /** Returns when the oldest packet above the acknowledged ones left, or {@link Long#MAX_VALUE}. */
+  public long getUnacknowledgedSinceMicros() {
+    SentPacket oldest = detector.findOldestPacket();
+    return oldest == null ? NEVER : oldest.sentMicros;
+  }
+
   /** Returns when {@link #onTimer} is due, or {@link Long#MAX_VALUE}. */
   public long getRecoveryDeadlineMicros() {
     return Math.min(
