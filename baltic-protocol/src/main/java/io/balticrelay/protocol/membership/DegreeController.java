@@ -183,11 +183,18 @@ final class DegreeController {
     return peer.channels().stream().anyMatch(catchUpChannels::contains);
   }
 
+  /** A source whose NAT has no mappings left for a punch is replaced. */
   private int getRequestedCount(ChannelId scope) {
     Request request = requests.get(scope);
     return request == null || self.getCongestion().getLevel() == CongestionLevel.OVERLOADED
         ? 0
-        : request.linkCount();
+        : request.linkCount() + (catchUpChannels.contains(scope) ? countFailedPunches(scope) : 0);
+  }
+
+  private int countFailedPunches(ChannelId scope) {
+    return activeView
+        .selectLinks(link -> link.isInScope(scope) && dialer.hasFailedPunch(link.session))
+        .size();
   }
 
   int getBaseTarget(ChannelId scope) {

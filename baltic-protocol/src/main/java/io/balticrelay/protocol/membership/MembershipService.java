@@ -529,6 +529,11 @@ public final class MembershipService implements Membership, Overlay {
     }
 
     @Override
+    public void onPunchRejected() {
+      degrees.rescanDeficits();
+    }
+
+    @Override
     public @Nullable Session findBroker(MemberId target) {
       return passiveView.findBroker(target);
     }

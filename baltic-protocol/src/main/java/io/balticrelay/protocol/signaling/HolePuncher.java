@@ -4,7 +4,6 @@ import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
-import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.MappingLease;
@@ -13,7 +12,6 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +59,7 @@ final class HolePuncher implements SessionTable.Listener {
     /** A tunnel loads a member that is not public, and ends with the connections to it. */
     boolean isUrgent() {
       return link.getConnection().getPath().kind() == Candidate.Kind.TUNNEL
-          || isCatchUpPeer.test(link.requireDescriptor());
+          || listener.isCatchUpPeer(link.requireDescriptor());
     }
 
     boolean isBirthdayPunch() {
@@ -115,14 +113,14 @@ final class HolePuncher implements SessionTable.Listener {
 
   private final LocalMember self;
   private final PathSelector paths;
-  private final Predicate<PeerDescriptor> isCatchUpPeer;
+  private final TicketExchange.Listener listener;
   private final MappingBudget budget;
   private final Map<Session, Punch> punches = new LinkedHashMap<>();
 
-  HolePuncher(LocalMember self, PathSelector paths, Predicate<PeerDescriptor> isCatchUpPeer) {
+  HolePuncher(LocalMember self, PathSelector paths, TicketExchange.Listener listener) {
     this.self = self;
     this.paths = paths;
-    this.isCatchUpPeer = isCatchUpPeer;
+    this.listener = listener;
     budget = new MappingBudget(self.getScheduler());
   }
 
@@ -159,6 +157,12 @@ final class HolePuncher implements SessionTable.Listener {
     }
   }
 
+  /** Returns whether an urgent punch of {@code link} was rejected, or has timed out. */
+  boolean hasFailed(Session link) {
+    Punch punch = punches.get(link);
+    return punch != null && punch.wasUrgent && punch.lease == null;
+  }
+
   /** Applies the timeouts and the links' present urgency. */
   void advancePunches() {
     punches.values().forEach(Punch::advancePunch);
@@ -177,7 +181,7 @@ final class HolePuncher implements SessionTable.Listener {
       punch.startPunch(punch.lease);
     } else if (punch.lease != null) {
       punch.startBackoff();
-      advancePunches();
+      listener.onPunchRejected();
     }
   }
 }

@@ -104,6 +104,11 @@ public final class RouteDialer {
         && tickets.puncher.canAffordPunch();
   }
 
+  /** Returns whether {@code link} stays relayed although a catch-up has asked for a punch. */
+  public boolean hasFailedPunch(Session link) {
+    return tickets.puncher.hasFailed(link);
+  }
+
   public boolean hasAttempts() {
     return !attempts.isEmpty();
   }

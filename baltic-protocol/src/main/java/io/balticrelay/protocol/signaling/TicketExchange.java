@@ -39,6 +39,9 @@ public final class TicketExchange implements SessionTable.Listener {
     /** Returns whether a relay would limit a catch-up from {@code peer}. */
     boolean isCatchUpPeer(PeerDescriptor peer);
 
+    /** Reports that a link stays relayed, and that its mappings are free for another. */
+    void onPunchRejected();
+
     /**
      * Reports a new link, at either end.
      *
@@ -74,7 +77,7 @@ public final class TicketExchange implements SessionTable.Listener {
     this.paths = paths;
     this.listener = listener;
     broker = new Broker(self, sessions);
-    puncher = new HolePuncher(self, paths, listener::isCatchUpPeer);
+    puncher = new HolePuncher(self, paths, listener);
     handshakes = new HandshakeTable(self, sessions, paths);
     negotiator = new PathNegotiator(self, handshakes, paths);
     answeredNonces =
