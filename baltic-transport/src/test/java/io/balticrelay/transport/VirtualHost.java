@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A transport with the real cryptography and encoding, on a link in virtual time. */
 final class VirtualHost implements Network, Network.Socket, Transport.Listener {
@@ -40,6 +41,7 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
   final PacedTransport transport;
   InetSocketAddress address;
   BiConsumer<Connection, Frame> frameHandler = (connection, frame) -> frames.add(frame);
+  Supplier<Socket> udpSocketFactory = () -> null;
   Consumer<Connection> writableHandler = connection -> {};
 
   /** Sees each outbound packet and its recipient. */
@@ -166,7 +168,7 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
 
   @Override
   public Socket openUdpSocket() {
-    return null;
+    return udpSocketFactory.get();
   }
 
   @Override

@@ -8,6 +8,7 @@ import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.signaling.PunchFrame;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +106,25 @@ class HolePunchTest {
     assertThat(laptop.transport.startedPunches).isNotEmpty();
     network.runFor(600_000);
     assertThat(laptop.transport.startedPunches).hasSizeBetween(4, 12);
+  }
+
+  @Test
+  void replacesTheSourcesThatRejectThePunchesOfACatchUp() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    List<TestMember> laptops = network.addMembers(20, CONE, LAPTOP, "alpha");
+    network.runFor(10_000);
+    TestMember phone = addMember(SYMMETRIC);
+    Set<MemberId> formerPeers = phone.getPeers();
+    network.frameFilter =
+        (sender, frame) -> !(frame instanceof PunchFrame punch && punch.hasLease());
+    phone.membership.requestSources(ALPHA, formerPeers.size());
+    network.runFor(500);
+    assertThat(phone.getPeers()).isEqualTo(formerPeers);
+
+    laptops.forEach(laptop -> laptop.transport.injectFrame(phone, new PunchFrame(false, true)));
+    network.runFor(500);
+
+    assertThat(phone.getPeers()).containsAll(formerPeers).hasSize(2 * formerPeers.size());
   }
 
   @Test
