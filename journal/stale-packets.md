@@ -1,0 +1,19 @@
+# Links that outlived their other end
+
+## Problem
+
+In a simulated shift change of 500 `field` devices, five links worked at one end only for 32 to 73 s, although a lease lasts at most 24 s.
+A trace showed a frame that arrived 37 s after it was sent, and 30 s after its sender had closed the link. Each such frame renewed the lease.
+All those traced went through an overloaded public member.
+
+| Change | Half-done links |
+| --- | --- |
+| None | 5 |
+| A relay drops the packets that it has starved for 1 s, and a lease deducts the round trip | 9 |
+| The first of these, and a connection ends when a packet stays unacknowledged for 22 s | RESULT |
+
+- I first blamed the relay's queue. A bulk packet at its head does block heartbeats for as long as live traffic fills the uplink, and a
+  unit test shows it, but that was not the cause here.
+- The round trip cannot reveal such a queue: stale packets acknowledge nothing new, and so give no samples. That deduction is removed again.
+- The age of the oldest unacknowledged packet bounds the time since the peer was last known to run, wherever the queue is. It replaces a
+  limit of 90 probe timeouts.
