@@ -90,10 +90,8 @@ final class StoreStreams implements ChannelStreams {
     for (ChannelId channel : channelsAwaitingKey) {
       String name = followedChannels.findName(channel);
       StoredMessage blocking = blockingMessages.get(channel);
-      if (name != null
-          && blocking != null
-          && blocking.offset() > getFloorOffset(channel)
-          && !privateChannels.isExcluded(name, blocking)) {
+      if (name != null && blocking != null && !privateChannels.isExcluded(name, blocking)) {
+
         channels.add(channel);
       }
     }

@@ -32,6 +32,7 @@ public final class Channel {
   private long savedSequence;
   private boolean isExpectingBacklog;
   private boolean hasBacklog;
+  private boolean hasRetentionPolicy;
   private boolean isOwnFeedIncomplete;
   private boolean isOverQuota;
   private long writeRetryMillis;
@@ -109,6 +110,15 @@ public final class Channel {
 
   public void setHasBacklog(boolean hasBacklog) {
     this.hasBacklog = hasBacklog;
+  }
+
+  /** Returns whether the authority allows pruning, or has in the past. */
+  public boolean hasRetentionPolicy() {
+    return hasRetentionPolicy;
+  }
+
+  public void markRetentionPolicy() {
+    hasRetentionPolicy = true;
   }
 
   public void setSyncState(SyncState syncState, boolean isExpectingBacklog) {

@@ -102,7 +102,7 @@ public final class NetworkClock {
   }
 
   /** Returns the network's time at {@code timestampMillis} of the own clock, and at most now. */
-  long correctTimestamp(long timestampMillis) {
+  public long correctTimestamp(long timestampMillis) {
     detectStep();
     long wallTimeMillis = scheduler.getWallTimeMillis();
     long errorMillis = computeError();

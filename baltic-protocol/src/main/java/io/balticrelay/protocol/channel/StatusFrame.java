@@ -31,6 +31,7 @@ public record StatusFrame(
     long payloadBytes,
     long vectorHash,
     long statementHash,
+    boolean hasRetentionPolicy,
     @Nullable MessageHeader newest)
     implements ChannelFrame {
   public static StatusFrame describeChannel(Channel channel, long statementHash) {
@@ -48,6 +49,7 @@ public record StatusFrame(
         log.getPayloadBytes(),
         log.getVectorHash(),
         statementHash,
+        channel.hasRetentionPolicy(),
         log.getNewestHeader());
   }
 
@@ -71,6 +73,7 @@ public record StatusFrame(
         requireBounded("payload_bytes", fields.getPayloadBytes()),
         fields.getVectorHash(),
         fields.getStatementHash(),
+        fields.getHasRetentionPolicy(),
         clock == 0 ? null : new MessageHeader(timestampMillis, clock, List.of()));
   }
 
@@ -98,6 +101,7 @@ public record StatusFrame(
             .setPayloadBytes(payloadBytes)
             .setVectorHash(vectorHash)
             .setStatementHash(statementHash)
+            .setHasRetentionPolicy(hasRetentionPolicy)
             .setNewestTimestampMillis(newest == null ? 0 : newest.timestampMillis())
             .setNewestClockOffset(newest == null ? 0 : newest.clock() - newest.timestampMillis())
             .build());

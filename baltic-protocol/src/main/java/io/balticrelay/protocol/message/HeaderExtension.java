@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of {@link MessageHeader#extension} that this release knows. */
@@ -18,15 +17,17 @@ public final class HeaderExtension {
   private HeaderExtension() {}
 
   /** Returns the extension of a header that names {@code unsaved} among {@code dependencyCount}. */
-  public static ByteString encodeUnsavedDependencies(
-      List<Dependency> unsaved, int dependencyCount, ToLongFunction<ChannelId> savedLengths) {
-    if (unsaved.isEmpty()) {
+  public static ByteString encodeSaveState(
+      List<Dependency> unsaved, int dependencyCount, Map<ChannelId, Long> savedLengths) {
+    if (unsaved.isEmpty() && savedLengths.isEmpty()) {
       return ByteString.EMPTY;
     }
     ReplicationSchema.HeaderExtension.Builder fields =
-        ReplicationSchema.HeaderExtension.newBuilder().setHasUnsavedDependency(true);
+        ReplicationSchema.HeaderExtension.newBuilder().setHasUnsavedDependency(!unsaved.isEmpty());
+    if (!savedLengths.isEmpty()) {
+      fields.setSavedLengths(encodeLengths(savedLengths));
+    }
     for (Dependency dependency : unsaved) {
-      fields.addSavedLengths(savedLengths.applyAsLong(dependency.channel()));
       if (unsaved.size() < dependencyCount) {
         fields.addUnsavedTags(dependency.tag());
       }
@@ -62,17 +63,25 @@ public final class HeaderExtension {
     return unsaved;
   }
 
-  /** Returns how far the feeds of {@link #getUnsavedDependencies} were saved at that time. */
+  /** Returns how far, at least, the author's feeds in other channels were saved. */
   public static Map<ChannelId, Long> getSavedLengths(@Nullable MessageHeader header) {
+    return header == null || header.extension().isEmpty()
+        ? Map.of()
+        : decodeLengths(parseFields(header).getSavedLengths());
+  }
+
+  public static ReplicationSchema.SavedLengths encodeLengths(Map<ChannelId, Long> lengths) {
+    ReplicationSchema.SavedLengths.Builder fields = ReplicationSchema.SavedLengths.newBuilder();
+    lengths.forEach((channel, length) -> fields.addChannels(channel.value()).addLengths(length));
+    return fields.build();
+  }
+
+  public static Map<ChannelId, Long> decodeLengths(ReplicationSchema.SavedLengths fields) {
     Map<ChannelId, Long> lengths = new TreeMap<>();
-    if (header != null && !header.extension().isEmpty()) {
-      List<Long> values = parseFields(header).getSavedLengthsList();
-      List<Dependency> unsaved = getUnsavedDependencies(header);
-      // Dependencies on the message's own channel come first, and have no value.
-      int start = unsaved.size() - values.size();
-      for (int index = Math.max(0, start); index < unsaved.size(); index++) {
-        lengths.put(unsaved.get(index).channel(), values.get(index - start));
-      }
+    for (int index = 0;
+        index < Math.min(fields.getChannelsCount(), fields.getLengthsCount());
+        index++) {
+      lengths.put(new ChannelId(fields.getChannels(index)), fields.getLengths(index));
     }
     return lengths;
   }

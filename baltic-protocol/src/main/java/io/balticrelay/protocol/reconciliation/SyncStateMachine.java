@@ -205,7 +205,8 @@ final class SyncStateMachine {
   private void onSynced(long syncId, boolean isDurable) {
     if (phase == Phase.SYNCING && syncId == syncCount) {
       recordGap();
-      phase = isDurable && !hasEvidence() && !hasLargeGap() ? Phase.CURRENT : Phase.COMPARING;
+      // A claim that the next update would refute at once would start the next sync without end.
+      phase = isDurable && !isClaimRefuted() ? Phase.CURRENT : Phase.COMPARING;
       if (phase == Phase.CURRENT) {
         comparisonStartMillis = UNSET;
         seedDeadlineMillis = UNSET;

@@ -14,7 +14,6 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -135,7 +134,7 @@ final class FeedWriter {
   boolean mayFindFloor() {
     return !isLengthChecked
         && !drafts.isEmpty()
-        && (ownFeed.getLength() == 0 || RetentionPolicy.findPolicy(host.getStatements()) != null);
+        && (ownFeed.getLength() == 0 || channel.hasRetentionPolicy());
   }
 
   /** Returns the highest known lower bound on the sequence number of an own post. */

@@ -82,6 +82,13 @@ public final class Publisher {
     List<Dependency> dependencies = order.getDependencies(channel);
     List<Dependency> unsaved = new ArrayList<>(dependencies);
     unsaved.removeIf(dependency -> !mayBeUnsaved(dependency));
+    Map<ChannelId, Long> savedLengths = new TreeMap<>(writer.getSavedLengths().getUnpublished());
+    for (Dependency dependency : unsaved) {
+      long length = Objects.requireNonNull(writers.get(dependency.channel())).getSavedLength();
+      if (length > 0) {
+        savedLengths.put(context.getPrivacyPolicy().getAlias(dependency.channel()), length);
+      }
+    }
     Post draft =
         post.withHeader(
             new MessageHeader(
@@ -89,13 +96,11 @@ public final class Publisher {
                 writer.getDraftClock(timestampMillis),
                 applyAliases(dependencies),
                 0,
-                HeaderExtension.encodeUnsavedDependencies(
-                    unsaved,
-                    dependencies.size(),
-                    id -> Objects.requireNonNull(writers.get(id)).getSavedLength())));
+                HeaderExtension.encodeSaveState(unsaved, dependencies.size(), savedLengths)));
     boolean mayBeRetry = writer.mayBeInFeed(post);
     order.markUnrecorded(channel);
     context.getStore().getOutbox().addPost(channel, draft);
+    writer.getSavedLengths().onPosted();
     writer.addDraft(draft, mayBeRetry);
     order.recordPost(channel, writer.getFrontier(), mayBeRetry);
     auditor.addDependencies(channel, List.of(draft));
@@ -250,10 +255,13 @@ public final class Publisher {
     auditor.flush();
   }
 
-  /** While the log lacks saved own messages, new posts still have to follow those. */
+  /** New posts still have to follow own messages that the log has lost or pruned. */
   private void updateFrontier(FeedWriter writer) {
     if (!writer.isBelowWatermark() || !writer.getDrafts().isEmpty()) {
-      order.updateFrontier(writer.getChannel().getId(), writer.getFrontier());
+      List<Dependency> frontier = writer.getFrontier();
+      if (!frontier.isEmpty() || writer.getChannel().getFeedEnd(context.getSelf()) == 0) {
+        order.updateFrontier(writer.getChannel().getId(), frontier);
+      }
     }
   }
 

@@ -3,22 +3,28 @@ package io.balticrelay.protocol.replication;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * A statement in one channel of how far the own feeds in other channels are saved. It covers those
- * whose unsaved posts this channel's messages have named, so that this device does not release such
- * a post after the loss of its store. Channels are identified as in headers.
+ * Publishes in one channel how far the own feeds in other channels are saved. It covers those whose
+ * unsaved posts this channel's messages have named, so that this device does not release such a
+ * post after the loss of its store. The next post carries a new length, or else a statement does.
+ * Channels are identified as in headers.
  */
 final class SavedLengths {
   private static final String KIND = "saved lengths 1";
 
-  /** Each statement costs every follower about as much as a message. */
-  private static final int MIN_INTERVAL_MILLIS = 5_000;
+  /** The wait for the next post of a busy author, since a statement costs every follower more. */
+  private static final int POST_TIMEOUT_MILLIS = 30_000;
+
+  /** An author is busy for this long after it has published a length. */
+  private static final int BUSY_MILLIS = 600_000;
 
   private static final int MAX_CHANNEL_COUNT = 256;
 
@@ -30,8 +36,10 @@ final class SavedLengths {
   /** In the order of their last change. */
   private final Map<ChannelId, Long> lengths = new LinkedHashMap<>();
 
+  private final Map<ChannelId, Long> unpublished = new TreeMap<>();
+
   private long version;
-  private long nextWriteMillis;
+  private long busyEndMillis;
 
   SavedLengths(ChannelId channel, NodeContext context, StatementSet statements) {
     this.channel = channel;
@@ -46,11 +54,29 @@ final class SavedLengths {
     return lengths.getOrDefault(other, 0L);
   }
 
-  /** Takes a saved {@code length} of the own feed in {@code other}, for the next statement. */
+  /** Takes a saved {@code length} of the own feed in {@code other}. */
   void addLength(ChannelId other, long length) {
     if (raiseLength(other, length)) {
-      alarm.scheduleWithin(Math.max(0, nextWriteMillis - context.getTimeMillis()));
+      unpublished.put(other, length);
+      alarm.scheduleWithin(context.getTimeMillis() < busyEndMillis ? POST_TIMEOUT_MILLIS : 0);
     }
+  }
+
+  Map<ChannelId, Long> getUnpublished() {
+    return unpublished;
+  }
+
+  /** Reports a post that carries {@link #getUnpublished}. */
+  void onPosted() {
+    if (!unpublished.isEmpty()) {
+      markPublished();
+    }
+  }
+
+  private void markPublished() {
+    busyEndMillis = context.getTimeMillis() + BUSY_MILLIS;
+    unpublished.clear();
+    alarm.cancel();
   }
 
   void close() {
@@ -74,21 +100,22 @@ final class SavedLengths {
         statement.kind().equals(KIND) && context.getSelf().equals(statement.getSignerId())
             ? statement.parseBody(ReplicationSchema.SavedLengths.parser())
             : null;
-    if (body != null && body.getChannelsCount() == body.getLengthsCount()) {
+    if (body != null) {
       version = Math.max(version, statement.version());
-      for (int index = 0; index < body.getChannelsCount(); index++) {
-        raiseLength(new ChannelId(body.getChannels(index)), body.getLengths(index));
-      }
+      HeaderExtension.decodeLengths(body).forEach(this::raiseLength);
     }
   }
 
   private void signStatement() {
-    nextWriteMillis = context.getTimeMillis() + MIN_INTERVAL_MILLIS;
-    ReplicationSchema.SavedLengths.Builder body = ReplicationSchema.SavedLengths.newBuilder();
-    lengths.forEach((other, length) -> body.addChannels(other.value()).addLengths(length));
+    markPublished();
     Statement statement =
         Statement.sign(
-            context.getAuthenticator(), channel, KIND, 0, version + 1, body.build().toByteString());
+            context.getAuthenticator(),
+            channel,
+            KIND,
+            0,
+            version + 1,
+            HeaderExtension.encodeLengths(lengths).toByteString());
     context.tryStoreOperation(() -> statements.addStatement(statement));
     context.requestSync();
   }

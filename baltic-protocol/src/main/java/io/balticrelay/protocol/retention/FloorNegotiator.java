@@ -38,9 +38,6 @@ public final class FloorNegotiator implements OfferFilter {
   /** How long a poll waits for peers to be linked. */
   private static final int PEER_TIMEOUT_MILLIS = 2_000;
 
-  /** How often, during that wait, the end of the statements' comparison is checked. */
-  private static final int STATEMENT_CHECK_MILLIS = 50;
-
   private static final int ANSWER_TIMEOUT_MILLIS = 5_000;
 
   /** The limit on withheld heads. Further ones are offered again by the next comparison. */
@@ -53,7 +50,6 @@ public final class FloorNegotiator implements OfferFilter {
   private final NodeContext context;
   private final ChannelLog log;
   private final Host host;
-  private final StatementSet statements;
   private final ProvisionalFloors provisionalFloors;
   private final FloorSelector selector;
   private final FloorServer server;
@@ -109,7 +105,6 @@ public final class FloorNegotiator implements OfferFilter {
     this.context = channel.getContext();
     this.log = channel.getLog();
     this.host = host;
-    this.statements = statements;
     this.provisionalFloors = new ProvisionalFloors(channel);
     this.selector =
         new FloorSelector(channel, statements, provisionalFloors, host, stalePeers::addAll);
@@ -155,33 +150,15 @@ public final class FloorNegotiator implements OfferFilter {
   }
 
   private boolean mayHaveFloor(ChannelPeer peer, FeedPosition head) {
-    return selector.hasRetentionPolicy()
+    return channel.hasRetentionPolicy()
         || selector.getSinceMillis(head) > 0
-        || hasOtherStatements(peer);
-  }
-
-  /** Admits the heads that waited only for their peers' statements, if those brought no policy. */
-  private void admitHeadsWithoutFloor() {
-    for (FeedPosition head : new ArrayList<>(queries.keySet())) {
-      FloorQuery query = Objects.requireNonNull(queries.get(head));
-      if (query.entry == null
-          && query.refusers.isEmpty()
-          && log.getFloors(head.author()).isEmpty()
-          && query.announcers.stream().noneMatch(peer -> mayHaveFloor(peer, head))) {
-        queries.remove(head);
-        query.announcers.stream()
-            .filter(ChannelPeer::isOpen)
-            .forEach(peer -> host.addAdmittedOffer(peer, head));
-      }
-    }
+        || hasUnfetchedPolicy(peer);
   }
 
   /** A peer's heads can overtake the policy, which a new device does not have yet. */
-  private boolean hasOtherStatements(ChannelPeer peer) {
+  private static boolean hasUnfetchedPolicy(ChannelPeer peer) {
     StatusFrame status = peer.getStatus();
-    return !peer.isCompared()
-        && status != null
-        && status.statementHash() != statements.summarizeItems(0, -1).hash();
+    return !peer.isCompared() && status != null && status.hasRetentionPolicy();
   }
 
   @Override
@@ -237,7 +214,7 @@ public final class FloorNegotiator implements OfferFilter {
    * policy polls the peers: they offer no head of a feed that they have wholly pruned.
    */
   public boolean checkOwnFloor() {
-    if (isOwnFloorPolled || !selector.hasRetentionPolicy() || channel.getPeers().isEmpty()) {
+    if (isOwnFloorPolled || !channel.hasRetentionPolicy() || channel.getPeers().isEmpty()) {
       return true;
     }
     MemberId self = context.getSelf();
@@ -300,7 +277,7 @@ public final class FloorNegotiator implements OfferFilter {
                 entry.getValue().isWithinFeed()
                     ? entry.getValue().askedPeer() != null
                     : entry.getValue().sequence() <= channel.getFeedEnd(entry.getKey()));
-    if (selector.hasRetentionPolicy() && !channel.getPeers().isEmpty()) {
+    if (channel.hasRetentionPolicy() && !channel.getPeers().isEmpty()) {
       awaitedMessages.replaceAll(this::askNewestPeer);
     }
     consultedPeers.removeIf(peer -> !peer.isOpen());
@@ -362,9 +339,6 @@ public final class FloorNegotiator implements OfferFilter {
       }
       context.requestSync();
     }
-    if (!selector.hasRetentionPolicy() && selector.getSinceMillis() == 0) {
-      admitHeadsWithoutFloor();
-    }
     long waitMillis = firstPeerMillis + PEER_TIMEOUT_MILLIS - context.getTimeMillis();
     if (queries.isEmpty()) {
       for (ChannelPeer peer : channel.getPeers()) {
@@ -377,7 +351,7 @@ public final class FloorNegotiator implements OfferFilter {
     } else if (!channel.isWritable()) {
       alarm.scheduleWithin(PEER_TIMEOUT_MILLIS);
     } else if (channel.countPeers() < MAX_POLLED_PEER_COUNT - 1 && waitMillis > 0) {
-      alarm.scheduleWithin(Math.min(waitMillis, STATEMENT_CHECK_MILLIS));
+      alarm.scheduleWithin(waitMillis);
     } else {
       startPoll();
     }

@@ -39,9 +39,6 @@ final class FloorSelector {
 
   private long sinceMillis;
 
-  /** Whether the authority allows pruning, or has in the past. */
-  private boolean hasRetentionPolicy;
-
   /** Takes the {@code staleListener} of the peers whose comparisons must be repeated. */
   FloorSelector(
       Channel channel,
@@ -57,13 +54,15 @@ final class FloorSelector {
     this.hadRecords = log.getAppendPosition() > 0;
     this.provisionalFloors = provisionalFloors;
     this.staleListener = staleListener;
-    hasRetentionPolicy = RetentionPolicy.findPolicy(statements) != null;
+    if (RetentionPolicy.findPolicy(statements) != null) {
+      channel.markRetentionPolicy();
+    }
     statements.addListener(
-        statement -> hasRetentionPolicy |= RetentionPolicy.fromStatement(statement) != null);
-  }
-
-  boolean hasRetentionPolicy() {
-    return hasRetentionPolicy;
+        statement -> {
+          if (RetentionPolicy.fromStatement(statement) != null) {
+            channel.markRetentionPolicy();
+          }
+        });
   }
 
   long getSinceMillis() {
@@ -133,14 +132,20 @@ final class FloorSelector {
    * would only deliver old messages after newer ones.
    */
   private boolean isShownOld(ProvisionalFloors.Entry entry, FloorPoll.Vote vote) {
+    if (!vote.isHeld() || entry.sinceMillis() > sinceMillis) {
+      return false;
+    }
     RetentionPolicy policy = RetentionPolicy.findPolicy(statements);
-    long periodMillis = policy == null ? 0 : policy.getPeriodMillis();
-    return vote.isHeld()
-        && entry.sinceMillis() <= sinceMillis
-        && (isExcluded(entry.position(), vote.timestampMillis())
-            || (periodMillis > 0
-                && vote.clock() > 0
-                && context.getWallTimeMillis() - vote.clock() >= periodMillis));
+    if (policy == null || isExcluded(entry.position(), vote.timestampMillis())) {
+      return isExcluded(entry.position(), vote.timestampMillis());
+    }
+    // A clock that is far ahead shows no age.
+    long periodMillis = policy.getPeriodMillis();
+    long ageMillis =
+        context.getNetworkClock().correctTimestamp(context.getWallTimeMillis()) - vote.clock();
+    return periodMillis > 0
+        && context.getNetworkClock().isSettled()
+        && Math.abs(ageMillis) >= periodMillis;
   }
 
   /** Floors that precede a log's first message are the start of its history, and no gaps. */
@@ -155,7 +160,10 @@ final class FloorSelector {
     if (query.refusers.contains(vote.peer()) && isAttachable(vote.floor())) {
       return false;
     }
-    return vote.floor() == null || hasRetentionPolicy || getSinceMillis(position) > 0;
+    FeedFloor floor = vote.floor();
+    return floor == null
+        || channel.hasRetentionPolicy()
+        || (!vote.hasPruned() && isExcluded(position, floor.timestampMillis()));
   }
 
   private boolean isAttachable(@Nullable FeedFloor floor) {

@@ -66,6 +66,7 @@ class ConversationOrderTest {
   @Test
   void draftKeepsItsTimeAcrossLaterForwardStep() {
     skewedAuthor.disconnect();
+    fleet.advanceTime(3_000);
     long postId = skewedAuthor.postMessage();
     fleet.advanceTime(1_000);
     skewedAuthor.wallClockOffsetMillis = HOUR_MILLIS;

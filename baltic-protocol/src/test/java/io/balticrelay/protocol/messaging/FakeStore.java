@@ -25,6 +25,7 @@ final class FakeStore implements MessageStore, Outbox {
 
   boolean isDiskFull;
   boolean isSyncFailing;
+  int syncCount;
   boolean isOpeningFailing;
   Consumer<ChannelId> damageListener;
 
@@ -99,6 +100,7 @@ final class FakeStore implements MessageStore, Outbox {
 
   @Override
   public void syncWrites(SyncCallback callback) {
+    syncCount++;
     StoreException failure = isSyncFailing ? new StoreException("sync failed", false, null) : null;
     syncedStates = isSyncFailing ? syncedStates : Map.copyOf(states);
     scheduler.schedule(SYNC_MILLIS, () -> callback.onResult(failure));

@@ -588,7 +588,7 @@ class FloorNegotiatorTest extends RetentionFleet {
   }
 
   @Test
-  void marksPrunedFloorAsGapBeforeThePolicyHasArrived() {
+  void takesPrunedFloorOnlyWithThePolicyAndMarksItAsGap() {
     long sinceMillis = getWallTimeMillis();
     createPrunedHistory();
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
@@ -600,6 +600,10 @@ class FloorNegotiatorTest extends RetentionFleet {
         link ->
             link.reverse.filter = frame -> frame instanceof SetStepFrame.Statements ? null : frame);
     fleet.advanceTime(10_000);
+    assertThat(phone.getLog().getFloors(author.id)).isEmpty();
+
+    phone.links.forEach(link -> link.reverse.filter = frame -> frame);
+    fleet.advanceTime(40_000);
 
     assertThat(phone.getLog().gapCount).isEqualTo(1);
   }
@@ -705,7 +709,7 @@ class FloorNegotiatorTest extends RetentionFleet {
   }
 
   @Test
-  void waitsForNoPollIfOtherStatementsBringNoPolicy() {
+  void pollsForNoFloorIfOtherStatementsBringNoPolicy() {
     List<Long> postIds = postMessages(1);
     author
         .service
@@ -714,9 +718,51 @@ class FloorNegotiatorTest extends RetentionFleet {
             Statement.sign(author.authenticator, CHANNEL, "name", 0, 1, ByteString.EMPTY));
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
 
-    fleet.linkDevices(phone, author);
+    fleet.linkToAll(phone, laptops);
     fleet.advanceTime(500);
 
+    assertThat(phone.links)
+        .flatMap(link -> link.sentFrames)
+        .noneMatch(FloorRequest.class::isInstance);
     assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
+  }
+
+  @Test
+  void pausedDeviceDoesNotSyncWithoutEndForOfferBelowItsFloor() {
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setPriority(CHANNEL, FetchPriority.PAUSED);
+    setRetention(1, 7);
+    postMessages(3);
+    fleet.linkDevices(phone, author);
+    fleet.advanceTime(5_000);
+    FakeDevice pruned = fleet.addFollower(DeviceClass.LAPTOP);
+    pruned
+        .getLog()
+        .addFloor(new FeedFloor(author.authenticator.getCredential(), 8, Hash.ZERO, 1), false);
+    fleet.linkDevices(phone, pruned);
+    phone.service.requestFloor(author.id, new Dependency(CHANNEL, 8, 0));
+    fleet.advanceTime(20_000);
+    int syncCount = phone.store.syncCount;
+
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.store.syncCount - syncCount).isLessThan(100);
+  }
+
+  @Test
+  void namesOwnFeedThatThisDeviceHasPruned() {
+    ChannelId otherChannel = ChannelId.fromName("other");
+    setRetention(1, 7);
+    postMessages(3);
+    skipDays(8);
+    author.restartProcess();
+    author.service.followChannel(CHANNEL);
+    author.service.followChannel(otherChannel);
+
+    author.service.postMessage(otherChannel, fleet.createPost(10), failure -> {});
+
+    assertThat(author.store.getPendingPosts(otherChannel).get(0).header().dependencies())
+        .extracting(Dependency::sequence)
+        .containsExactly(3L);
   }
 }

@@ -421,4 +421,19 @@ class PostOrderTest {
 
     assertThat(readHeader(CHAT, chatId).dependencies()).containsExactly(getDependency(JOBS, jobId));
   }
+
+  @Test
+  void busyAuthorSignsOneStatementForEachChannel() {
+    linkToAllHolders();
+
+    for (int count = 0; count < 60; count++) {
+      postMessage(JOBS);
+      postMessage(CHAT);
+      fleet.advanceTime(2_000);
+    }
+
+    assertThat(author.service.getStatements(CHAT).getItems(0, -1))
+        .singleElement()
+        .matches(statement -> statement.version() == 1);
+  }
 }

@@ -95,6 +95,8 @@ class DirectedHistoryTest {
     operations.setMember(secret, reader, false);
     applyRetention(secret);
     postMessage(channel);
+    checkPromises();
+    reader.closeProcess();
     postMessage(secret);
     checkPromises();
     skipTwoDays();

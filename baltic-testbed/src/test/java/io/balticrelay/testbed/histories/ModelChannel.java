@@ -13,6 +13,10 @@ final class ModelChannel {
 
   final List<ModelPost> posts = new ArrayList<>();
   long policyVersion;
+
+  /** Whether a later policy has made history owed again that some devices may have pruned. */
+  boolean wasPeriodExtended;
+
   private long shortestPeriodMillis = Long.MAX_VALUE;
 
   ModelChannel(String name, Device administrator) {
@@ -26,6 +30,9 @@ final class ModelChannel {
 
   void recordPolicy(int dayCount) {
     policyVersion++;
+    wasPeriodExtended |=
+        TimeUnit.DAYS.toMillis(dayCount) > shortestPeriodMillis
+            || (dayCount == 0 && shortestPeriodMillis < Long.MAX_VALUE);
     if (dayCount > 0) {
       shortestPeriodMillis = Math.min(shortestPeriodMillis, TimeUnit.DAYS.toMillis(dayCount));
     }

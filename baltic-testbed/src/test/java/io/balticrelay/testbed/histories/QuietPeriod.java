@@ -166,7 +166,10 @@ final class QuietPeriod {
     BitSet awaitedPosts = new BitSet();
     for (ModelPost post : world.posts) {
       awaitedPosts.set(
-          post.index, !reader.deliveredPosts.get(post.index) && mayBeAwaited(device, post));
+          post.index,
+          (!reader.deliveredPosts.get(post.index) && mayBeAwaited(device, post))
+              // Later posts name the copy that is signed again, which only its author may have.
+              || (world.mayBeRepeated(post) && !onlineDevices.contains(post.author)));
     }
     for (ModelPost post : world.posts) {
       if (isOwed(device, post)

@@ -209,7 +209,11 @@ final class StreamReader {
     if (((following.mayHaveExtendedHistory || post.isRestored)
             && world.mayBeExcluded(post, following.highestSinceMillis))
         || post.mayBeUnlinked(following.highestSinceMillis)
-        || world.mayBePruned(post)) {
+        || (world.mayBePruned(post)
+            && (following.mayHaveExtendedHistory
+                || post.channel.wasPeriodExtended
+                || post.isResubmitted
+                || post.author.storeReplacedMillis >= post.postedMillis))) {
       return;
     }
     boolean isAwaited =
