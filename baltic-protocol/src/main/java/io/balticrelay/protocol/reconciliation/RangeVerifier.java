@@ -245,8 +245,8 @@ final class RangeVerifier {
   }
 
   /**
-   * Returns whether {@code range} would start history below a floor although the filter has not
-   * asked for that. Readers would get it after its successors.
+   * Returns whether {@code range} would start or resume history below a floor although the filter
+   * has not asked for that. Readers would get it after its successors.
    */
   private boolean wouldUndercutFloor(MessageRange range, MissingFeed.@Nullable Claim claim) {
     ChannelLog log = channel.getLog();
@@ -257,14 +257,16 @@ final class RangeVerifier {
     return (head == null
             || (filter.getStartSequence(head) == 0
                 && (log.isBelowFloor(head) || log.contains(head))))
-        && (range.firstSequence() == 1
-            || channel.isFloor(
-                new FeedPosition(range.author(), range.firstSequence() - 1, range.previousHash())));
+        && hasPredecessor(range)
+        && !log.getHeads(range.author()).contains(getPredecessor(range));
+  }
+
+  private static FeedPosition getPredecessor(MessageRange range) {
+    return new FeedPosition(range.author(), range.firstSequence() - 1, range.previousHash());
   }
 
   private boolean hasPredecessor(MessageRange range) {
-    FeedPosition predecessor =
-        new FeedPosition(range.author(), range.firstSequence() - 1, range.previousHash());
+    FeedPosition predecessor = getPredecessor(range);
     return range.firstSequence() == 1
         || channel.getLog().contains(predecessor)
         || channel.isFloor(predecessor);

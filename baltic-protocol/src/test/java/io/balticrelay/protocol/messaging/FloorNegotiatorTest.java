@@ -765,4 +765,20 @@ class FloorNegotiatorTest extends RetentionFleet {
         .extracting(Dependency::sequence)
         .containsExactly(3L);
   }
+
+  @Test
+  void resumesNoHeldBranchBelowItsFloor() {
+    List<VerifiedRange> oldRanges = postOldMessages(false);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), oldRanges.subList(0, 1));
+    fleet.linkToAll(phone, laptops);
+    postMessages(2);
+    List<Long> postIds = phone.getLog().getPostIds();
+    VerifiedRange late = oldRanges.get(1);
+
+    author.findLink(phone).sendFrame(new GossipFrame(CHANNEL, late.range(), late.getEnd(), 1));
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).hasSize(3).isEqualTo(postIds);
+  }
 }

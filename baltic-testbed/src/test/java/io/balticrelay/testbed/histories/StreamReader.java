@@ -229,7 +229,8 @@ final class StreamReader {
       if (later.predecessors.get(post.index)) {
         if (later.channel == post.channel) {
           world.reportViolation("order", "%s delivers %s after %s", this, post, later);
-        } else if (isAwaited) {
+        } else if (isAwaited && !world.mayBePruned(post)) {
+          // Pruned history that arrives later has channel order only.
           world.reportViolation("device_order", "%s delivers %s after %s", this, post, later);
         }
       }
