@@ -89,3 +89,26 @@ state than the old loop, and every link of the old tests had to keep its limits.
 
 So I found no measurable CPU gain. Heartbeats stay acknowledged, since a lost one would outlast the failure detector's margin. Copies
 between frame and socket were not touched: the profile of real machines showed wake-ups, not instructions.
+
+## Wi-Fi, the policer and random loss, traced
+
+Both misses were above the controller. I added the shaper's batches to a private copy of the simulator, which then reproduced them with
+the whole protocol, and printed the downlink's use for each half second. Simulated seconds for 14 s of payload; an ordinary link takes 15.3.
+
+| Change, alone | Held 130 of 170 ms | Held 50 of 100 ms | Cost |
+| --- | --- | --- | --- |
+| Before | 23.1 | 17.9 | |
+| The request window waits for one reduction to take effect | 18.9 | 16.9 | Nothing on top of the last row; dropped |
+| The window subtracts its longest silence of 2 s | 16.8 | 16.5 | An ordinary queue overflows |
+| The transport subtracts the longest gap of 200 to 400 ms | 16.5 | 15.8 | Standard returns drop 50% more, and take 25 ms longer |
+| Only gaps of 20 ms or more that recur in two periods; landed | 16.6 | 16.0 | None measured |
+
+A response that is sent in one burst waits for one batch as a whole, so even the sender's minimum delay showed a queue of 130 ms. The
+window shrank to a fifth, grew until the same happened, and left the link idle for a third of the time.
+
+Behind the policer the link was full, of duplicates: a preview of 20 KB posts took longer than its retry interval, and was requested
+again. Without the second copy the return takes 15.9 s instead of 19.9.
+
+One random loss behind a source's own short queue started `FairShareLimit`, which cost that source a third of its rate for seconds. It
+now needs two losses within 200 packets. Simulated returns that three uplinks limit went from an excess of 4.18 to 4.10 s, and TCP's
+share on the eight links of `CongestionTest` stayed within two points (four seeds). Saturating flows do not show the fault; requests do.

@@ -99,3 +99,36 @@ In a `node run` with class-data sharing, under a load of 40, the first Initial l
 and the contact's reply to the join was decoded at 0.38 s. Binding, with both TLS contexts, took about 57 ms of CPU time
 and the first dial 20 ms. No security provider parses a key or certificate: BoringSSL gets fixed templates. I found no
 single item above 10 ms in that, and left it.
+
+## The paced transport on real processes
+
+The sections above measured QUIC. These figures are from `fleet run`, with the variants side by side on the same cores, one run each;
+CPU time is from `schedstat`, and includes the emulated firewall. *Return* is six returns of 37 MB from eight laptops that also carry 12
+posts a second. *Live* is `steady` without churn, with 24 to 41 devices.
+
+A live message on a phone wakes the protocol thread 4.4 times, twice for the emulated delay, and a wake-up costs about 350 µs. The
+profile is flat, and a bulk packet passes the same code in a tenth of that time: the cost is cache and TLB misses. Sockets, timers, packets
+and the cipher are about a fifth of such a phone's CPU time, so no transport reaches the target of 1.7 ms from 2.6.
+
+| Change, alone | Measure | Without | With |
+| --- | --- | --- | --- |
+| Heartbeats are acknowledged by the peer's next packet | Simulated live packets, thousands; IP bytes per payload byte | 490; 1.559 | 382; 1.537 |
+| | *Live*, µs a message: laptop; phone | 3,480; 2,546 | 3,339; 2,566 |
+| Bursts of up to 32 ms, in proportion to the sources | Simulated bursts; acknowledgements in 12 returns | 45,177; 34,670 | 23,552; 23,821 |
+| | *Return*, with the heartbeats, ms: a source; the phone | 5,837; 4,457 | 5,192; 4,324 |
+| Datagram buffers from a ring, not from Netty's pool | *Return*, ms: a source; the phone | 5,224; 4,375 | 4,945; 4,226 |
+| Transparent huge pages | *Live*, µs: laptop; phone | 3,649; 2,572 | 3,409; 2,435 |
+| | The same on another machine | 4,394; 2,781 | 3,932; 2,513 |
+
+- **Wrong guess: a fifth fewer packets saves a fifth of the transport's time.** The acknowledgements of one tick's heartbeats arrived
+  together, and each was sent in a wake-up that had to happen anyway.
+- An unacknowledged heartbeat that is lost would outlast the failure detector's margin. The receiver therefore pings in the tick before it
+  would suspect the peer, and a packet that leaves an old one unacknowledged makes the sender repeat it. Asking with a heartbeat probe
+  drew a reply with all beacons; a slowed hub's longest isolation on six seeds was then 18 s, against 12 s before and 5.5 s with a small prompt.
+- An earlier test of longer bursts measured a whole fleet, whose live traffic hid the gain.
+- Not built: bypassing Conscrypt's `engineInit` (1.5%; it needs a class in Conscrypt's package), and bypassing Netty's channel (about 5%,
+  estimated; its public socket API has no receive offload).
+
+**The downlink of a standard return is full.** In 40 simulated returns it idled for a median of 0.04 s between its first and last full
+50 ms, and no tail loss showed. The rest of the 0.48 s beyond the bound is bytes: 57 of each 1,500 are headers and the tag (0.25 s), and
+the remainder is the messages' framing and live traffic. A shorter chunk offset would gain 4 ms a byte, so I left the format.

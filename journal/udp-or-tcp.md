@@ -24,3 +24,41 @@ A simulated contact with 500 such phones, which arrive within 20 s, links them a
 two reconnected parts of a LAN within 30 s, and JmDNS neither rejoins the group on a recreated interface nor leaves unicast to the
 host's responder. A small responder of our own repeats its announcement three times a minute, from a new socket. On real processes a
 phone whose interface was recreated linked after 9 s, and five phones with only IPv6 link-local addresses after 2.4 s.
+
+## Stripes
+
+Phones without UDP on 1.5 to 5 Mbit/s, with 2% loss and a round trip of 220 ms, got 0.3 Mbit/s for each connection in the simulator.
+
+**The simulator was too harsh, and then too kind.** Linux's CUBIC carries 0.43 to 0.48 Mbit/s over the project's shaper at these values
+(four flows, 60 s). The model sent a packet of 1,472 bytes as two segments, and took a lost acknowledgement for lost data. Correcting
+only that gave 0.74, because it had Reno's increase with CUBIC's decrease. With CUBIC's increase it is within 0.4 to 0.55, which a test holds.
+
+A link had one connection of its own, so the rate depended on the number of links, which grows slowly. Now the dialer rotates its packets
+over further connections. Peers and relays already answered where the newest packet came from, so a download follows the acknowledgements
+and no new message is needed. The connections reorder packets by a round trip or more; a flag makes both ends wait for that.
+
+| Simulated, one phone on 4 Mbit/s, 68 s; each row on top of the last | Messages | Duplicate bytes |
+| --- | --- | --- |
+| Stripes, with the adaptive reordering window | 20,746 | 7% |
+| A window of three probe timeouts | 21,168 | 0.8% |
+| Six | 23,676 | 0.1% |
+| The same phone with UDP | 29,013 | |
+
+| Seconds for 37 MB, one run | 4.7 Mbit/s | 2.7, policer | 2.5, uplink 0.27 | 3.1 | 2.2 | 5, 40 ms queue | 4 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One connection for each link | 140 | 168 | 186 | 236 | 189 | 106 | 119 |
+| A stripe for each 16 KB | 97 | 161 | 183 | 137 | 185 | 114 | 126 |
+| For each 8 KB, which landed | 90 | 156 | 177 | 147 | 183 | 99 | 111 |
+
+Such a link is now mostly full, but TCP's, TLS's and our own headers leave about 84% of it, and a return gets 60 to 75%. So a backlog just
+below 80% of the link can still be late. Behind an uplink of 0.27 Mbit/s, acknowledgements and heartbeats saturate that uplink, and three
+seeds of a smaller fleet gave only 30 to 40%.
+
+No gain in means of three seeds on four such links: pacing at 125 to 200% on stripes, larger windows, no `PROBE_RTT`, delayed
+acknowledgements of our own (a third fewer), delayed acknowledgements in the TCP model. In single runs, 16, 32 or 48 stripes were like 24.
+
+**Wrong guess:** that `field`'s two lost sessions on seed 61 were such phones. The one that remained has UDP, 1.83 Mbit/s and a backlog
+at 79% of its link; its downlink was 93% full.
+
+Another model found that 32 phones could hold all of a contact's optional connections, and that refused stripes stayed open. Stripes now
+have their own limit. Taking them back was not built, because closing the connection on which a peer answers ends its link.
