@@ -117,6 +117,7 @@ and the cipher are about a fifth of such a phone's CPU time, so no transport rea
 | Bursts of up to 32 ms, in proportion to the sources | Simulated bursts; acknowledgements in 12 returns | 45,177; 34,670 | 23,552; 23,821 |
 | | *Return*, with the heartbeats, ms: a source; the phone | 5,837; 4,457 | 5,192; 4,324 |
 | Datagram buffers from a ring, not from Netty's pool | *Return*, ms: a source; the phone | 5,224; 4,375 | 4,945; 4,226 |
+| A timer that is early by half of its delay is replaced | *Return*, twice: the phone's protocol thread, ms; its switches | 2,327, 2,344; 4,627, 4,494 | 2,284, 2,245; 4,270, 4,166 |
 | Transparent huge pages | *Live*, µs: laptop; phone | 3,649; 2,572 | 3,409; 2,435 |
 | | The same on another machine | 4,394; 2,781 | 3,932; 2,513 |
 

@@ -570,7 +570,10 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
   }
 
-  /** A timer that is too early stays, since most deadlines move with every packet. */
+  /**
+   * Most deadlines move with every packet, so a timer stays unless it is early by more than half of
+   * the delay. Replacing it then costs less than its wake-up.
+   */
   private void updateTimer(long nowMicros) {
     long deadlineMicros = paths.getProbeDeadlineMicros();
     if (isEstablished()) {
@@ -581,7 +584,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
                   sender.getRecoveryDeadlineMicros(),
                   isWaitingForUplink() ? NEVER : sender.getPacingDeadlineMicros()));
     }
-    if (deadlineMicros < timerMicros || deadlineMicros == NEVER) {
+    if (deadlineMicros < timerMicros || deadlineMicros - timerMicros > timerMicros - nowMicros) {
       cancelTimer();
       if (deadlineMicros != NEVER) {
         timerMicros = deadlineMicros;
