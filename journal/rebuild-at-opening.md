@@ -1,7 +1,8 @@
 # Rebuilding an index when its log opens
 
 A log without a usable checkpoint was replayed by whichever thread opened it: at a start that blocked the whole node, and for an
-archive it blocked the protocol thread. The replay takes about 10 s for a million messages.
+archive it blocked the protocol thread. Now, with a million messages on real processes, the node restarts in 1.1 s,
+saves in another channel take at most 0.03 s, and the rebuild ends at 3.2 s (one run).
 
 | Option | Verdict |
 | --- | --- |
