@@ -57,3 +57,19 @@ whatever the mean delay: the slowest of those 24 phones took 40.7 s in place of 
 
 Asking laptops before phones for punches was worse (86 violations against 28 in a shift change), as was using relays only without any
 direct source (53). Relays at a low rate are gone: TCP paths now have several connections, and in an overload every rate is low.
+
+## Weak phones
+
+The `lost` in `field` (seed 61) was a phone on 1.83 Mbit/s **with** UDP, not one without, as we had assumed. I built a workload of 16 phones on 1.5 to
+5 Mbit/s with 2% loss, whose backlogs are at the limit of promise 2, and counted every frame. The measure is the payload's share of the downlink over
+the whole return, on three seeds; the promise needs 0.71 to 0.77.
+
+| Change, each added to the one before | Mean | Worst |
+| --- | --- | --- |
+| None | 0.682 | 0.54 |
+| A second preview waits for twice the downlink's queue; each had been fetched two or three times | 0.698 | 0.59 |
+| A link must deliver 12 KB in a round trip, not 6; the phones had up to 15 links | 0.737 | 0.65 |
+| 18 KB; 30 KB | 0.742; 0.745 | 0.64; 0.63 |
+
+The retry of sources no longer depends on a low rate but on an underused downlink. With half of the phones behind symmetric NATs, that took the
+excess p99 of `steady` from 8.2 to 5.4 s. It had been 3.3 s before the cone NATs' budget for punches was halved.
