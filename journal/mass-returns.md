@@ -70,6 +70,11 @@ the whole return, on three seeds; the promise needs 0.71 to 0.77.
 | A second preview waits for twice the downlink's queue; each had been fetched two or three times | 0.698 | 0.59 |
 | A link must deliver 12 KB in a round trip, not 6; the phones had up to 15 links | 0.737 | 0.65 |
 | 18 KB; 30 KB | 0.742; 0.745 | 0.64; 0.63 |
+| A later build with 12 KB, which also floods statements of saved lengths | 0.732 | 0.65 |
+| On it, a target delay of 0.6 or 0.9 round trips in place of 0.33 (180 ms was kept) | 0.746; 0.753 | 0.67; 0.67 |
+
+A higher floor of the queue time gained as much on average, and made the worst phone worse. Violations at this limit fell from 25 to 15 of 192 sessions,
+and are not gone: the start takes 4% of the minute, loss 2%, headers 9% and ranges of short feeds 5%.
 
 The retry of sources no longer depends on a low rate but on an underused downlink. With half of the phones behind symmetric NATs, that took the
 excess p99 of `steady` from 8.2 to 5.4 s. It had been 3.3 s before the cone NATs' budget for punches was halved.

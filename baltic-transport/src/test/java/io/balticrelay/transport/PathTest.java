@@ -270,10 +270,16 @@ class PathTest {
     clock.runFor(5000);
     senders.forEach(Transfer::fillQueue);
 
-    clock.runFor(3000);
+    clock.runFor(2000);
+    List<Long> offeredRates = new ArrayList<>();
+    for (int second = 0; second < 21; second++) {
+      long startBytes = relay.uplink.offeredBytes;
+      clock.runFor(1000);
+      offeredRates.add(relay.uplink.offeredBytes - startBytes);
+    }
 
-    assertThat(relay.transport.getUplinkStatus().capacityBytesPerSecond())
-        .isBetween(150_000L, 350_000L);
+    offeredRates.sort(null);
+    assertThat(offeredRates.get(10)).isBetween(200_000L, 320_000L);
   }
 
   @Test

@@ -33,6 +33,9 @@ final class DownlinkWindow {
   /** The target queueing delay as a part of the round trip. */
   private static final double TARGET_DELAY_FRACTION = 0.33;
 
+  /** On a slow, lossy path single packets cause much delay. This stays below congestion's 200. */
+  private static final int LONG_PATH_DELAY_MILLIS = 180;
+
   /** The queue time is at most this part of the remaining time, so all pipelines end together. */
   private static final double REMAINING_FRACTION = 0.25;
 
@@ -150,7 +153,9 @@ final class DownlinkWindow {
   }
 
   private double getTargetDelayMillis() {
-    return TARGET_DELAY_FRACTION * roundTripMillis;
+    return Math.max(
+        TARGET_DELAY_FRACTION * roundTripMillis,
+        roundTripMillis > LONG_ROUND_TRIP_MILLIS ? LONG_PATH_DELAY_MILLIS : 0);
   }
 
   /** Returns whether the responses pass a queue, which may also be at all of their sources. */

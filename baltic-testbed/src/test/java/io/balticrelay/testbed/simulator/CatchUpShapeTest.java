@@ -105,7 +105,7 @@ class CatchUpShapeTest {
             .toList();
     // With three other holders the author recruits no replica, which would be a further source.
     List<Integer> formerHolders = addLaptops(scenario, 4, CREW);
-    AccessLink link = new AccessLink(100, 10, 25, 0);
+    AccessLink link = new AccessLink(100, 10, 25, 0.1);
     String[] channels =
         seed % 2 == 0
             ? new String[] {CREW, "common", "empty"}
