@@ -14,22 +14,20 @@ import java.util.List;
  * second passes if the ports match.
  *
  * <p>Each socket and each probe occupies a mapping of its own NAT, and is charged to a lease. The
- * symmetric end needs several links, and therefore adds sockets in stages: against 640 probes, they
- * succeed 61, 85 and 94 times in 100.
+ * symmetric end needs several links, and therefore adds sockets in stages: together they succeed
+ * 59, 83 and 93 times in 100.
  */
 final class BirthdayPuncher {
-  private static final int MAX_PROBE_COUNT = 640;
-  private static final int SOCKETS_PER_STAGE = 96;
   private static final int STAGE_COUNT = 3;
 
   /** Leaves most of a limit of 1,024 descriptors to the store. */
-  private static final int MAX_OPEN_SOCKET_COUNT = 4 * SOCKETS_PER_STAGE;
+  private static final int MAX_OPEN_SOCKET_COUNT = 3 * MappingLease.SOCKET_COUNT;
 
   private static final long TICK_MICROS = 20_000;
   private static final int PROBES_PER_TICK = 32;
 
   /** The time that the peer needs for all its probes. */
-  private static final long STAGE_MICROS = TICK_MICROS * MAX_PROBE_COUNT / PROBES_PER_TICK;
+  private static final long STAGE_MICROS = TICK_MICROS * MappingLease.PROBE_COUNT / PROBES_PER_TICK;
 
   private static final int FIRST_PORT = 1024;
   private static final int PORT_COUNT = 65_536 - FIRST_PORT;
@@ -132,7 +130,7 @@ final class BirthdayPuncher {
             transport.network.getMainSocket(),
             new InetSocketAddress(target, FIRST_PORT + portIndex));
       }
-      return probeCount < MAX_PROBE_COUNT;
+      return probeCount < MappingLease.PROBE_COUNT;
     }
   }
 
@@ -158,13 +156,13 @@ final class BirthdayPuncher {
       if (stageCount == STAGE_COUNT) {
         return false;
       }
-      if (openSocketCount + SOCKETS_PER_STAGE <= MAX_OPEN_SOCKET_COUNT) {
-        if (!lease.tryConsume(SOCKETS_PER_STAGE)) {
+      if (openSocketCount + MappingLease.SOCKET_COUNT <= MAX_OPEN_SOCKET_COUNT) {
+        if (!lease.tryConsume(MappingLease.SOCKET_COUNT)) {
           return false;
         }
         stageCount++;
         stageEndMicros = nowMicros + STAGE_MICROS + 2000L * connection.getRoundTripMillis();
-        for (int index = 0; index < SOCKETS_PER_STAGE; index++) {
+        for (int index = 0; index < MappingLease.SOCKET_COUNT; index++) {
           Network.Socket socket = transport.network.openUdpSocket();
           if (socket == null) {
             return false;

@@ -91,7 +91,7 @@ class BirthdayPuncherTest {
     assertThat(probedPorts).hasSize(160);
     clock.runFor(5000);
 
-    assertThat(probedPorts).hasSize(640).doesNotHaveDuplicates().allMatch(port -> port >= 1024);
+    assertThat(probedPorts).hasSize(448).doesNotHaveDuplicates().allMatch(port -> port >= 1024);
     assertThat(lease.isReleased).isTrue();
   }
 
@@ -129,12 +129,12 @@ class BirthdayPuncherTest {
   void replacesItsSocketsOnlyOnceThePeerHasSentAllItsProbes() {
     openRelayedLink().openPunchSockets(PEER_ADDRESS, lease);
 
-    clock.runFor(400);
-    assertThat(totalSocketCount).isEqualTo(96);
+    clock.runFor(280);
+    assertThat(totalSocketCount).isEqualTo(128);
     clock.runFor(5000);
 
-    assertThat(totalSocketCount).isEqualTo(3 * 96);
-    assertThat(maxSocketCount).isEqualTo(96);
+    assertThat(totalSocketCount).isEqualTo(3 * 128);
+    assertThat(maxSocketCount).isEqualTo(128);
     assertThat(openSocketCount).isZero();
   }
 
@@ -146,6 +146,6 @@ class BirthdayPuncherTest {
     clock.runFor(10_000);
 
     assertThat(maxSocketCount).isEqualTo(384);
-    assertThat(totalSocketCount).isEqualTo(8 * 3 * 96);
+    assertThat(totalSocketCount).isEqualTo(8 * 3 * 128);
   }
 }

@@ -23,10 +23,6 @@ final class HolePuncher implements SessionTable.Listener {
   private static final Backoff BACKOFF = new Backoff(15_000, 300_000);
   private static final int TIMEOUT_MILLIS = 8000;
 
-  // The least that is worth the other end's mappings: together they succeed 32 times in 100.
-  private static final int LEASED_PROBE_COUNT = 256;
-  private static final int LEASED_SOCKET_COUNT = 96;
-
   /** Idle without a lease, proposed with one, and then started. */
   private final class Punch {
     final Session link;
@@ -130,7 +126,9 @@ final class HolePuncher implements SessionTable.Listener {
   }
 
   private int getLeasedCount() {
-    return self.getDescriptor().isSymmetric() ? LEASED_SOCKET_COUNT : LEASED_PROBE_COUNT;
+    return self.getDescriptor().isSymmetric()
+        ? MappingLease.SOCKET_COUNT
+        : MappingLease.PROBE_COUNT;
   }
 
   /** Takes a relayed link, and the peer's endpoint in its ticket. */

@@ -9,20 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits the NAT mappings of this device's birthday punches, since a full NAT drops the new flows
  * of every application. Invariant: a lease or a charge succeeds only if the leased and the consumed
- * mappings then stay within both limits of its urgency.
+ * mappings then stay within the limit.
  */
 final class MappingBudget {
-  // Linux keeps an unanswered mapping for 30 s. RFC 4787, REQ-5, recommends five minutes.
-  private static final int SHORT_TERM_MILLIS = 31_000;
-  private static final int LONG_TERM_MILLIS = 301_000;
+  /** RFC 4787, REQ-5, recommends that a NAT keep a mapping for five minutes. */
+  private static final int LIFETIME_MILLIS = 301_000;
 
-  /** What links that work well enough through their relays may use, in either term. */
-  private static final int BACKGROUND_LIMIT = 448;
-
-  private static final int SHORT_TERM_LIMIT = 640;
-
-  /** Leaves an eighth of a NAT of 1,024 mappings to other flows. */
-  private static final int LONG_TERM_LIMIT = 896;
+  /**
+   * Leaves an eighth of a NAT of 1,024 mappings to other flows. Half is for urgent punches only.
+   */
+  private static final int MAX_MAPPING_COUNT = 896;
 
   private record Charge(long timeMillis, int mappingCount) {}
 
@@ -48,20 +44,12 @@ final class MappingBudget {
 
   boolean canAdd(int mappingCount, boolean isUrgent) {
     long nowMillis = getTimeMillis();
-    charges.removeIf(charge -> charge.timeMillis() + LONG_TERM_MILLIS <= nowMillis);
-    int shortCount = leasedCount + mappingCount;
-    int longCount = shortCount;
-    for (Charge charge : charges) {
-      shortCount += charge.timeMillis() + SHORT_TERM_MILLIS > nowMillis ? charge.mappingCount() : 0;
-      longCount += charge.mappingCount();
-    }
-    return mappingCount == 0
-        || (isUrgent
-            ? shortCount <= SHORT_TERM_LIMIT && longCount <= LONG_TERM_LIMIT
-            : longCount <= BACKGROUND_LIMIT);
+    charges.removeIf(charge -> charge.timeMillis() + LIFETIME_MILLIS <= nowMillis);
+    int usedCount = leasedCount + charges.stream().mapToInt(Charge::mappingCount).sum();
+    return mappingCount == 0 || usedCount + mappingCount <= MAX_MAPPING_COUNT / (isUrgent ? 1 : 2);
   }
 
-  /** Reserved mappings. A punch may consume more while the limits leave room. */
+  /** Reserved mappings. A punch may consume more while the limit leaves room. */
   final class Lease implements MappingLease {
     private final boolean isUrgent;
     private int reservedCount;

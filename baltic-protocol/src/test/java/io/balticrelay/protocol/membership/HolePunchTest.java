@@ -81,9 +81,9 @@ class HolePunchTest {
     runCatchUp(phone, 1);
     exhaustLease(exhaustedType == CONE ? laptop : phone);
 
-    runCatchUp(phone, 25);
+    runCatchUp(phone, 290);
     assertThat(List.of(laptop, phone)).allMatch(end -> end.transport.startedPunches.size() == 1);
-    runCatchUp(phone, 60);
+    runCatchUp(phone, 320);
     assertThat(List.of(laptop, phone)).allMatch(end -> end.transport.startedPunches.size() > 1);
   }
 
@@ -202,7 +202,6 @@ class HolePunchTest {
           history.add(new Charge(network.getTimeMillis(), mappingCount));
         }
       }
-      assertThat(countMappings(history, 30_000)).isLessThanOrEqualTo(640);
       assertThat(countMappings(history, 300_000)).isLessThanOrEqualTo(896);
     }
 

@@ -55,7 +55,7 @@ class MappingBudgetTest {
       } else if (!leases.isEmpty()) {
         leases.remove(random.nextInt(leases.size())).release();
       }
-      assertThat(budget.canAdd(192, true)).isTrue();
+      assertThat(budget.canAdd(MappingLease.PROBE_COUNT, true)).isTrue();
     }
 
     leases.forEach(MappingLease::release);
@@ -75,16 +75,10 @@ class MappingBudgetTest {
     assertThat(budget.canAdd(640, true)).isEqualTo(isExpired);
   }
 
-  @ParameterizedTest
-  @CsvSource({"30000, 0", "31000, 256"})
-  void fitsANatOf1024MappingsWhetherItKeepsThemForSecondsOrMinutes(
-      long delayMillis, int expectedCount) {
-    budget.tryLease(640, true).tryConsume(640);
-
-    nowMillis += delayMillis;
-
-    assertThat(budget.canAdd(expectedCount, true)).isTrue();
-    assertThat(budget.canAdd(expectedCount + 1, true)).isFalse();
+  @Test
+  void fitsANatOf1024Mappings() {
+    assertThat(budget.canAdd(896, true)).isTrue();
+    assertThat(budget.canAdd(897, true)).isFalse();
   }
 
   @Test
@@ -92,8 +86,8 @@ class MappingBudgetTest {
     MappingLease upgrade = budget.tryLease(256, false);
     MappingLease urgent = budget.tryLease(96, true);
 
-    assertThat(urgent.tryConsume(385)).isFalse();
-    assertThat(urgent.tryConsume(384)).isTrue();
+    assertThat(urgent.tryConsume(641)).isFalse();
+    assertThat(urgent.tryConsume(640)).isTrue();
     assertThat(upgrade.tryConsume(256)).isTrue();
     assertThat(upgrade.tryConsume(1)).isFalse();
   }
