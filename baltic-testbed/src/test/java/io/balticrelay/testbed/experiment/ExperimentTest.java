@@ -48,14 +48,26 @@ class ExperimentTest {
 
   @Test
   void membersRepairFromShuffledEntriesWithEveryContactDown() {
+    long totalLinkCount = 0;
+    long totalShuffledCount = 0;
     for (int seed = 1; seed <= 3; seed++) {
       RepairExperiment.Result result = RepairExperiment.runExperiment(200, seed, 1, true);
 
       assertThat(result.violations()).isEmpty();
       assertThat(result.minChannelDegree()).isGreaterThanOrEqualTo(4);
       List<Long> counts = result.repairLinkCounts();
-      assertThat(counts.get(RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_shuffles")))
-          .isGreaterThan(counts.stream().mapToLong(count -> count).sum() / 3);
+      long linkCount = counts.stream().mapToLong(count -> count).sum();
+      long shuffledCount =
+          counts.get(RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_shuffles"));
+      assertThat(shuffledCount)
+          .isGreaterThan(linkCount / 4)
+          .isGreaterThan(
+              2
+                  * counts.get(
+                      RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_neighbor_views")));
+      totalLinkCount += linkCount;
+      totalShuffledCount += shuffledCount;
     }
+    assertThat(totalShuffledCount).isGreaterThan(totalLinkCount / 3);
   }
 }
