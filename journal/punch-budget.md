@@ -78,3 +78,30 @@ get no such relay at all. Carrying the link's packets inside the connections to 
 A symmetric phone is isolated for 30.75 s. The only contact restarts at 16.5 s, and its two requests for a proof of reachability, at 17.6
 and 30.6 s during a partition, bring none. The backoff puts the third at 64.6 s, so nobody relays for 50 s, and the phone depends on
 punches. A member that is dialed unsolicited at its own interface's address should probably retry without backoff. That is not built.
+
+## Later: one limit, and the cone end pays less
+
+[Tunnels](broker-tunnels.md) removed `ISOLATED` and the doubled limit behind cone NATs, and [a new rule](reachability-over-tcp.md) fixed seed
+812535. With 896 mappings for both ends, `steady` with 0.3% public and 50% symmetric members went from an excess p99 of 2.9 to 8.6 s at 2,000
+devices. A trace showed a phone whose six first laptops all rejected. It never tried a seventh, since the fetcher asks for at most twice its
+sources.
+
+Simulated, 1,000 devices, 69 returns, so each figure is the maximum of one run and noisy:
+
+| Variant | Seed 62 | Seed 63 |
+| --- | --- | --- |
+| 96 sockets, 640 probes | 14.9 s | |
+| Twice the limit behind a cone NAT, as before | 5.4 s | |
+| No punches of idle links | 7.3 s | |
+| 320 probes | 11.3 s | |
+| 192 sockets, 448 probes | 4.9 s | |
+| 128 sockets, 448 probes leased in full, no limit for 31 s | 14.5 s | |
+| A source that rejects is replaced | 6.6 s | 5.2 s |
+| And 128 sockets, 448 probes | 3.0 s | 6.6 s |
+| Replacement, on a later build | 7.8 s | 6.5 s |
+| And 128 sockets, 448 probes (chosen) | 4.6 s | 3.6 s |
+
+- Without punches of idle links the three relays carried a tenth to a fifth more, and the maxima were not clearly better. They stay.
+- The budget was not why `mass-return` was late. Without the five-minute limit it had 60% more direct links and the same five violations.
+- The target of 2.5 s is missed. Twice the cone limit with full leases gave 2.6 s, but fills a NAT of 1,024 mappings that keeps them for minutes.
+  A member cannot see which laptops have mappings left, and learns it through a busy relay, one round of links at a time.
