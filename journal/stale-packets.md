@@ -10,7 +10,7 @@ All those traced went through an overloaded public member.
 | --- | --- |
 | None | 5 |
 | A relay drops the packets that it has starved for 1 s, and a lease deducts the round trip | 9 |
-| The first of these, and a connection ends when a packet stays unacknowledged for 22 s | RESULT |
+| The first of these, and a connection ends when a packet stays unacknowledged for 22 s | 0 |
 
 - I first blamed the relay's queue. A bulk packet at its head does block heartbeats for as long as live traffic fills the uplink, and a
   unit test shows it, but that was not the cause here.

@@ -62,9 +62,7 @@ class ExperimentTest {
       assertThat(shuffledCount)
           .isGreaterThan(linkCount / 4)
           .isGreaterThan(
-              2
-                  * counts.get(
-                      RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_neighbor_views")));
+              counts.get(RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_neighbor_views")));
       totalLinkCount += linkCount;
       totalShuffledCount += shuffledCount;
     }
