@@ -406,6 +406,7 @@ public final class StreamMerger {
   private @Nullable HeldRun selectRun(MemberId author) {
     boolean isCycle = isScanComplete;
     List<HeldRun> runs = fillBuffers(author);
+    Set<ChannelId> readyChannels = new HashSet<>();
     HeldRun oldestReady = null;
     HeldRun oldestDetached = null;
     HeldRun oldestSuccessor = null;
@@ -427,7 +428,8 @@ public final class StreamMerger {
         oldestDetached = selectOlder(oldestDetached, run);
         isCycle &= isReleased(run) || areOtherChannelsComplete(run.channel, author);
       } else if (state == DependencyState.DELIVERED) {
-        oldestReady = selectOlder(oldestReady, run);
+        // Within a channel, an older run may have the original of a repeat that this one follows.
+        oldestReady = readyChannels.add(run.channel) ? selectOlder(oldestReady, run) : oldestReady;
       } else if (!hasPredecessor) {
         oldestWaiting = selectOlder(oldestWaiting, run);
       }

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
@@ -16,6 +17,7 @@ import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.Counter;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -178,8 +180,8 @@ final class RangeVerifier {
       if (claim != null) {
         missingFeeds.dropOffer(claim.offer);
       }
-      missingFeeds.addPosition(
-          incoming.sender(), incoming.verified().getEnd(), PushTimeout.GAP_MILLIS);
+      FeedPosition head = claim == null ? incoming.verified().getEnd() : claim.offer.head;
+      missingFeeds.addPosition(incoming.sender(), head, PushTimeout.GAP_MILLIS);
       return;
     }
     ChannelLog.AppendResult result = channel.appendRange(incoming.verified());
@@ -253,12 +255,24 @@ final class RangeVerifier {
     if (!log.isBelowFloor(new FeedPosition(range.author(), range.firstSequence(), Hash.ZERO))) {
       return false;
     }
-    FeedPosition head = claim == null ? null : claim.offer.head;
-    return (head == null
-            || (filter.getStartSequence(head) == 0
-                && (log.isBelowFloor(head) || log.contains(head))))
+    return (claim == null || !isRequestedBelowFloor(range, claim.offer.head))
         && hasPredecessor(range)
         && !log.getHeads(range.author()).contains(getPredecessor(range));
+  }
+
+  /** A request for a head above the floor may predate it, or may lead to another branch. */
+  private boolean isRequestedBelowFloor(MessageRange range, FeedPosition head) {
+    ChannelLog log = channel.getLog();
+    if (log.contains(head)) {
+      return false;
+    } else if (filter.getStartSequence(head) > 0 || log.isBelowFloor(head)) {
+      return filter.getStartSequence(head) > 0;
+    }
+    FeedFloor floor = Objects.requireNonNull(channel.findHighestFloor(range.author()));
+    MessageHeader header = range.posts().get(0).header();
+    return header == null
+        || channel.getFeedLength(range.author()) <= floor.sequence()
+        || !floor.coversTimes(header.clock(), header.timestampMillis());
   }
 
   private static FeedPosition getPredecessor(MessageRange range) {

@@ -139,6 +139,19 @@ class StreamMergerTest {
   }
 
   @Test
+  void keepsTheOrderOfAChannelBetweenBranchesThatAreBothDeliverable() {
+    StreamEntry job = createEntry(JOBS, AUTHOR, 1);
+    StreamEntry afterRepeat = createEntry(CHAT, AUTHOR, 2, job);
+    streams.appendEntries(
+        createEntry(CHAT, AUTHOR, 1, job), createEntry(CHAT, AUTHOR, 2), afterRepeat);
+    assertThat(mergeAll()).isEmpty();
+
+    streams.appendEntries(job);
+
+    assertThat(mergeAll()).containsExactly(1, 3, 4, 2);
+  }
+
+  @Test
   void ordersMessageAboveFloorAfterEarlierMessagesOfOtherChannels() {
     StreamEntry job = createEntry(JOBS, AUTHOR, 1);
     createEntry(CHAT, AUTHOR, 1, job);

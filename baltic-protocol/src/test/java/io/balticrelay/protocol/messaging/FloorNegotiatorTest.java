@@ -733,14 +733,9 @@ class FloorNegotiatorTest extends RetentionFleet {
     phone.service.setPriority(CHANNEL, FetchPriority.PAUSED);
     setRetention(1, 7);
     postMessages(3);
-    fleet.linkDevices(phone, author);
-    fleet.advanceTime(5_000);
-    FakeDevice pruned = fleet.addFollower(DeviceClass.LAPTOP);
-    pruned
-        .getLog()
-        .addFloor(new FeedFloor(author.authenticator.getCredential(), 8, Hash.ZERO, 1), false);
-    fleet.linkDevices(phone, pruned);
-    phone.service.requestFloor(author.id, new Dependency(CHANNEL, 8, 0));
+    FeedFloor floor = new FeedFloor(author.authenticator.getCredential(), 8, Hash.ZERO, 1);
+    phone.getLog().addFloor(floor, false);
+    fleet.linkToAll(phone, laptops);
     fleet.advanceTime(20_000);
     int syncCount = phone.store.syncCount;
 

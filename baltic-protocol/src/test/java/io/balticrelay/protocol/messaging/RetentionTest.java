@@ -114,7 +114,7 @@ class RetentionTest extends RetentionFleet {
       laptops.forEach(FakeDevice::disconnect);
     }
 
-    fleet.advanceTime(2 * restartDelayMillis);
+    fleet.advanceTime(2L * restartDelayMillis);
     fleet.wallClockOffsetMillis += 400 * DAY_MILLIS;
     fleet.advanceTime(restartDelayMillis);
     if (restartDelayMillis > 0) {
