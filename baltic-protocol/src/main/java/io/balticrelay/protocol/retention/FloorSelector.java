@@ -139,13 +139,13 @@ final class FloorSelector {
     if (policy == null || isExcluded(entry.position(), vote.timestampMillis())) {
       return isExcluded(entry.position(), vote.timestampMillis());
     }
-    // A clock that is far ahead shows no age.
     long periodMillis = policy.getPeriodMillis();
     long ageMillis =
         context.getNetworkClock().correctTimestamp(context.getWallTimeMillis()) - vote.clock();
     return periodMillis > 0
         && context.getNetworkClock().isSettled()
-        && Math.abs(ageMillis) >= periodMillis;
+        && vote.clock() > 0
+        && ageMillis >= periodMillis;
   }
 
   /** Floors that precede a log's first message are the start of its history, and no gaps. */
