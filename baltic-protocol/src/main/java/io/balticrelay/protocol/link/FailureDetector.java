@@ -100,10 +100,11 @@ public final class FailureDetector {
     return !isUnconfirmed && !hasPassed(dueMillis + SUSPICION_MARGIN_MILLIS);
   }
 
-  boolean isExpired() {
+  /** While this device's own link is congested, silence says little about the peer. */
+  boolean isExpired(boolean isCongested) {
     return clock.getRunningMillis() > receiveMillis + MAX_LEASE_MILLIS
         || (hasPassed(dueMillis + EXPIRY_MARGIN_MILLIS)
-            && (isUnconfirmed || hasPassed(receiveMillis + MIN_LEASE_MILLIS)));
+            && (isUnconfirmed || (!isCongested && hasPassed(receiveMillis + MIN_LEASE_MILLIS))));
   }
 
   /** Returns whether a frame is overdue, without allowing for the measured delay. */

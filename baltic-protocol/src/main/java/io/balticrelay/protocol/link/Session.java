@@ -172,7 +172,8 @@ public final class Session {
   }
 
   boolean isExpired() {
-    return failureDetector.isExpired() || self.getTimeMillis() > confirmationDeadlineMillis;
+    return failureDetector.isExpired(self.getCongestion().isCongested())
+        || self.getTimeMillis() > confirmationDeadlineMillis;
   }
 
   public boolean isClosed() {

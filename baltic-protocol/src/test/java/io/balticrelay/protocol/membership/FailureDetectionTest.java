@@ -106,6 +106,22 @@ class FailureDetectionTest {
   }
 
   @Test
+  void congestedMemberKeepsASilentLinkUntilTheLongestLeaseEnds() {
+    laptop.queueMillis = 100;
+    laptop.inboundLossPercent = 80;
+    TestMember peer = network.findMember(laptop.neighbors.get(0).getDescriptor().id());
+    network.runFor(4_000);
+    long expiredCount = laptop.getCounter("leases_expired");
+    peer.isRunning = false;
+
+    network.runFor(20_000);
+    assertThat(laptop.getCounter("leases_expired")).isEqualTo(expiredCount);
+    network.runFor(6_000);
+
+    assertThat(laptop.getPeers()).doesNotContain(peer.id);
+  }
+
+  @Test
   void minorityOfPeersThatResumeIndicatesNoCongestion() {
     network.frameFilter =
         (sender, frame) ->
