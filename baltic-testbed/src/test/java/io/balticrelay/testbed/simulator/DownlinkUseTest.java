@@ -154,7 +154,7 @@ class DownlinkUseTest {
 
   /** Most sources have so little uplink that one more seldom raises the rate by a tenth. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void keepsTryingSourcesWhileTheDownlinkIsUnderused(long seed) {
     Scenario scenario = new Scenario("underused", seed, 30);
     scenario.addLaptop(NatType.PUBLIC);
@@ -169,7 +169,7 @@ class DownlinkUseTest {
     try (Simulation simulation = createSimulation(scenario)) {
       runUntil(simulation, 12);
 
-      assertThat(getCounter(simulation, phone, "stored_messages")).isGreaterThan(24_000);
+      assertThat(getLinkedDevices(simulation, phone)).hasSizeGreaterThanOrEqualTo(18);
     }
   }
 
