@@ -8,6 +8,7 @@ import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.discovery.NetworkProblem;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -62,6 +63,55 @@ class PathSelectionTest {
           .extracting(NetworkProblem::cause)
           .containsExactly(NetworkProblem.Cause.NO_DIRECT_PATH);
     }
+  }
+
+  /** The second hop's direct path and public relay would fail like the first's. */
+  @Test
+  void tunnelsAtOnceThroughABrokerThatIsItselfTunneled() {
+    TestMember contact = network.addMember(PUBLIC, LAPTOP);
+    network.addMembers(20, CONE, LAPTOP, "alpha");
+    network.runFor(30_000);
+    network.hasClientIsolation = true;
+    TestMember phone = network.addMember(CONE, PHONE, "alpha");
+    network.runFor(5000);
+    contact.isRunning = false;
+    ChannelId alpha = ChannelId.fromName("alpha");
+    network.runFor(4000);
+    phone.transport.reportsTunnels = true;
+    int linkCount = phone.getPeers().size();
+
+    phone.membership.requestSources(alpha, linkCount + 1);
+    network.runFor(8 * TestNetwork.DELAY_MILLIS);
+
+    assertThat(phone.getPeers()).hasSizeGreaterThan(linkCount);
+  }
+
+  @Test
+  void keepsASurplusLinkUntilTheHandshakeThatItBrokersHasEnded() {
+    network.addMember(PUBLIC, LAPTOP);
+    network.addMembers(20, CONE, LAPTOP, "alpha");
+    TestMember phone = network.addMember(CONE, PHONE, "alpha");
+    network.runFor(5000);
+    phone.membership.requestSources(ChannelId.fromName("alpha"), 12);
+    network.runFor(5000);
+    List<TestMember> brokers = phone.getPeers().stream().map(network::findMember).toList();
+
+    for (int index = 0; index < brokers.size(); index++) {
+      PeerDescriptor offerer =
+          new PeerDescriptor(new MemberId(100 + index), PHONE, CONE, List.of());
+      Endpoint endpoint = new Endpoint(List.of(), List.of(), null, false);
+      brokers
+          .get(index)
+          .transport
+          .injectFrame(
+              phone,
+              new Offer(index, offerer, phone.id, Offer.Purpose.TRANSIT, 0, 12_000, endpoint));
+    }
+    network.runFor(11_000);
+    assertThat(phone.getCounter("links_released")).isZero();
+
+    network.runFor(4000);
+    assertThat(phone.getCounter("links_released")).isPositive();
   }
 
   @Test

@@ -31,6 +31,10 @@ final class TestTransport implements StubTransport {
   final List<InetAddress> probedHosts = new ArrayList<>();
   boolean isRelayFull;
   boolean isCarryingTunnels;
+
+  /** Whether every relayed path counts as a tunnel. */
+  boolean reportsTunnels;
+
   int socketPunchCount;
 
   /** The birthday punches that this process has started, and that the test is to run. */
@@ -196,6 +200,9 @@ final class TestTransport implements StubTransport {
 
     @Override
     public Candidate getPath() {
+      if (relay != null && reportsTunnels) {
+        return new Candidate(Candidate.Kind.TUNNEL, relay.address());
+      }
       return relay == null ? StubConnection.super.getPath() : relay;
     }
 

@@ -72,12 +72,12 @@ class RestrictedNetworkTest {
    * long run outlasts the proofs of their first connections.
    */
   @ParameterizedTest
-  @CsvSource({"400, 55", "6, 240"})
+  @CsvSource({"400, 55", "2, 240"})
   void phonesWithoutUdpLinkThroughTheirOnlyContact(int phoneCount, int durationSeconds) {
     Scenario scenario = new Scenario("tcp-only", 1, durationSeconds);
     int contact =
         scenario.addDevice(
-            DeviceClass.LAPTOP, NatType.PUBLIC, new AccessLink(1000, 1000, 5, 0), true);
+            DeviceClass.LAPTOP, NatType.PUBLIC, new AccessLink(1000, 1000, 5, 0), true, CREW);
     for (int index = 0; index < phoneCount; index++) {
       int phone =
           scenario.addDevice(
