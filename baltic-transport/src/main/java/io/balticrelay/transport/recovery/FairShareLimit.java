@@ -22,6 +22,9 @@ final class FairShareLimit {
   /** A loss this many packets after the last one is more likely a radio's than a shared queue's. */
   private static final int ISOLATED_LOSS_DISTANCE = 200;
 
+  /** Additive increase needs many seconds to undo a needless decrease of such a window. */
+  private static final int LARGE_WINDOW_BYTES = 100_000;
+
   private long lostNumber = Long.MIN_VALUE / 2;
   private double totalBytes = NO_LIMIT;
   private long decreaseMicros = Long.MIN_VALUE;
@@ -39,7 +42,9 @@ final class FairShareLimit {
   void onCongestion(SentPacket packet, long windowBytes, int sourceCount, long nowMicros) {
     boolean isIsolated = packet.number - lostNumber > ISOLATED_LOSS_DISTANCE;
     lostNumber = packet.number;
-    if (isIsolated && !isActive()) {
+    // Only a flow that fills the queue by itself can count on further losses to show a competitor.
+    boolean canWait = !packet.isApplicationLimited && windowBytes >= LARGE_WINDOW_BYTES;
+    if (isIsolated && canWait && !isActive()) {
       return;
     }
     if (nowMicros - queueSeenMicros < QUEUE_MEMORY_MICROS && packet.sentMicros > decreaseMicros) {
