@@ -60,6 +60,8 @@ class IndexRebuildTest {
     BalticNode holder = startHolder(createHolder().addContact(contact).addChannel(LARGE));
     CompletableFuture<List<Message>> tail = holder.subscribe(LARGE, RECORD_COUNT - 1).readNext();
     CompletableFuture<List<Message>> beyond = holder.subscribe(LARGE, RECORD_COUNT + 1).readNext();
+    CompletableFuture<List<Message>> available =
+        holder.subscribe(LARGE, RECORD_COUNT - 1).readAvailable();
     CompletableFuture<HistoryFloor> floor = holder.getHistoryFloor(LARGE);
 
     awaitResult(holder.postMessage(CHANNEL, encodeText("during")).saved());
@@ -69,9 +71,11 @@ class IndexRebuildTest {
     NodeStatus status = awaitResult(holder.getStatus());
     assertThat(status.channels().get(LARGE).isCaughtUp()).isFalse();
     assertThat(status.storage().recentFailure()).contains("is being rebuilt");
-    assertThat(List.of(tail, beyond, floor, waiting.stored())).noneMatch(CompletableFuture::isDone);
+    assertThat(List.of(tail, available, beyond, floor, waiting.stored()))
+        .noneMatch(CompletableFuture::isDone);
 
     rebuildStart.complete(null);
+    assertThat(awaitResult(available)).isNotEmpty();
 
     assertThat(decodePayloads(awaitResult(tail))).startsWith(String.valueOf(RECORD_COUNT));
     assertRefused(beyond, Reason.OFFSET_MISMATCH);

@@ -436,4 +436,23 @@ class PostOrderTest {
         .singleElement()
         .matches(statement -> statement.version() == 1);
   }
+
+  @Test
+  void postWithoutHeaderExtendsTheBranchOfItsPredecessor() {
+    linkToAllHolders();
+    postMessage(CHAT);
+    postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    author.restartWithEmptyDisk();
+    FakeFleet.storeRanges(List.of(author), fleet.extendFeed(author.authenticator, null, 1, 10));
+    Post draft = fleet.createPost(10);
+    author.store.addPost(CHAT, draft);
+    author.restartProcess();
+    followChannels();
+
+    linkToAllHolders();
+    fleet.advanceTime(15_000);
+
+    assertThat(author.getLog().findOwnPost(draft.id()).sequence()).isEqualTo(2);
+  }
 }

@@ -1,0 +1,288 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.broadcast.GossipFrame;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import io.balticrelay.protocol.reconciliation.SetStepFrame;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.retention.FloorRequest;
+import io.balticrelay.protocol.wire.Frame;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Messages, branches and receipts below a floor, where forks, restores and pruning meet. */
+class HistoryBelowFloorTest extends RetentionFleet {
+  @Test
+  void savesRestoredPostBelowFloorOfPeersOnly() {
+    setRetention(1, 7);
+    Post post = fleet.createPost(10);
+    author.service.postMessage(CHANNEL, post, failure -> {});
+    Post draft = author.store.getPendingPosts(CHANNEL).get(0);
+    postMessages(3);
+    List<VerifiedRange> ranges = author.getLog().getRanges();
+    skipDays(8);
+    author.restartWithEmptyDisk();
+    FakeFleet.storeRanges(List.of(author), ranges);
+    author.store.addPost(CHANNEL, draft);
+    author.restartProcess();
+
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(author.getHolders(post.id())).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsFloorOfOnePeerWhenAnotherHasItsOldMessages(boolean isExcluded) {
+    List<VerifiedRange> oldRanges = postOldMessages(isExcluded);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, isExcluded ? getWallTimeMillis() - DAY_MILLIS : 0);
+    List<Long> recentIds = postMessages(2);
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(10_000);
+    FakeDevice lateHolder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(lateHolder), oldRanges);
+
+    fleet.linkDevices(phone, lateHolder);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+  }
+
+  @Test
+  void appendsNoPushedRangeBelowItsFloor() {
+    VerifiedRange oldest = postOldMessages(true).get(0);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, getWallTimeMillis() - DAY_MILLIS);
+    fleet.linkToAll(phone, laptops);
+    List<Long> recentIds = postMessages(2);
+
+    author.findLink(phone).sendFrame(new GossipFrame(CHANNEL, oldest.range(), oldest.getEnd(), 1));
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+  }
+
+  @Test
+  void takesPrunedFloorOnlyWithThePolicyAndMarksItAsGap() {
+    long sinceMillis = getWallTimeMillis();
+    createPrunedHistory();
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(1, 10));
+    phone.service.setSince(CHANNEL, sinceMillis);
+
+    fleet.linkToAll(phone, laptops);
+    phone.links.forEach(
+        link ->
+            link.reverse.filter = frame -> frame instanceof SetStepFrame.Statements ? null : frame);
+    fleet.advanceTime(10_000);
+    assertThat(phone.getLog().getFloors(author.id)).isEmpty();
+
+    phone.links.forEach(link -> link.reverse.filter = frame -> frame);
+    fleet.advanceTime(40_000);
+
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+  }
+
+  @Test
+  void fetchesMessageThatDependsOnShorterPrunedBranch() {
+    setRetention(1, 7);
+    postMessages(1);
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHANNEL);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    skipDays(5);
+    List<Long> recentIds = postMessages(3);
+    author.disconnect();
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(20_000);
+    recentIds.addAll(postMessages(1));
+    skipDays(3);
+
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(phone, laptops.subList(1, 4));
+    fleet.advanceTime(15_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+  }
+
+  /** Returns messages of eight days ago, which retention has ended unless {@code areKept}. */
+  private List<VerifiedRange> postOldMessages(boolean areKept) {
+    setRetention(1, areKept ? 30 : 7);
+    postMessages(3);
+    List<VerifiedRange> ranges = author.getLog().getRanges();
+    skipDays(8);
+    return ranges;
+  }
+
+  @Test
+  void endsPollInTimeDespiteRoundTripOfLongPause() {
+    setRetention(1, 7);
+    for (FakeLink link : author.links) {
+      link.roundTripMillis = 86_400_000;
+      link.filter = frame -> frame instanceof FloorRequest ? null : frame;
+    }
+
+    long postId = author.postMessage();
+    fleet.advanceTime(12_000);
+
+    assertThat(author.getLog().getPostIds()).containsExactly(postId);
+  }
+
+  @Test
+  void fetchesUntimedBranchBelowFloorOfSince() {
+    postMessages(3);
+    skipDays(1);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, getWallTimeMillis());
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    List<VerifiedRange> untimed = fleet.extendFeed(author.authenticator, null, 1, 10);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(holder), untimed);
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().contains(untimed.get(0).getEnd())).isTrue();
+  }
+
+  @Test
+  void replacesRevokedHolderOfPrunedPost() {
+    setRetention(1, 7);
+    long postId = postMessages(1).get(0);
+    skipDays(8);
+    FakeDevice replacement = fleet.addFollower(DeviceClass.LAPTOP);
+    fleet.linkToAll(replacement, laptops);
+    laptops.get(1).disconnect();
+    author.revokedMembers.add(laptops.get(1).id);
+    assertThat(author.getHolders(postId)).isEmpty();
+
+    fleet.advanceTime(15_000);
+
+    assertThat(author.getHolders(postId)).hasSize(3).contains(replacement.id);
+  }
+
+  @Test
+  void marksLoweredFloorAsGapIfNothingFollowedTheHigherOne() {
+    setRetention(1, 7);
+    postMessages(2);
+    laptops.get(2).getLog().pruneBefore(laptops.get(2).getLog().getAppendPosition());
+    postMessages(2);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(1, 10));
+    laptops.get(1).getLog().pruneBefore(laptops.get(1).getLog().getAppendPosition());
+    phone.service.requestFloor(author.id, new Dependency(CHANNEL, 4, 0));
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(10_000);
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+
+    fleet.linkDevices(phone, laptops.get(2));
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(3);
+    assertThat(phone.getLog().gapCount).isEqualTo(2);
+  }
+
+  @Test
+  void pollsForNoFloorIfOtherStatementsBringNoPolicy() {
+    List<Long> postIds = postMessages(1);
+    author
+        .service
+        .getStatements(CHANNEL)
+        .addStatement(
+            Statement.sign(author.authenticator, CHANNEL, "name", 0, 1, ByteString.EMPTY));
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(500);
+
+    assertThat(phone.links)
+        .flatMap(link -> link.sentFrames)
+        .noneMatch(FloorRequest.class::isInstance);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
+  }
+
+  @Test
+  void namesOwnFeedThatThisDeviceHasPruned() {
+    ChannelId otherChannel = ChannelId.fromName("other");
+    setRetention(1, 7);
+    postMessages(3);
+    skipDays(8);
+    author.restartProcess();
+    author.service.followChannel(CHANNEL);
+    author.service.followChannel(otherChannel);
+
+    author.service.postMessage(otherChannel, fleet.createPost(10), failure -> {});
+
+    assertThat(author.store.getPendingPosts(otherChannel).get(0).header().dependencies())
+        .extracting(Dependency::sequence)
+        .containsExactly(3L);
+  }
+
+  @Test
+  void resumesNoHeldBranchBelowItsFloor() {
+    List<VerifiedRange> oldRanges = postOldMessages(false);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), oldRanges.subList(0, 1));
+    fleet.linkToAll(phone, laptops);
+    postMessages(2);
+    List<Long> postIds = phone.getLog().getPostIds();
+    VerifiedRange late = oldRanges.get(1);
+
+    author.findLink(phone).sendFrame(new GossipFrame(CHANNEL, late.range(), late.getEnd(), 1));
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).hasSize(3).isEqualTo(postIds);
+  }
+
+  @Test
+  void marksFloorOfAnotherBranchAsGap() {
+    List<Long> recentIds = createPrunedHistory();
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), fleet.extendFeed(author.authenticator, null, 3, 10));
+
+    fleet.linkToAll(phone, laptops.subList(1, 4));
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().getPostIds()).containsAll(recentIds);
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+  }
+
+  @Test
+  void dropsResponseThatWasRequestedBeforeItsFloor() {
+    List<VerifiedRange> oldRanges = postOldMessages(false);
+    postMessages(2);
+    FakeDevice lateHolder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(lateHolder), oldRanges);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), oldRanges.subList(0, 1));
+    fleet.linkDevices(phone, lateHolder);
+    List<Frame> responses = new ArrayList<>();
+    FakeLink slowLink = lateHolder.findLink(phone);
+    slowLink.filter =
+        frame -> frame instanceof ResponseFrame && responses.add(frame) ? null : frame;
+    fleet.advanceTime(300);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(1_500);
+    List<Long> postIds = phone.getLog().getPostIds();
+
+    slowLink.filter = frame -> frame;
+    responses.forEach(slowLink::sendFrame);
+    fleet.advanceTime(10_000);
+
+    assertThat(responses).isNotEmpty();
+    assertThat(phone.getLog().getPostIds()).hasSize(3).isEqualTo(postIds);
+  }
+}
