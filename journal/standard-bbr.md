@@ -109,6 +109,19 @@ window shrank to a fifth, grew until the same happened, and left the link idle f
 Behind the policer the link was full, of duplicates: a preview of 20 KB posts took longer than its retry interval, and was requested
 again. Without the second copy the return takes 15.9 s instead of 19.9.
 
-One random loss behind a source's own short queue started `FairShareLimit`, which cost that source a third of its rate for seconds. It
-now needs two losses within 200 packets. Simulated returns that three uplinks limit went from an excess of 4.18 to 4.10 s, and TCP's
-share on the eight links of `CongestionTest` stayed within two points (four seeds). Saturating flows do not show the fault; requests do.
+One random loss behind a source's own short queue started `FairShareLimit`, which cost that source a third of its rate for seconds.
+Requiring two losses within 200 packets took simulated returns that three uplinks limit from an excess of 4.18 to 4.10 s, and TCP's share
+on the eight links of `CongestionTest` stayed within two points. Saturating flows do not show the fault; requests do.
+
+**That test misled me for the same reason.** Real nodes, whose requests limit the flows, then starved a download behind CoDel in some runs.
+The download's Mbit/s of 20, with six to ten measurements at once on a busy machine; the later builds also differ in fetching:
+
+| An isolated loss starts the limit | Runs | Mean | Lowest |
+| --- | --- | --- | --- |
+| Always, on an earlier build | 7 | 6.3 | 4.7 |
+| Never | 10 | 4.8 | 2.4 |
+| Always; a catch-up with one source of a channel is then late on two of eight seeds | 10 | 5.6 | 3.7 |
+| Unless the flow saturates | 10 | 4.8 | 3.6 |
+| Unless it saturates with a window of 100 KB or more; landed | 10 | 4.7 | 3.3 |
+
+The last three means are within two standard errors of each other, so the window's threshold rests on reasoning, not on these runs.

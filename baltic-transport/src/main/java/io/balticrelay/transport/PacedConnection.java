@@ -6,7 +6,6 @@ import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.PathStatistics;
-import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.MalformedDataException;
@@ -38,7 +37,6 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   private static final int IPV4_UDP_HEADER_BYTES = 28;
   private static final int IPV6_UDP_HEADER_BYTES = 48;
   private static final int PATH_FAILURE_TIMEOUT_COUNT = 3;
-  private static final long NEVER = Long.MAX_VALUE;
 
   private enum State {
     CONNECTING,
@@ -58,14 +56,12 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   final Traffic inboundTraffic = new Traffic();
   final InboundLoss inboundLoss = new InboundLoss();
 
-  /** When the last bulk data arrived or left. */
-  long bulkMicros = Long.MIN_VALUE / 2;
-
   /** When the last authentic packet arrived. */
   long receivedMicros;
 
   private final PacedTransport transport;
   private final ReliableReceiver receiver;
+  private final DeadlineTimer timer;
   private final PacketOutput output = new PacketOutput();
   private State state = State.CONNECTING;
   private @Nullable MemberId peer;
@@ -85,9 +81,6 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   /** Whether the connection is established on a path that has not yet delivered any data. */
   private boolean isPathAssumed;
 
-  private Scheduler.@Nullable Timer timer;
-  private long timerMicros = NEVER;
-
   /** With {@code expectedPeer} null, any member of the deployment is accepted. */
   PacedConnection(
       PacedTransport transport,
@@ -98,6 +91,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     this.localId = localId;
     peer = expectedPeer;
     startMicros = getTimeMicros();
+    timer = new DeadlineTimer(transport.network, this::onTimer);
     paths = new PathSet(transport, udpSocket);
     handshake = new Handshake(paths, transport.security, localId);
     receiver = new ReliableReceiver(transport.downlink, transport.frameDecoder, this::deliverFrame);
@@ -423,7 +417,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     inboundLoss.recordPacket(skippedCount);
     inboundTraffic.lostBytes += byteCount * Math.max(-1, skippedCount);
     if (packet.isBulk()) {
-      recordBulkData(byteCount, nowMicros);
+      paths.recordBulkData(byteCount, nowMicros);
     }
     handshake = null;
     receivedMicros = nowMicros;
@@ -521,22 +515,9 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
   }
 
-  private void recordBulkData(int byteCount, long nowMicros) {
-    bulkMicros = nowMicros;
-    Path path = paths.getCurrent();
-    if (path.isOutboundTcp()) {
-      path.isStriped = true;
-      transport.tcpPool.recordBulkData(path.candidate.address(), byteCount, nowMicros);
-    }
-  }
-
   /** Moves an outbound TCP path without bulk data to the connection that such paths share. */
   void returnToSharedSocket(long nowMicros) {
-    Path path = isEstablished() && handshake == null ? paths.getCurrent() : null;
-    if (path != null
-        && path.isOutboundTcp()
-        && nowMicros - bulkMicros > TcpPool.BULK_IDLE_MICROS
-        && transport.tcpPool.moveToSharedSocket(path, nowMicros)) {
+    if (isEstablished() && handshake == null && paths.returnToSharedSocket(nowMicros)) {
       sender.requestPing(); // The peer or the relay answers where the newest packet came from.
       transport.scheduler.requestTurn(this);
     }
@@ -570,10 +551,6 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
   }
 
-  /**
-   * Most deadlines move with every packet, so a timer stays unless it is early by more than half of
-   * the delay. Replacing it then costs less than its wake-up.
-   */
   private void updateTimer(long nowMicros) {
     long deadlineMicros = paths.getProbeDeadlineMicros();
     if (isEstablished()) {
@@ -582,29 +559,12 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
               Math.min(deadlineMicros, receiver.getAckDeadlineMicros()),
               Math.min(
                   sender.getRecoveryDeadlineMicros(),
-                  isWaitingForUplink() ? NEVER : sender.getPacingDeadlineMicros()));
+                  isWaitingForUplink() ? DeadlineTimer.NEVER : sender.getPacingDeadlineMicros()));
     }
-    if (deadlineMicros < timerMicros || deadlineMicros - timerMicros > timerMicros - nowMicros) {
-      cancelTimer();
-      if (deadlineMicros != NEVER) {
-        timerMicros = deadlineMicros;
-        timer =
-            transport.network.scheduleTask(Math.max(1, deadlineMicros - nowMicros), this::onTimer);
-      }
-    }
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-    }
-    timerMicros = NEVER;
+    timer.setDeadline(deadlineMicros, nowMicros);
   }
 
   private void onTimer() {
-    timer = null;
-    timerMicros = NEVER;
     long nowMicros = getTimeMicros();
     if (isEstablished()) {
       if (sender.onTimer(nowMicros) && sender.getTimeoutCount() == PATH_FAILURE_TIMEOUT_COUNT) {
@@ -619,7 +579,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
 
   private void terminateConnection(long nowMicros) {
     state = State.TERMINATED;
-    cancelTimer();
+    timer.cancel();
     receiver.releaseBuffers();
     if (handshake != null) {
       handshake.closeExchange();
@@ -680,7 +640,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
       }
       paths.sendPacket(sealed, paths.getCurrent());
       if (packet.isBulk()) {
-        recordBulkData(sealed.getByteCount(), getTimeMicros());
+        paths.recordBulkData(sealed.getByteCount(), getTimeMicros());
       }
     }
 

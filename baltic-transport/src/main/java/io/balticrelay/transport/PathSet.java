@@ -27,6 +27,9 @@ final class PathSet {
   private static final long PROBE_DURATION_MICROS = 6_000_000;
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** When the last bulk data arrived or left. */
+  long bulkMicros = Long.MIN_VALUE / 2;
+
   private final PacedTransport transport;
   private final Network.Socket udpSocket;
   private final List<Path> paths = new ArrayList<>(2);
@@ -326,6 +329,22 @@ final class PathSet {
               ? Math.min(path.probeEndMicros, nowMicros + PROBE_DURATION_MICROS)
               : 0;
     }
+  }
+
+  void recordBulkData(int byteCount, long nowMicros) {
+    bulkMicros = nowMicros;
+    Path path = getCurrent();
+    if (path.isOutboundTcp()) {
+      path.isStriped = true;
+      transport.tcpPool.recordBulkData(path.candidate.address(), byteCount, nowMicros);
+    }
+  }
+
+  /** Returns whether the current path, if it has no bulk data, has left its own TCP connections. */
+  boolean returnToSharedSocket(long nowMicros) {
+    return getCurrent().isOutboundTcp()
+        && nowMicros - bulkMicros > TcpPool.BULK_IDLE_MICROS
+        && transport.tcpPool.moveToSharedSocket(getCurrent(), nowMicros);
   }
 
   void sendPacket(Packet packet, Path path) {

@@ -129,7 +129,8 @@ final class UdpMonitor {
         long queueMicros = connection.sender.getRoundTrip().getInboundQueueMicros();
         // A busy relay drops packets itself, whereas its padding would pass its scheduler.
         boolean isDirect = !path.isRelayed();
-        boolean hasBulkData = isDirect && nowMicros - connection.bulkMicros < PERIOD_MICROS / 2;
+        boolean hasBulkData =
+            isDirect && nowMicros - connection.paths.bulkMicros < PERIOD_MICROS / 2;
         inbound.takeTraffic(connection.inboundTraffic, host, hasBulkData, queueMicros);
         outbound.takeTraffic(
             connection.sender.traffic, host, isDirect && !connection.sender.isWritable(), 0);
