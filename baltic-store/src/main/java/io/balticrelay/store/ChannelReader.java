@@ -207,8 +207,9 @@ public final class ChannelReader {
   /**
    * Finds the first message of {@code author} from {@code minSequence} with {@link Post#getTag}.
    *
-   * @return the offset of its post, or {@link #REPEAT_OF_PRUNED}; or else {@link #BELOW_FLOOR} if
-   *     {@code minSequence} is at most a floor of the feed, or {@link #ABSENT}
+   * @return the offset of its post, or of its last delivered predecessor if that is higher, or
+   *     {@link #REPEAT_OF_PRUNED}; or else {@link #BELOW_FLOOR} if {@code minSequence} is at most a
+   *     floor of the feed, or {@link #ABSENT}
    */
   public long findOffset(MemberId author, long minSequence, int tag) {
     return readLog(
@@ -216,6 +217,7 @@ public final class ChannelReader {
           IndexView view = records.getView();
           Extent first = null;
           long firstSequence = Long.MAX_VALUE;
+          long firstHeldSequence = 0;
           boolean isBelowFloor = false;
           for (Branch branch : log.getIndex().copyFeed(author).getBranches()) {
             isBelowFloor |= branch.hasFloor() && minSequence <= branch.getFloorSequence();
@@ -228,6 +230,7 @@ public final class ChannelReader {
                     tag);
             if (sequence > 0) {
               firstSequence = sequence;
+              firstHeldSequence = branch.getFirstHeldSequence();
               first = view.getExtent(author.value(), branch.getIndex(), sequence);
             }
           }
@@ -235,8 +238,28 @@ public final class ChannelReader {
             return first == null && isBelowFloor ? BELOW_FLOOR : ABSENT;
           }
           long offset = new HistoryReader(log, records).findDeliveredOffset(first, firstSequence);
-          return offset == 0 ? REPEAT_OF_PRUNED : offset;
+          if (offset == 0) {
+            return REPEAT_OF_PRUNED;
+          }
+          return first.isDelivered()
+              ? offset
+              : Math.max(offset, findPredecessorOffset(view, first, firstHeldSequence));
         });
+  }
+
+  /** Returns the last offset before {@code repeats} on its branch, or 0. */
+  private static long findPredecessorOffset(IndexView view, Extent repeats, long firstHeldSequence)
+      throws IOException {
+    long author = repeats.getAuthor();
+    long sequence = repeats.getFirstSequence() - 1;
+    while (sequence >= firstHeldSequence) {
+      Extent extent = view.getExtent(author, repeats.getBranch(), sequence);
+      if (extent.isDelivered()) {
+        return extent.getOffset(sequence);
+      }
+      sequence = extent.getFirstSequence() - 1;
+    }
+    return 0;
   }
 
   /**

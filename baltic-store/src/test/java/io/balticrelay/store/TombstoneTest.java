@@ -51,7 +51,7 @@ class TombstoneTest {
     assertThat(reader.read(3, 9, 999)).extracting(StoredMessage::sequence).containsExactly(5L);
     assertThat(reader.readHistory(null, 9, 999).messages()).hasSize(isPruned ? 1 : 4);
     assertThat(reader.findOffset(CAROL, 4, repeat.post().getTag()))
-        .isEqualTo(isPruned ? ChannelReader.REPEAT_OF_PRUNED : 1);
+        .isEqualTo(isPruned ? ChannelReader.REPEAT_OF_PRUNED : 3);
   }
 
   @Test
