@@ -58,7 +58,7 @@ Seeds 71 to 75, in full and untuned, gave a p99 of 106, 1.7, 4.6, 0.55 and 0.60 
 | All requests near the heads of a busy channel are admitted as repairs (reverted: its constants had no test, and it raised the p95 of overlapping broadcasts) | 10.7 |
 | That, and a slow start of the uplink from 1.5 MB/s | 3.9 |
 
-The slow start changed five other seeds by -6% to +33%, and I had no time to measure it on `steady` or large posts. It is the next thing to try.
+The slow start changed five other seeds by -6% to +33%, and I had no time to measure it on `steady` or large posts. [A probe of the uplink](uplink-probe.md) has since replaced it, and the fitted constant below.
 
 ## `slow-uplink`
 

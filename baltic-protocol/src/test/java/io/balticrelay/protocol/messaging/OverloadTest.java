@@ -80,6 +80,17 @@ class OverloadTest {
   }
 
   @Test
+  void childrenLeaveAnUplinkThatIsSlowForSingleMessages() {
+    root.uplinkStatus = new UplinkStatus(20_000, 0, 0);
+
+    postBurst(children.get(0), 10);
+    fleet.advanceTime(3_000);
+
+    assertThat(root.getStatus().eagerPeers()).hasSizeLessThan(3);
+    assertThat(root.getCounter("children_shed")).isZero();
+  }
+
+  @Test
   void lateBatchesShareOneRequestToTheOtherPeers() {
     FakeDevice author = children.get(0);
     for (FakeLink link : author.links) {
