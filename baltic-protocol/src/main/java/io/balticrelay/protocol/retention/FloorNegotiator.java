@@ -319,7 +319,10 @@ public final class FloorNegotiator implements OfferFilter {
     } else if (channel.getRole() != Channel.Role.ARCHIVE) {
       queries.put(position, query);
       alarm.scheduleWithin(0);
-      if (position.author().equals(context.getSelf())) {
+      // A position without a hash is this device's own query, and not a peer's offer.
+      if (position.author().equals(context.getSelf())
+          && !position.equals(
+              new FeedPosition(position.author(), position.sequence(), Hash.ZERO))) {
         ownPositions.add(position);
       }
     }

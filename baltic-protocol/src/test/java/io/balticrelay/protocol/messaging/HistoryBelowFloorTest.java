@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.broadcast.GossipFrame;
+import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.Dependency;
@@ -284,5 +285,49 @@ class HistoryBelowFloorTest extends RetentionFleet {
 
     assertThat(responses).isNotEmpty();
     assertThat(phone.getLog().getPostIds()).hasSize(3).isEqualTo(postIds);
+  }
+
+  @Test
+  void signsPostWhileItsOwnQueryForDependencyIsUnanswered() {
+    setRetention(1, 7);
+    postMessages(1);
+    author.links.forEach(
+        link -> link.filter = frame -> frame instanceof FloorRequest ? null : frame);
+    author.service.requestFloor(author.id, new Dependency(CHANNEL, 2, 0));
+    fleet.advanceTime(2_000);
+
+    long postId = author.postMessage();
+    fleet.advanceTime(2_000);
+
+    assertThat(author.getHolders(postId)).hasSize(3);
+  }
+
+  @Test
+  void releasesLostDraftWhileItsOwnStreamAsksForIt() {
+    ChannelId otherChannel = ChannelId.fromName("other");
+    laptops.forEach(laptop -> laptop.service.followChannel(otherChannel));
+    setRetention(1, 7);
+    postMessages(1);
+    for (FakeLink link : author.links) {
+      link.filter = frame -> ((ChannelFrame) frame).channel().equals(CHANNEL) ? null : frame;
+    }
+    author.postMessage();
+    author.service.postMessage(otherChannel, fleet.createPost(10), failure -> {});
+    Dependency lost =
+        author.store.getPendingPosts(otherChannel).get(0).header().dependencies().get(0);
+    fleet.advanceTime(1_000);
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHANNEL);
+    author.service.followChannel(otherChannel);
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(5_000);
+    author.postMessage();
+
+    for (int index = 0; index < 140; index++) {
+      author.service.requestFloor(author.id, lost);
+      fleet.advanceTime(500);
+    }
+
+    assertThat(laptops.get(1).service.findRelease(author.id, lost)).isEqualTo(1);
   }
 }
