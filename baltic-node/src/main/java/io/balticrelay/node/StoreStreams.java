@@ -201,6 +201,7 @@ final class StoreStreams implements ChannelStreams {
     }
     if (releaseSequence != Releases.NONE) {
       offset = reader.findOffset(author, releaseSequence);
+      awaitedSequence = releaseSequence;
     }
     if (offset == ABSENT && isFetched(dependency.channel())) {
       releases.requestFloor(

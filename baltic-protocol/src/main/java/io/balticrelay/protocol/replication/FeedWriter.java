@@ -268,6 +268,10 @@ final class FeedWriter {
           Math.min(drafts.size(), Math.max(0, recoveredCount - (range == null ? postCount : 0)));
       lastSequencedMillis = context.getTimeMillis();
       publisher.invalidateFrontier(this);
+      if (range == null) {
+        // The recorded frontier may name a dropped retry, and pruning would make that final.
+        publisher.updateFrontier(this);
+      }
       saves.addBatches(batches, holders, isPushed);
       sequenceAlarm.scheduleWithin(0);
     }

@@ -256,7 +256,7 @@ public final class Publisher {
   }
 
   /** New posts still have to follow own messages that the log has lost or pruned. */
-  private void updateFrontier(FeedWriter writer) {
+  void updateFrontier(FeedWriter writer) {
     if (!writer.isBelowWatermark() || !writer.getDrafts().isEmpty()) {
       List<Dependency> frontier = writer.getFrontier();
       if (!frontier.isEmpty() || writer.getChannel().getFeedEnd(context.getSelf()) == 0) {

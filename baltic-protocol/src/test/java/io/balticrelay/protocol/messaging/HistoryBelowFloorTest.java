@@ -233,6 +233,31 @@ class HistoryBelowFloorTest extends RetentionFleet {
   }
 
   @Test
+  void namesNoDroppedRetryAfterItsFeedIsPruned() {
+    ChannelId otherChannel = ChannelId.fromName("other");
+    setRetention(1, 7);
+    Post post = fleet.createPost(10);
+    author.service.postMessage(CHANNEL, post, failure -> {});
+    int originalTag = author.store.getPendingPosts(CHANNEL).get(0).getTag();
+    fleet.advanceTime(1_000);
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHANNEL);
+    author.service.followChannel(otherChannel);
+    author.service.postMessage(CHANNEL, post, failure -> {});
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(10_000);
+    skipDays(1);
+    skipDays(8);
+
+    author.service.postMessage(otherChannel, fleet.createPost(10), failure -> {});
+
+    assertThat(author.getLog().getMessageCount()).isZero();
+    assertThat(author.store.getPendingPosts(otherChannel).get(0).header().dependencies())
+        .extracting(Dependency::tag)
+        .containsExactly(originalTag);
+  }
+
+  @Test
   void resumesNoHeldBranchBelowItsFloor() {
     List<VerifiedRange> oldRanges = postOldMessages(false);
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);

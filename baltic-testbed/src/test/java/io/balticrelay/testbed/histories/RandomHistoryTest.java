@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The quick set. {@code scripts/run_histories.sh} runs others, and traces a seed that fails. */
 class RandomHistoryTest {
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, 24);
+    // In the last one, a reader needs the floor of the message that replaces a released retry.
+    return LongStream.concat(LongStream.rangeClosed(1, 24), LongStream.of(12_172_091));
   }
 
   @ParameterizedTest
