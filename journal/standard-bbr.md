@@ -125,3 +125,16 @@ The download's Mbit/s of 20, with six to ten measurements at once on a busy mach
 | Unless it saturates with a window of 100 KB or more; landed | 10 | 4.7 | 3.3 |
 
 The last three means are within two standard errors of each other, so the window's threshold rests on reasoning, not on these runs.
+
+On real nodes at `278c67cf` (`--seconds 14`, three to six runs, up to four links at once on four cores), in Mbit/s:
+
+| Link | TCP alone | Catch-up | The download beside it | d823aec |
+| --- | --- | --- | --- | --- |
+| Wi-Fi, held 130 of 170 ms | 7.6 to 8.0 | 6.9 to 7.1 | | |
+| Wi-Fi, held 50 of 100 ms | 7.3 to 7.7 | 7.2 to 7.3 | | 5.7 to 6.4 |
+| 4 Mbit/s policer | 3.5 to 3.7 | 3.1 to 3.2 | | 3.6 to 3.7 |
+| 20 Mbit/s, CoDel | 17.8 to 18.0 | 11.5 to 13.4 | 5.2 to 7.2 | |
+| 20 Mbit/s, 20 ms queue | 19.2 | 13.1 to 14.1 | 4.5 to 5.0 | |
+
+**The policer is still slower on real nodes**, so the second preview was not its only cause. It had 2.9 before that fix and 3.5 just after
+it (one run each). At most 3% of the messages now arrive twice, and the simulator does not show the remainder.
