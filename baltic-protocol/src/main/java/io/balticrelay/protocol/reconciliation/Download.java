@@ -135,7 +135,11 @@ final class Download {
     long resumeSequence = claim.blockedSequence > 0 ? claim.blockedSequence : claim.nextSequence;
     if (resolver == null
         || !missingFeeds.isMissing(resolver.head)
-        || resolver.advanceSearch(claim.attachedSequence, claim.detachedSequence, resumeSequence)) {
+        || resolver.advanceSearch(
+            claim.attachedSequence,
+            claim.detachedSequence,
+            resumeSequence,
+            missingFeeds.getFloorSequence(resolver.head.author()))) {
       return true;
     }
     claim.offer.getFeed().offers.forEach(offer -> offer.forkResolver = null);

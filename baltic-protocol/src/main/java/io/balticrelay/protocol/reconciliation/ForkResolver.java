@@ -32,9 +32,11 @@ final class ForkResolver {
    * @param attachedSequence the start of the last range whose predecessor the log had, or 0
    * @param detachedSequence the start of the first range whose predecessor it lacked, or 0
    * @param resumeSequence where the branch continues if all ranges have attached
+   * @param floorSequence the feed's highest floor, or 0. Peers may refuse a span from below it.
    * @return false if no span is left to try
    */
-  boolean advanceSearch(long attachedSequence, long detachedSequence, long resumeSequence) {
+  boolean advanceSearch(
+      long attachedSequence, long detachedSequence, long resumeSequence, long floorSequence) {
     highestAttachedSequence = Math.max(highestAttachedSequence, attachedSequence);
     if (detachedSequence == 0 && resumeSequence <= head.sequence()) {
       nextSequence = resumeSequence;
@@ -51,6 +53,9 @@ final class ForkResolver {
             ? 1
             : (highestAttachedSequence + lowestDetachedSequence + 1) / 2;
     nextSequence = Math.max(midpoint, lowestDetachedSequence - step);
+    if (floorSequence + 1 < lowestDetachedSequence) {
+      nextSequence = Math.max(nextSequence, floorSequence + 1);
+    }
     step = Math.min(step * STEP_FACTOR, lowestDetachedSequence);
     return nextSequence > highestAttachedSequence && nextSequence < lowestDetachedSequence;
   }

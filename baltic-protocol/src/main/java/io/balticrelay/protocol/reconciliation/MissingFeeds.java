@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
@@ -104,6 +105,11 @@ final class MissingFeeds {
 
   long getDueBytes() {
     return dueCount == 0 ? 0 : Math.min(dueCount, MAX_MISSING_COUNT) * estimateMessageBytes();
+  }
+
+  long getFloorSequence(MemberId author) {
+    FeedFloor floor = channel.findHighestFloor(author);
+    return floor == null ? 0 : floor.sequence();
   }
 
   boolean hasBacklog() {

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
@@ -255,6 +256,26 @@ class HistoryBelowFloorTest extends RetentionFleet {
     assertThat(author.store.getPendingPosts(otherChannel).get(0).header().dependencies())
         .extracting(Dependency::tag)
         .containsExactly(originalTag);
+  }
+
+  @Test
+  void fetchesBranchThatForksAtItsFloor() {
+    VerifiedRange prefix = fleet.extendFeed(author.authenticator, null, 7, 10).get(0);
+    FeedFloor floor =
+        new FeedFloor(author.authenticator.getCredential(), 7, prefix.getLastHash(), 1);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    phone.getLog().addFloor(floor, false);
+    holder.getLog().addFloor(floor, false);
+    FakeFleet.storeRanges(
+        List.of(phone), fleet.extendFeed(author.authenticator, prefix, 2, 10_001));
+    List<VerifiedRange> branch = fleet.extendFeed(author.authenticator, prefix, 4, 10_001);
+    FakeFleet.storeRanges(List.of(holder), branch);
+
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().contains(branch.get(3).getEnd())).isTrue();
   }
 
   @Test
