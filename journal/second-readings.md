@@ -243,3 +243,24 @@ checker, the ticket auditor and the simulated NAT. Where a row has figures, the 
 | `TicketAuditor` accepts an offer in a join | Only for the target that the same connection's first reply names, once, and never for the contact. Seven new rows test that. |
 | `LinkGraph` joins the parts of a link whose channels changed | Stricter: an isolation starts earlier. |
 | Deleted cases of `RetentionTest` and `MessageHeaderTest` | Moved to `FloorNegotiatorTest` and `ConversationOrderTest` (matched by name; `concurrentMessagesStayInTimeOrderAfterAWrongClock` has none of its name). |
+
+## After 92a79b2
+
+Model-reviewed, by reading only. The three open refusals above were met: the checker's skip in a0b37a6, and the cone's limit and the
+limit for each seed in cf0a75e4.
+
+| Change | Verdict |
+| --- | --- |
+| A device stream that replays the initial history at a run's end may finish (a0b37a6) | Accepted. Only the testbed's own replay continues, and the check always runs. |
+| The tests of punches for pending tickets are deleted; a punch's retry may take 85 s, not 45 s (cf0a75e4) | Accepted. The mechanism is gone, and a link through the broker exists meanwhile. |
+| The simulator's TCP carries 0.45 Mbit/s, not 0.3, at 2% loss and 220 ms (1e720aeb) | Accepted: 1.22 MSS / (RTT √p) is 0.45. |
+| A lost broadcast is repeated within 2,531 ms, not 1,531 (75e6541f) | Accepted. The test mirrors a constant, and no promise sets it. |
+| `fetchesChannelWithFewestSourcesFirst` has holders that left, and eight seeds (fdfcb1a5) | Accepted. Recruited replicas had made the channel not scarce. Its author saw 4 of 8 seeds fail without the mechanism. |
+| The same test without its 0.1% loss (c54742df) | **Refused.** A seed had found a real fault of the transport. |
+| `FloorTest`'s flat disk use leaves out the tombstones, which get 24 bytes for each message (0a9e6023) | Accepted: promise 3 needs them. It is a cost to state in the docs. |
+| Random histories: pages are not compared for a post that was signed twice, where a device may lack the first copy; a 410 counts only for channels that the reader has had; a mismatch may occur during a follow call (0a9e6023) | Accepted. The same change removes the excuses for repeats and for unchecked cursors. |
+| Random histories: any prunable post could arrive late | Refused, and narrowed in 0c33429b and b008ca34. Across channels it stays excused, as the design says. |
+| Random histories: a restored draft may arrive below a `since` floor; later posts may wait for a repeat that only its offline author has (b008ca34) | Accepted. The first is another branch, and the second costs only time. |
+| An overloaded root is replaced; `ApplicationDigestIT` waits for the graft (250a7db3) | Accepted. No promise names a root, and the graft is still required. |
+| `dropsAPeerWithin30Seconds…` is deleted with its mechanism (86a76645) | Accepted. `ConnectionTest` now requires the end of such a connection after 22 to 27 s, where it allowed 100 s. |
+| `ExperimentTest`: shuffles give a quarter of each seed's repairs, and twice those of the neighbors' views | Accepted only beside the pooled third. The counts by origin show that walks give the rest, as intended. |
