@@ -264,3 +264,10 @@ limit for each seed in cf0a75e4.
 | An overloaded root is replaced; `ApplicationDigestIT` waits for the graft (250a7db3) | Accepted. No promise names a root, and the graft is still required. |
 | `dropsAPeerWithin30Seconds…` is deleted with its mechanism (86a76645) | Accepted. `ConnectionTest` now requires the end of such a connection after 22 to 27 s, where it allowed 100 s. |
 | `ExperimentTest`: shuffles give a quarter of each seed's repairs, and twice those of the neighbors' views | Accepted only beside the pooled third. The counts by origin show that walks give the rest, as intended. |
+| The 0.1% loss of the scarcity test | Restored in 7abbfdad, after the transport's fix. |
+| `ExperimentTest` again: more repairs from shuffles than from views, not twice as many (0eee80c3) | **Weaker than d823aec's,** as its author says: the third holds only for the pool (34.7%). Nobody found what lowered the share. |
+| The limit of 640 mappings in 31 s is gone, and an exhausted budget returns after five minutes (5a34961f) | Accepted as a change of design. The limit of 896 in five minutes stays for every seed. |
+| `PathTest`'s relay takes the median of 21 s (7abbfdad) | Accepted: real keys made one sample random, and the range is narrower. |
+| `keepsTryingSources…` asserts 18 links, not 24,000 messages (ea22c9cd) | Accepted. By its author's runs, the old limit passed without the mechanism on 2 of 3 seeds, and the new test fails without it. |
+| Random histories: a prunable post of 0.1.0, or one under a wrong clock, may arrive late in its channel (0ecbf9b5) | Accepted as the lesser miss: promise 2 forbids excluding a message of doubtful age. **Promise 3 has no such exemption.** |
+| `TombstoneTest` expects the offset of a repeat's last predecessor (278c67cf) | Accepted: the reader waits for more. |
