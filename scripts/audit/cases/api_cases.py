@@ -59,9 +59,10 @@ def check_refusals_with_retry_delay(fleet: Fleet) -> str:
         require_condition(not post_message(10, "first"), f"a post succeeded beside {MAX_REQUEST_COUNT} readers")
     # Each attempt has another payload, so a refused post that was stored all the same gets 422.
     wait_until(partial(post_message, 10, "first"), CATCH_UP_LIMIT_S, "a post after the readers have left")
-    with disable_segmentation_offload(), shape_downlink(nodes[3].index, 1500):
-        for post_index in range(MAX_UNSAVED_POST_COUNT + 100):
-            wait_until(partial(post_message, MAX_PAYLOAD_SIZE, f"key-{post_index}"), CATCH_UP_LIMIT_S, "a retry")
+    with disable_segmentation_offload(), shape_downlink(nodes[3].index, 300):
+        keys = (f"key-{post_index}" for post_index in range(2 * MAX_UNSAVED_POST_COUNT))
+        refused_key = next((key for key in keys if not post_message(MAX_PAYLOAD_SIZE, key)), "last")
+        wait_until(partial(post_message, MAX_PAYLOAD_SIZE, refused_key), CATCH_UP_LIMIT_S, "a retry at a full outbox")
     fleet.wait_until_complete(nodes)
     require_condition(len(author.read_ids()) == len(fleet.posts_by_author[author.member_id]), "a refused post arrived")
     codes = Counter(refusal["body"]["code"] for refusal in refusals)

@@ -130,6 +130,8 @@ class StreamChecker:
             return None
         if post.channel in facts.list_excluded_channels(self._node, successor.start_time, time):
             return "device_order_exempt_channel_not_fetched"
+        if facts.may_be_pruned(post, time):
+            return "device_order_exempt_pruned_history"
         if facts.precedes_addition(post, successor, self._node):
             return "device_order_exempt_addition_unknown"
         if self._may_be_released(post, time):
