@@ -59,6 +59,20 @@ given back as headroom before it saves time.
 Not built, with their measured bounds: a reader on arrays (decoding is 0.33 µs a message); one write for a whole frame (0.5 µs for
 each KB of short ranges, but a full disk would then fail after the append); delivery on the syncing thread (3% of a live message).
 
+## Against 0.1.0
+
+278c67cf and 0.1.0 ran at the same time on the same four cores, at a host load of 40 to 70. All targets are missed.
+
+| CPU time | Now | 0.1.0 |
+| --- | --- | --- |
+| One-hour return, with 14 s of live traffic, s | 5.86, 5.46, 5.15 | 4.51, 4.68, 4.56 |
+| Of that: protocol thread; compiler; disk threads; workers; collector | 2.70; 1.20; 0.54; 0.54; 0.22 | 2.29; 0.84; 0.36; 0.69; 0.15 |
+| Eight-hour return at 15% of a core, twice | Unfinished after 99 s: over 43 µs a message | 78 s, 36 µs |
+| Live message on a phone, ms | 3.14 | 2.84 |
+
+Later, on shared cores, that return finished in 108 s at 48 µs. At a load of 15 to 25, de617ed4 took 90 s and 39 µs; the two commits are equal side by side.
+In a JVM with default options the one-hour return takes 18 s of CPU time, 10 of them in C2, and 260 MiB.
+
 ## What is left
 
 A return compiles 4,100 methods, and no package has a tenth of that code. A signature costs 50 to 80 µs, and a one-hour return has
