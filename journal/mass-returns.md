@@ -97,3 +97,12 @@ they get one to three punched links while half of the laptops' uplinks idle. The
 The test of a scarce channel had an author that recruited the other contacts as replicas, so the channel was not scarce. Its replacement first passed without any balancing,
 because the scarce channel came first in the iteration; half of its seeds now use the other order. One seed then failed through the transport, which took a random loss for
 congestion. I made the link lossless, the second reading refused that, and the loss is back since the transport's fix.
+
+## Open: the transport's shared window
+
+On the final build, new seeds 81 to 85 have a p99 of 54.0, 48.8, 42.7, 49.0 and 48.5 s, and seed 81 has one late phone (66 s). In a run of the same seed with slightly different timing, that phone
+overflowed its own downlink in its first seconds, and later got 0.4 to 0.7 Mbit/s from each public member. I suspect that `FairShareLimit` never ends there, because the source's own
+uplink supplies the standing queue. With that limit switched off, seeds 81, 82, 84 and 85 have 41.1, 46.7, 42.7 and 41.4 s and no violation. The three of 40 new seeds on which the
+scarce channel is late pass too. The limit protects other programs' downloads, so it stays; it should disregard the queue that the sender's own estimator reports. That is not built.
+
+The sampling harness slightly changes a run's timing, so its figures differ from those of `baltic simulate` on the same seed: 44 against 66 s for the slowest phone of seed 81, cut to 150 s in the former.
