@@ -28,6 +28,7 @@ final class HolePuncher implements SessionTable.Listener {
     final Session link;
     final Endpoint remote;
     final List<InetAddress> ownHosts = paths.getMappedHosts();
+    final long openMillis = self.getTimeMillis();
     @Nullable MappingLease lease;
     boolean isStarted;
     int attemptCount;
@@ -70,6 +71,12 @@ final class HolePuncher implements SessionTable.Listener {
           || (isBirthdayPunch()
               && (isSymmetric == link.requireDescriptor().isSymmetric()
                   || paths.findNatAddress(remote) == null))) {
+        return false;
+      }
+      // An idle link is worth mappings only once it has lasted as long as they do.
+      if (!isUrgent
+          && isBirthdayPunch()
+          && self.getTimeMillis() - openMillis < MappingBudget.LIFETIME_MILLIS) {
         return false;
       }
       lease = budget.tryLease(isBirthdayPunch() ? getLeasedCount() : 0, isUrgent);

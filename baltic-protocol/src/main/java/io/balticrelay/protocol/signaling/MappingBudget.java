@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MappingBudget {
   /** RFC 4787, REQ-5, recommends that a NAT keep a mapping for five minutes. */
-  private static final int LIFETIME_MILLIS = 301_000;
+  static final int LIFETIME_MILLIS = 301_000;
 
   /**
    * Leaves an eighth of a NAT of 1,024 mappings to other flows. Half is for urgent punches only.

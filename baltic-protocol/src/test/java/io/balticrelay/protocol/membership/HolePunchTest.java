@@ -95,12 +95,12 @@ class HolePunchTest {
   }
 
   @Test
-  void punchesAnIdleLinkAfterAWhileAndBacksOffWhileThatFails() {
+  void punchesAnIdleLinkAfterFiveMinutesAndBacksOffWhileThatFails() {
     network.addMembers(2, PUBLIC, LAPTOP);
     TestMember laptop = addMember(CONE);
     addMember(SYMMETRIC);
 
-    network.runFor(4000);
+    network.runFor(290_000);
     assertThat(laptop.transport.startedPunches).isEmpty();
     network.runFor(20_000);
     assertThat(laptop.transport.startedPunches).isNotEmpty();
