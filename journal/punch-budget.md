@@ -105,3 +105,19 @@ Simulated, 1,000 devices, 69 returns, so each figure is the maximum of one run a
 - The budget was not why `mass-return` was late. Without the five-minute limit it had 60% more direct links and the same five violations.
 - The target of 2.5 s is missed. Twice the cone limit with full leases gave 2.6 s, but fills a NAT of 1,024 mappings that keeps them for minutes.
   A member cannot see which laptops have mappings left, and learns it through a busy relay, one round of links at a time.
+
+## Seed 124160 again
+
+With 896 mappings behind cone NATs the seed fails or passes with the timing. Idle links take the cone members' mappings in their first minute,
+every later catch-up is rejected, and all of them share the one 5 Mbit/s contact. Six runs of each variant, which differ only in the first backoff:
+
+| Variant | Runs with a late return |
+| --- | --- |
+| 128 sockets, 448 probes, idle links punched after 15 s | 2 |
+| Twice the limit behind a cone NAT | 1 |
+| A cone end accepts with 128 mappings left | 3 |
+| No punches of idle links | 0 |
+| The last two together | 0 |
+
+Punching an idle link only after five minutes passes the seed, but not its extended form. Simulated, one run each, it takes the largest excess
+from 4.6 s (an earlier build) to 2.6 s with 50% symmetric members, and from 1.6 to 2.3 s in `steady` with 900 devices, whose median is unchanged.
