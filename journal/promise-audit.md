@@ -447,3 +447,49 @@ deletes. It now skips days twice, and fails if no reader gets a 410 `pruned`.
 | e3d0b13 | Seed 26; features, seed 6 | Passed, with 16,262 saved and 12,134 stored posts; the latter with 3 such exemptions. Seed 26 excused 12,889 late deliveries as out of reach (seed 25: 560), which I did not examine. |
 
 The random histories had not reported the fault of the floors in 1,300 seeds on commits that had it, so neither test replaces the other.
+
+## Sixth round: exact exemptions, suspensions and upgrades
+
+Another model, which wrote no product code. Real processes on a shared 32-core machine, at load averages of 30 to 120.
+
+### 12,889 late deliveries against 560
+
+None was late. A run ends by erasing all disks but one, and the counter also counted each pair of a follower and a saved post that this
+had destroyed. Its size depends on the channels that the survivor holds. With the counter split, a new run of seed 26 had 38,897 such
+pairs, and no other exemption of promise 2.
+
+### Exemptions that were wider than the promises
+
+| Was | Now |
+| --- | --- |
+| After an outage, the deadline was 60 s of reach in all. | Also 30 consecutive seconds. |
+| A holder had only the posts that listed it. | Also their saved predecessors. |
+| `caughtUp` had to be true only at two checkpoints. | Within 30 s of being complete and linked. |
+| Any old or prunable post could arrive in any order. | Only after the app lowers `since`; or across channels, if it was prunable when its successor arrived. |
+| A channel had no order with others until its last change, which for the removed member was the whole run. | Only if it was excluded between the overtaking post and the late one. |
+| Any 403 in the private channel, and any 409 of two roles, passed. | Only while the node is no member, or no follower. |
+| `since` excused any gap among old posts. | Only at the start of a feed. |
+
+One exemption is new. In seed 25 the survivor was a replica whose segment had been damaged three minutes earlier. Nothing reads a replica's
+log, so it had gone on acknowledging posts, and 631 were then lost. Promise 1 requires an intact log, and the audit now counts
+`only_copy_in_damaged_log`. A periodic read of held logs would have repaired it while other copies existed. That exemption has had no second reading.
+
+New in the runs: suspensions, for which a preloaded library stops the monotonic clock; a start on either earlier release, with a rolling
+upgrade under load; a lowered `since`; promises 4 and 5 and the revoked device's links with the features on; and a case for 429 and 503 with
+`Retry-After`. Still not audited: delay and jitter, faulty members, and the retry delay inside a protocol's refusal.
+
+### Findings
+
+| | Observation | Cause | State |
+| --- | --- | --- | --- |
+| A | With `since`, a channel's stream delivered post 64 after post 94. The old exemption had hidden it. | A floor from one witness was lowered by the next. | Fixed in 0a9e6023. |
+| B | Device streams skipped a saved predecessor, in 5 of the 9 runs before the fix. | The author released by tag a post that had been saved since, or its saved predecessors. | Fixed in 0a9e6023. |
+| C | A node exited at its start after 4 KB of damage. | The lookup of a pending post threw in a constructor. | Fixed in 022bb160. |
+| D | A device 10 days ahead posted just after a restart, and moved 110 posts of correct authors. | It had not yet heard its neighbors' clocks. | It now waits up to 3 s. With one neighbor the fault remains, by its owner's account. |
+| E | Posts waited 21 s for sequence numbers, and after a disk loss every device stream held their author's later posts for good. | The author took its own query for a floor as a peer's offer. | Fixed in 691df4f2. Seed 211 failed 2 of 3 runs before, and seed 301 its one. |
+| F | A read without `follow` was aborted at a damaged `.run`, though no message was damaged. | Index damage is reported like a damaged message. | See below. |
+| G | A returning device got 54 posts of one channel after their successors. Their author was 10 days ahead, and had not pruned. | Ranges below a new floor were appended. | See below. |
+
+My mistakes: I reported late pruned history across channels as a fault, although the design allows it. The refusal case first posted a fixed
+number, which did not fill the outbox on a busy machine. And twice a run failed with `nothing_pruned`, because the absent node got everything
+from a peer that had not pruned; such a run is no evidence about gaps, and no fault.

@@ -271,3 +271,5 @@ limit for each seed in cf0a75e4.
 | `keepsTryingSources…` asserts 18 links, not 24,000 messages (ea22c9cd) | Accepted. By its author's runs, the old limit passed without the mechanism on 2 of 3 seeds, and the new test fails without it. |
 | Random histories: a prunable post of 0.1.0, or one under a wrong clock, may arrive late in its channel (0ecbf9b5) | Accepted as the lesser miss: promise 2 forbids excluding a message of doubtful age. **Promise 3 has no such exemption.** |
 | `TombstoneTest` expects the offset of a repeat's last predecessor (278c67cf) | Accepted: the reader waits for more. |
+| `phonesWithoutUdp…` has 2 phones in its long row, not 6, and the contact follows the channel (3169a61c) | Accepted: the old rows still pass on 691df4f2. |
+| The audit's `pruned_history` and its refusal case (9cae146f), read by a model that did not write them | The case was accepted. The exemption was refused for testing prunability at the late delivery, and now tests it at the successor's, as that reader required. |

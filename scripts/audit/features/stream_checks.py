@@ -29,7 +29,8 @@ class StreamChecker:
         self._start_over()
 
     def _start_over(self) -> None:
-        self._labels: set[str] = set()
+        # When each label was delivered since the reader last began without a cursor.
+        self._times_by_label: dict[str, float] = {}
         self._generation: int | None = None
         self._feed_lengths: dict[object, int] = defaultdict(int)
         # For each disk and scope, the delivered posts whose index was the highest so far.
@@ -77,9 +78,9 @@ class StreamChecker:
             self._add_violation("corrupt", event, post.label)
         if self._facts.is_hidden(post, self._node):
             self._add_violation("leak", event, post.label)
-        if post.label in self._labels:
+        if post.label in self._times_by_label:
             self._add_violation("duplicate", event, post.label)
-        self._labels.add(post.label)
+        self._times_by_label[post.label] = event["time"]
         self._generation, self._delivery_time = event["generation"], event["time"]
         self.delivery_times.setdefault(post.label, event["time"])
         self._notified_times.setdefault(post.channel, event["time"])
@@ -92,7 +93,7 @@ class StreamChecker:
         feed = self._feeds[key]
         position = bisect.bisect_left(feed, post.index, key=lambda earlier: earlier.index)
         for earlier in feed[self._feed_lengths[key] : position]:
-            if earlier.label in self._labels:
+            if earlier.label in self._times_by_label:
                 continue
             if self._facts.may_be_excluded(earlier, self._node) and not self._feed_lengths[key]:
                 self._findings.counts["gaps_exempt_since"] += 1
@@ -130,7 +131,7 @@ class StreamChecker:
             return None
         if post.channel in facts.list_excluded_channels(self._node, successor.start_time, time):
             return "device_order_exempt_channel_not_fetched"
-        if facts.may_be_pruned(post, time):
+        if facts.may_be_pruned(post, self._times_by_label[successor.label]):
             return "device_order_exempt_pruned_history"
         if facts.precedes_addition(post, successor, self._node):
             return "device_order_exempt_addition_unknown"
