@@ -67,16 +67,54 @@ line, and some may hide behind the first violation of their kind, which is the o
 The first, second and fourth also fail on d823aec. The third, fifth, sixth and tenth were in the fixes of known faults. I did not
 try the others on d823aec.
 
+## The faults of the sweeps on e0c83bc
+
+Of 1,800 seeds, six failed; earlier sweeps had left more. Seeds change with any change of timing, so the fixes have directed tests.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 301559 | A step of most clocks while a follower was stopped counted as holding time. | Stopped time does not count if two neighbors have seen steps of one size. |
+| 101671 | Merged, sibling and lowered floors left no gap. | Each is a gap. |
+| 301689 | A floor had its message's clock in place of its timestamp. | A floor stores both. |
+| 300502 | Nothing remembered a pruned post. | [Tombstones](tombstones.md). |
+| 2306, 100212, 100737, 101224, 301040 | A forward step cleared the neighbors' clock samples. | A post waits up to 3 s for new ones. |
+| 100890, 301004 | The merger went idle on a stale set of channels that await a key. | It takes another step. |
+| 2187, 101544, 301486 | Nobody acknowledged an expired position, and a revoked holder of a pruned post was not replaced. | Both are done. |
+| 300001 | The limit of 120 s of real time. The seed passes alone in 20 s. | None. |
+
+Without the two excuses below, and with retries after pruning, further sweeps found about twenty more faults, nearly all where a
+fork or a retry meets a floor. At least two came from the fixes themselves: a poll for floors in every first fetch, and a frontier that kept
+a dropped retry. No check here measures round trips, so only benchmarks showed the first.
+
+One fault needed real processes: an author's own query for a floor counted as a peer's offer, which prevented releases for as long as
+the channel was busy. A quiet period of a history has no posts.
+
+These fixes have no directed test: the endless sync of a paused channel (two attempts also passed without the fix), `behind` only
+with signed evidence, the dependencies that follow a pruned repeat, and the check for clock steps every second in place of every ten.
+
 ## What is open
 
-Four kinds remain. None loses a message. The seeds are those of commits d9f30b7 and 7e9d104, and any change of the protocol may alter them.
+On ce946383, 4,198 of 4,200 unused seeds pass (700 each from 21070000, 21080000, 21170000, 22070000, 22080000 and 22170000).
+The first two rows fail on that commit.
 
-| Seeds | Cause | Effect |
+The other seeds are those of earlier commits, and may pass now only because the timing has changed.
+
+| Seeds | Effect | Cause |
 | --- | --- | --- |
-| 2306, 100212, 100737, 101224 | A forward step counts as a resumption and clears the neighbors' clock samples. A post within the next 0.3 s takes the wrong time, and all members follow it at half speed. | In that channel, a correct author that has not seen the newest posts sorts before them. |
-| 100890 | The device stream releases a message above a floor, and its waiting reader is not woken. A new read gets the message. I did not find which event lacks the notification. | The reader waits for the next change of any channel. |
-| 101544 | The author is killed 18 ms after a save, and a holder is revoked later. By reading: the watermark has no position or holders yet, so the holder is not replaced. | The post reads `stored` on two holders. |
-| 2187 | A restored author has a signed, unsaved post, does not follow the channel, and all others prune the post. | It stays `stored`. |
+| 21070687 | History pages repeat a post. | An author that was restored twice signed it again. Not traced further. |
+| 22170685 | A post is not saved. | Not traced. |
+| Real processes, features audit, seed 301 | A returning device gets older posts after newer ones, within a channel. | Ranges below a new floor are still appended. Their author's clock was ten days ahead. The model excuses any history with a wrong clock, and so misses this. |
+| 14070867 | The same order fault. | Prunable history arrives from below a new floor. |
+| 12170038 | An author's order across channels. | By reading: both messages follow floors, and a wrong timestamp breaks the tie. |
+| 10080400, 20070147 | A post sorts before an older one. | Not traced. A device with one neighbor cannot tell whose clock is wrong. |
+| 4170158, 9070347, 13070976, 15080607 | A 410 for a reader that has missed nothing. | In the first two, a merge names a live branch below a floor. |
+| 6172011, 7070429, 12072095 | Pruning without a gap. | In the first two, a branch is pruned before its merge. |
+| 3174598, 7170978 | `since` omits a branch. | The branch has a slow clock, or is of release 0.1.0. |
+| 3070947, 8071067, 12172269 | A private message is skipped. | In the first two, its author is removed or not yet added. |
+| 6170402, 15170138 | A device stream holds open posts. | It waits for the key of a private channel. |
+| 10170048 | A follower is `current` without saved messages. | Only paused carriers visit the archive that has them. |
+| 5170708, 7171615, 7081265, 3072758 | A cycle of retries, an unsaved post, plaintext left on disk, and one more. | Not traced to the end. |
+| 12170909 | The test hangs. | A node's device stream waits for a log to load, probably on the test's only thread. |
 
 ## Where the model was wrong
 
@@ -93,22 +131,11 @@ Every rule began as strict as the promise reads. These were relaxed after a trac
 - A message that was saved in the last 5 s is no backlog.
 - A non-member waits for a private post that nobody holds, since it may yet be added.
 
-Two relaxations excuse what the promises, read literally, forbid. No node can do better without keeping something of every pruned message:
+- A restored or resubmitted post has no time order, and a restored draft may arrive below a `since` floor.
+- Later posts may wait for the repeat of a pruned post while its author is offline.
+- A prunable post may arrive late within its channel after a fork, a retry, a lower `since` or a longer period, or if its age is in doubt.
 
-- A draft from a backup, or a retry, is posted again if retention has removed its original.
-- After the loss of a store, an old cursor below the new floor gets `pruned` in place of `offset_mismatch`. The model's reader starts over then.
+Two earlier relaxations excused what the promises forbid, and are removed: a repeat after the original was pruned, and `pruned` in place
+of `offset_mismatch` on a replaced store.
 
 A hang that I took for the node's was an overflow in the test's own timer.
-
-## The last sweep (e0c83bc)
-
-Seeds 300001 to 301600 and 301801 to 302000: 1,794 pass. The batch in between was stopped early, after one failure. None of these is fixed.
-
-| Seed | Finding | What the trace shows |
-| --- | --- | --- |
-| 301559 | `deleted`, `false_caught_up` | Seven clocks jump ten days ahead under a retention of one day. d2 restarts, and drops a message that is 18 hours old. |
-| 300502 | `duplicate` | An author is restored from a backup with unsequenced drafts, and posts them again although a reader still has the originals. |
-| 301004, 301040, 301486 | `held_back`, `page_order`, `unsaved` | Not traced; the same kinds as above. |
-| 301689 | `false_pruned` | Not traced. |
-| 300001 | A timeout of the harness | Not traced. |
-| 101671 (on 7e9d104) | `silent_pruning` | Not traced. |
