@@ -100,3 +100,24 @@ most 8.0 s and a fifth fewer offers, and would shorten the scheduler, but took `
 In `steady` at 600 devices, a delivered message takes 1.02 pushes, 1.09 announcements, 0.63 heartbeats and 0.49 statuses; on 0.1.0 it takes
 1.02, 0.94, 0.61 and 0.45. Announcements and statuses share the heartbeats' packets, and heartbeats and announcements are nearly twice as large
 as on 0.1.0. I removed no frame.
+
+## On new seeds (278c67cf)
+
+| Workload, seeds from 101 | Result |
+| --- | --- |
+| `burst`, 18 seeds | Live 0.21 to 0.45 s, saves 0.16 to 0.42 s |
+| `slow-uplink`, 8 seeds | 1.10 to 1.16 s, and **3.9 s on seed 106**, which I did not trace |
+| Slow and frozen public members, 6 seeds | 0.13 to 0.35 s on healthy devices |
+| The same, real, seeds 1, 101 and 102 on eight cores | 0.59, 0.82 and 1.32 s; saves 0.53, 0.28 and 0.21 s. An earlier build on four cores gave 2.06 s. |
+| 60 KB posts, 5 seeds; `hubs` with 2,000 devices, seed 61 | No violation. The longest delay in `hubs` fell from 136 to 28 s. |
+| `TreeStabilityTest`, 8 seeds | p95 197 to 217 ms, against its limit of 500 |
+| `SlowHubTest`, 24 seeds | One reaches its limit of 10 s |
+| `ScaleFailureTest`'s public hub, 8 seeds | Live 0.36 s at most, but **6 exceed its limit of 30 children**: the slowed hub has 25 to 48 |
+
+**At full size, both small workloads collapse on real processes** that share eight cores: the processors are saturated from the first posts
+to the end, even 110 s after the burst. `burst` has a median of 14 s and 7 `lost`; `slow-uplink` has 89 s, 75 `lost` and 2 `caught_up_overdue`.
+92a79b2 gives a median of 13 s on `burst` cut to 70 s, so the probe is not the cause. I have no profile of that state. Cut to 60 s and to 34 and
+27 devices, they use 50% and 75% of the cores, and give 0.23 and 1.68 s without a violation.
+
+Saved posts a second on two cores (real, alternating, on a busy host): 4,178, 5,049 and 4,233, against 4,075, 4,802 and 4,164 on 0.1.0. The author
+costs 160 to 190 µs a post and each receiver 35 to 60.
