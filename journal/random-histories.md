@@ -103,7 +103,7 @@ The other seeds are those of earlier commits, and may pass now only because the 
 | --- | --- | --- |
 | 21070687 | History pages repeat a post. | An author that was restored twice signed it again. Not traced further. |
 | 22170685 | A post is not saved. | Not traced. |
-| Real processes, features audit, seed 301 | A returning device gets older posts after newer ones, within a channel. | Ranges below a new floor are still appended. Their author's clock was ten days ahead. The model excuses any history with a wrong clock, and so misses this. |
+| Real processes, features audit, seed 301 | A returning device gets older posts after newer ones, within a channel. | Ranges below a new floor are still appended. Their author's clock was ten days ahead. Probably a provisional floor is lowered after delivery above it, since no holder can show that such a message is old. The model excused every history with a wrong clock for a while; that had no second reading, and is undone. |
 | 14070867 | The same order fault. | Prunable history arrives from below a new floor. |
 | 12170038 | An author's order across channels. | By reading: both messages follow floors, and a wrong timestamp breaks the tie. |
 | 10080400, 20070147 | A post sorts before an older one. | Not traced. A device with one neighbor cannot tell whose clock is wrong. |
@@ -133,7 +133,7 @@ Every rule began as strict as the promise reads. These were relaxed after a trac
 
 - A restored or resubmitted post has no time order, and a restored draft may arrive below a `since` floor.
 - Later posts may wait for the repeat of a pruned post while its author is offline.
-- A prunable post may arrive late within its channel after a fork, a retry, a lower `since` or a longer period, or if its age is in doubt.
+- A prunable post may arrive late within its channel after a fork, a retry, a lower `since` or a longer period.
 
 Two earlier relaxations excused what the promises forbid, and are removed: a repeat after the original was pruned, and `pruned` in place
 of `offset_mismatch` on a replaced store.

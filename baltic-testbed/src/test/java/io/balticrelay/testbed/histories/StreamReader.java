@@ -212,9 +212,6 @@ final class StreamReader {
         || (world.mayBePruned(post)
             && (following.mayHaveExtendedHistory
                 || post.channel.wasPeriodExtended
-                // A message whose age is in doubt is fetched, even below a floor.
-                || post.isLegacy
-                || world.devices.stream().anyMatch(other -> other.hasHadWrongClock)
                 || post.isResubmitted
                 || post.author.storeReplacedMillis >= post.postedMillis))) {
       return;
