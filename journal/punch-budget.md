@@ -119,5 +119,6 @@ every later catch-up is rejected, and all of them share the one 5 Mbit/s contact
 | No punches of idle links | 0 |
 | The last two together | 0 |
 
-Punching an idle link only after five minutes passes the seed, but not its extended form. Simulated, one run each, it takes the largest excess
+Punching an idle link only after five minutes (chosen) passes the seed, but not its extended form. Simulated, one run each, it takes the largest excess
 from 4.6 s (an earlier build) to 2.6 s with 50% symmetric members, and from 1.6 to 2.3 s in `steady` with 900 devices, whose median is unchanged.
+At 2,000 devices with 50% symmetric members the p99 is then 3.7 s, against 2.9 s with twice the cone limit.

@@ -17,3 +17,10 @@ All those traced went through an overloaded public member.
 - The round trip cannot reveal such a queue: stale packets acknowledge nothing new, and so give no samples. That deduction is removed again.
 - The age of the oldest unacknowledged packet bounds the time since the peer was last known to run, wherever the queue is. It replaces a
   limit of 90 probe timeouts.
+
+## Extended seed 3006587, open
+
+One link in 5,000 unused seeds worked at one end only for 35.8 s. A member lost its network from 39.5 to 50.8 s, and none of its frames reached the
+peer again. One heartbeat of the peer arrived at 51.6 s and renewed the lease, just before the peer closed the link. The timeout for
+acknowledgements ended it only at 75.3 s. A change of path forgets the unacknowledged packets, and so probably restarted that timeout; I have not
+confirmed it.
