@@ -198,3 +198,21 @@ On 100 machines, c1ba19a had a steady excess of 6.1 / 38.3 s and 11 violations, 
 Release 0.1.0 had 3.8 / 20.1 s and none. Their process starts are equal; the median transfer ends 4.3 s after its bound against 1.2 s.
 Handshake timeouts rose from 261 to 2,534, and relays from 238 to 2,929. Punching costs CPU time that these machines lack, so it is the
 first thing that I would measure alone. docs/performance.md has the run after the alarm's fix.
+
+### Why the transfer is late there
+
+Per-thread `schedstat` of every process, in a fleet of 160 devices on eight saturated cores, gives a return's first 25 s in ms of CPU time:
+
+| | Protocol thread | Compiler | Disk | Verification | Collector | The protocol thread's wait for a core |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 (two machines) | 1,849; 1,779 | 847; 824 | 344; 341 | 372; 391 | 204; 212 | 5,712; 5,592 |
+| 92a79b2 | 2,250 | 1,392 | 484 | 344 | 387 | 10,510 |
+| 68f3885d | 2,190 | 1,202 | 441 | 338 | 256 | 9,576 |
+
+A return gets the half of a core that its neighbors leave, so 5 s of CPU time take 10 s against a bound of 5.3 s, and 3.8 s take 7.6. That
+is the whole difference in the median, and no controller is needed to explain it. Punching was a wrong guess: it has 0.35% of the fleet's
+time. The testbed also makes some devices read the device stream, which 0.1.0 lacks; that is in the fleet's total, and I did not separate it.
+
+On 100 machines, 278c67cf had a steady excess of 5.5 / 28.4 s against 4.0 / 14.4 s, with 2% more CPU time in all. Its one late return was a
+symmetric phone that came back during the partition, had its first link after 38 s, and finished after 67 s. Live traffic became
+[worse](stalls-as-congestion.md).

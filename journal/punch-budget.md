@@ -122,3 +122,7 @@ every later catch-up is rejected, and all of them share the one 5 Mbit/s contact
 Punching an idle link only after five minutes (chosen) passes the seed, but not its extended form. Simulated, one run each, it takes the largest excess
 from 4.6 s (an earlier build) to 2.6 s with 50% symmetric members, and from 1.6 to 2.3 s in `steady` with 900 devices, whose median is unchanged.
 At 2,000 devices with 50% symmetric members the p99 is then 3.7 s, against 2.9 s with twice the cone limit.
+
+On real processes the wait did no visible harm to returns. The slowest of `steady` with 900 devices took 1.60, 1.40 and 1.48 s with it, and 2.50, 1.97 and
+1.37 s without, on other seeds. The two slow ones were symmetric phones in the first 20 s, when idle links had probably just taken the mappings.
+One of the three later runs had a live p99 of 815 ms, which is not traced; more links now stay on relays.

@@ -95,7 +95,8 @@ with signed evidence, the dependencies that follow a pruned repeat, and the chec
 ## What is open
 
 On ce946383, 4,198 of 4,200 unused seeds pass (700 each from 21070000, 21080000, 21170000, 22070000, 22080000 and 22170000).
-The first two rows fail on that commit.
+The first two rows fail on that commit. Without the excuse for wrong clocks, 2,098 of 2,100 further seeds pass on b7bf0377 (700 each from
+31070000, 31080000 and 31170000). Seeds 31070091 and 31070353 break a channel's order; in the first, an author submits a post again.
 
 The other seeds are those of earlier commits, and may pass now only because the timing has changed.
 

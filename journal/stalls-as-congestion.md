@@ -1,0 +1,46 @@
+# Stalls taken for congestion (open)
+
+## Problem
+
+All figures are from real processes, one run each. On 100 one-core machines, `278c67cf` was worse for live traffic than `e3d0b13`, on
+other machines and another seed, while 0.1.0 gave 408 and 412 ms on the two sets:
+
+| | `e3d0b13` | `278c67cf` |
+| --- | --- | --- |
+| Live p99 on healthy devices in the steady phase, ms | 508 | 1,352 |
+| Congestion periods | 30 | 791, on 595 devices |
+| Children shed | 534 | 4,915 |
+| Grafts refused | 165 | 4,545 |
+
+No uplink is short of bandwidth there, and the simulator, without a CPU limit, sheds 85 children among 20,000 devices in `churn30`. Three
+changes between these commits read delay or loss more eagerly, and all were tuned in simulation.
+
+## Each switched off alone
+
+160 devices on eight saturated cores, `phases` in 120 s. The machines differ, so the times do not compare.
+
+| Variant | Congestion periods | Children shed |
+| --- | --- | --- |
+| The uplink's queue is the least delay again, not the lower tercile (two runs) | 67, 57 | 18, 0 |
+| The probe's estimate is no capacity | 39 | 7 |
+| Inbound loss is no signal | **2** | 23 |
+
+So the loss signal causes the congestion periods. It acts on a single sample, before the stall monitor has had a tick. My guess is that it
+also counts the packets that an outage has lost. This fleet sheds too few children to show which change causes that; the tercile is the
+suspect, since a third of a member's peers may be stalled at once.
+
+## The collapse of `burst`
+
+With 16 of its 124 devices in each process, on eight cores, live delivery had a median of 94 s, with 3,304 children shed and 4,863 grafts
+refused. During the burst the second compiler, which only packed processes use, had 61% of the saturated cores. A minute and a half later
+the cores were half idle, and the backlog had still not drained. So the shortage of CPU time starts the collapse, and the control loops prolong it.
+
+With all devices in one process, which compiles once, `burst` has a median of 11 s and recovers, with 823 children shed. `slow-uplink` then
+has 52 s and 73 `lost`, with 3,013 shed and 2,557 handshakes refused. Both pass in simulation and, cut to about 30 devices, on real processes.
+Whether they pass at full size with enough cores is not known.
+
+## Next
+
+Nothing was changed, since any of these flips the seeded simulations. Loss should count only on connections that were not silent, and
+only after a tick of the stall monitor. A capacity that was measured during a stall should expire with it. The seeded tests of the tree
+should also run with the simulator's CPU limit, which would have shown this.
