@@ -487,9 +487,24 @@ upgrade under load; a lowered `since`; promises 4 and 5 and the revoked device's
 | C | A node exited at its start after 4 KB of damage. | The lookup of a pending post threw in a constructor. | Fixed in 022bb160. |
 | D | A device 10 days ahead posted just after a restart, and moved 110 posts of correct authors. | It had not yet heard its neighbors' clocks. | It now waits up to 3 s. With one neighbor the fault remains, by its owner's account. |
 | E | Posts waited 21 s for sequence numbers, and after a disk loss every device stream held their author's later posts for good. | The author took its own query for a floor as a peer's offer. | Fixed in 691df4f2. Seed 211 failed 2 of 3 runs before, and seed 301 its one. |
-| F | A read without `follow` was aborted at a damaged `.run`, though no message was damaged. | Index damage is reported like a damaged message. | See below. |
-| G | A returning device got 54 posts of one channel after their successors. Their author was 10 days ahead, and had not pruned. | Ranges below a new floor were appended. | See below. |
+| F | A read without `follow` was aborted at a damaged `.run`, though no message was damaged. | Index damage is reported like a damaged message. | **Open.** Seen in 1 of 4 runs of `derived_file_damage`. |
+| G | A returning device got 54 posts of one channel after their successors. Their author was 10 days ahead, and had not pruned. | Ranges below a new floor were appended; not traced further. | **Open.** Seen in 1 of 3 runs of seed 301, on 691df4f2. |
 
 My mistakes: I reported late pruned history across channels as a fault, although the design allows it. The refusal case first posted a fixed
 number, which did not fill the outbox on a busy machine. And twice a run failed with `nothing_pruned`, because the absent node got everything
 from a peer that had not pruned; such a run is no evidence about gaps, and no fault.
+
+### The last product commit, b7bf0377
+
+The round had 20 plain runs and 25 with the features, on the commit of the moment. These ran once each, side by side, on the last one:
+
+| Run | Stored posts | Deliveries in channels | Longest isolation | Result |
+| --- | --- | --- | --- | --- |
+| Seed 2010 | 16,132 | 193,766 | 4.2 s | Passed, with 9,387 `every_copy_erased` |
+| Seed 2011 | 15,327 | 196,220 | 9.5 s | Passed |
+| Features, seed 301, from d823aec | 12,796 | 125,774 | 1.8 s | Passed, with 54 `pruned_history` |
+| Features, seed 305, from 1ca26f4 | 12,497 | 129,384 | 1.8 s | Passed, with 92 `pruned_history` |
+| The 34 directed cases, seed 301 | | | | Passed |
+
+Nothing fixed F or G, so these passes say nothing about them. `mutate` detected all 36 alterations of a plain record, in two parts, since one
+alteration first failed on a status without its channel. It detected the 10 of a features record before `pruned_history` was added.

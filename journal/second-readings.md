@@ -273,3 +273,5 @@ limit for each seed in cf0a75e4.
 | `TombstoneTest` expects the offset of a repeat's last predecessor (278c67cf) | Accepted: the reader waits for more. |
 | `phonesWithoutUdp…` has 2 phones in its long row, not 6, and the contact follows the channel (3169a61c) | Accepted: the old rows still pass on 691df4f2. |
 | The audit's `pruned_history` and its refusal case (9cae146f), read by a model that did not write them | The case was accepted. The exemption was refused for testing prunability at the late delivery, and now tests it at the successor's, as that reader required. |
+| An idle link is punched after five minutes, and `check_nat.py` waits 600 s (b7bf0377) | Accepted as a change of design. A catch-up still punches at once. |
+| The random histories' excuse for a wrong clock or a post of 0.1.0 | Removed again in fc179390, after the audit found a fault that it hid. |

@@ -131,7 +131,7 @@ def reuse_sequence_after_damage(events: list[Event]) -> None:
 def report_caught_up_after_own_loss(events: list[Event]) -> None:
     fault = select_matches(events, "fault", fault="damage_own_log")[0]
     for sample in select_matches(events, "status", node=fault["node"], generation=1):
-        sample["body"]["channels"][OWN_LOG_CHANNEL]["caughtUp"] = True
+        sample["body"]["channels"].get(OWN_LOG_CHANNEL, {})["caughtUp"] = True
 
 
 def clear_loss_counter(events: list[Event]) -> None:
