@@ -252,16 +252,7 @@ class FloorNegotiatorTest extends RetentionFleet {
   @Test
   void fetchesMessageThatDependsOnPrunedBranch() {
     setRetention(1, 7);
-    postMessages(5);
-    author.restartWithEmptyDisk();
-    author.service.followChannel(CHANNEL);
-    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
-    skipDays(5);
-    List<Long> recentIds = postMessages(1);
-    author.disconnect();
-    fleet.linkToAll(author, laptops);
-    fleet.advanceTime(20_000);
-    recentIds.addAll(postMessages(1));
+    List<Long> recentIds = createMergedFork(5, 1);
     assertThat(author.getLog().getHeads()).hasSize(2);
     skipDays(3);
 

@@ -100,16 +100,7 @@ class HistoryBelowFloorTest extends RetentionFleet {
   @Test
   void fetchesMessageThatDependsOnShorterPrunedBranch() {
     setRetention(1, 7);
-    postMessages(1);
-    author.restartWithEmptyDisk();
-    author.service.followChannel(CHANNEL);
-    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
-    skipDays(5);
-    List<Long> recentIds = postMessages(3);
-    author.disconnect();
-    fleet.linkToAll(author, laptops);
-    fleet.advanceTime(20_000);
-    recentIds.addAll(postMessages(1));
+    List<Long> recentIds = createMergedFork(1, 3);
     skipDays(3);
 
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);

@@ -24,6 +24,24 @@ abstract class RetentionFleet {
     return postMessages(2);
   }
 
+  /**
+   * Forks the author's feed into an old branch and one that is five days newer. Returns the ids of
+   * the newer branch's posts, and last that of the post that follows both branches.
+   */
+  List<Long> createMergedFork(int oldCount, int recentCount) {
+    postMessages(oldCount);
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHANNEL);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    skipDays(5);
+    List<Long> recentIds = postMessages(recentCount);
+    author.disconnect();
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(20_000);
+    recentIds.addAll(postMessages(1));
+    return recentIds;
+  }
+
   FakeDevice addLinkedPhone() {
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
     fleet.linkToAll(phone, laptops);
