@@ -272,14 +272,19 @@ class PathTest {
 
     clock.runFor(2000);
     List<Long> offeredRates = new ArrayList<>();
+    List<Long> capacities = new ArrayList<>();
     for (int second = 0; second < 21; second++) {
       long startBytes = relay.uplink.offeredBytes;
       clock.runFor(1000);
       offeredRates.add(relay.uplink.offeredBytes - startBytes);
+      capacities.add(relay.transport.getUplinkStatus().capacityBytesPerSecond());
     }
 
     offeredRates.sort(null);
+    capacities.sort(null);
     assertThat(offeredRates.get(10)).isBetween(200_000L, 320_000L);
+    assertThat(capacities.get(10)).isBetween(150_000L, 350_000L);
+    assertThat(offeredRates.stream().mapToLong(Long::longValue).sum()).isLessThan(21 * 400_000L);
   }
 
   @Test
