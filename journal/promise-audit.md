@@ -472,7 +472,7 @@ pairs, and no other exemption of promise 2.
 
 One exemption is new. In seed 25 the survivor was a replica whose segment had been damaged three minutes earlier. Nothing reads a replica's
 log, so it had gone on acknowledging posts, and 631 were then lost. Promise 1 requires an intact log, and the audit now counts
-`only_copy_in_damaged_log`. A periodic read of held logs would have repaired it while other copies existed. That exemption has had no second reading.
+`only_copy_in_damaged_log`. A periodic read of held logs would have repaired it while other copies existed. Its second reading refused that exemption, since holding includes the author's earlier messages. It is removed, so such a run is a violation of promise 1.
 
 New in the runs: suspensions, for which a preloaded library stops the monotonic clock; a start on either earlier release, with a rolling
 upgrade under load; a lowered `since`; promises 4 and 5 and the revoked device's links with the features on; and a case for 429 and 503 with

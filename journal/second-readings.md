@@ -275,3 +275,13 @@ limit for each seed in cf0a75e4.
 | The audit's `pruned_history` and its refusal case (9cae146f), read by a model that did not write them | The case was accepted. The exemption was refused for testing prunability at the late delivery, and now tests it at the successor's, as that reader required. |
 | An idle link is punched after five minutes, and `check_nat.py` waits 600 s (b7bf0377) | Accepted as a change of design. A catch-up still punches at once. |
 | The random histories' excuse for a wrong clock or a post of 0.1.0 | Removed again in fc179390, after the audit found a fault that it hid. |
+
+## The changes that were left
+
+| Change | Verdict |
+| --- | --- |
+| `HolePunchTest`'s waits and `check_nat.py`'s timeout | Accepted: they follow the five-minute wait, and the limit of mappings stays. |
+| The test of the retry of sources; the authenticator's order test; `TestStore.getReader` | Accepted |
+| `PathTest`'s relay test took a median of offered bytes in place of the estimate | Refused. It now also asserts the estimate's median within the original bounds, and the total. In 60 runs the medians were 247 to 253 kB/s, and the means of offered bytes 249 to 303. |
+| The audit's exemption `only_copy_in_damaged_log` | Refused, and removed |
+| `ExperimentTest`'s limit for seed 1, a quarter in place of a third | **Refused, and not restored**: the seed gives 29%, and the cause is not found. |

@@ -36,19 +36,10 @@ def list_sessions(timeline: Timeline, node: int, channel: str) -> Iterator[list[
             yield list(ticks)
 
 
-def is_damaged_replica(disk: Disk, post: Post, timeline: Timeline) -> bool:
-    """Promise 1 needs an intact log. A follower's readers find its damage, but nothing reads a replica's log."""
-    holder = disk[0]
-    return (
-        holder not in timeline.followers[post.channel]
-        and timeline.find_segment_damage_time(holder, post.channel, post.holder_times[disk]) is not None
-    )
-
-
 def list_copies(post: Post, timeline: Timeline, delivery_times: DeliveryTimes) -> dict[Disk, float]:
     """Returns the disks that are known to have the post, each with the time from which that is known."""
     copies = {(post.node, generation): post.saved_time for generation in post.stored_generations}
-    copies |= {disk: time for disk, time in post.holder_times.items() if not is_damaged_replica(disk, post, timeline)}
+    copies |= post.holder_times
     for node in timeline.followers[post.channel]:
         for generation, times in delivery_times[node, post.channel].items():
             if post.id in times:
@@ -88,14 +79,12 @@ def find_deadline(post: Post, node: int, session: list[Tick], copies: dict[Disk,
     return None
 
 
-def classify_exemption(post: Post, copies: dict[Disk, float], last_tick: Tick, delivery_time: float) -> str:
+def classify_exemption(copies: dict[Disk, float], last_tick: Tick, delivery_time: float) -> str:
     disks = {(node, state["generation"]) for node, state in last_tick.states.items()}
     if delivery_time <= last_tick.time:
         return "deliveries_exempt_deadline_moved_by_outage"
     if disks.intersection(copies):
         return "deliveries_exempt_no_copy_within_reach"
-    if disks.intersection(post.holder_times):
-        return "deliveries_exempt_only_copy_in_damaged_log"
     return "deliveries_exempt_every_copy_erased"
 
 
@@ -115,7 +104,7 @@ def check_session(
     copies = list_copies(post, timeline, delivery_times)
     deadline = find_deadline(post, node, session, copies)
     if deadline is None or delivery_time <= deadline:
-        findings.counts[classify_exemption(post, copies, session[-1], delivery_time)] += 1
+        findings.counts[classify_exemption(copies, session[-1], delivery_time)] += 1
         return
     findings.add_violation(
         "lost" if delivery_time == math.inf else "late",
