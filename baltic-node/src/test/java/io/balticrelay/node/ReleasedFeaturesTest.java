@@ -40,10 +40,14 @@ class ReleasedFeaturesTest {
   private Properties expected;
   private String privateChannel;
 
+  String getFixtureName() {
+    return "release-d823aec";
+  }
+
   @BeforeEach
   void copyFixture(@TempDir Path directory) throws IOException {
     deployment = new TestDeployment(directory);
-    expected = deployment.copyFixture("release-d823aec", DEVICE);
+    expected = deployment.copyFixture(getFixtureName(), DEVICE);
     privateChannel = expected.getProperty("privateChannel");
   }
 
@@ -61,6 +65,15 @@ class ReleasedFeaturesTest {
         assertThat(describePages(node, privateChannel)).hasToString(expected.getProperty("pages"));
       }
     }
+  }
+
+  @Test
+  void replacesTheFormatMarkerSoThatEarlierReleasesRefuseTheStore() throws IOException {
+    startOfflineNode().close();
+
+    Path store = deployment.getDataDirectory(DEVICE).resolve("store");
+    assertThat(store.resolve("format-4")).exists();
+    assertThat(store.resolve("format-3")).doesNotExist();
   }
 
   @Test

@@ -21,7 +21,10 @@ final class StoreLock implements Closeable {
   /** The version is the name of an empty file, which damage to file contents cannot change. */
   private static final String FORMAT_PREFIX = "format-";
 
-  private static final String CURRENT_FORMAT = FORMAT_PREFIX + 3;
+  private static final String CURRENT_FORMAT = FORMAT_PREFIX + 4;
+
+  /** Its files are valid in the current format, so only the marker is replaced. */
+  private static final String COMPATIBLE_FORMAT = FORMAT_PREFIX + 3;
 
   /** Exists beside the current marker until the migration ends. Release 0.1.0 refuses that pair. */
   private static final String PREVIOUS_FORMAT = FORMAT_PREFIX + 2;
@@ -150,6 +153,7 @@ final class StoreLock implements Closeable {
     for (String name : names) {
       if (name.startsWith(FORMAT_PREFIX)
           && !name.equals(CURRENT_FORMAT)
+          && !name.equals(COMPATIBLE_FORMAT)
           && !name.equals(PREVIOUS_FORMAT)) {
         throw new IOException(
             directory
@@ -157,11 +161,15 @@ final class StoreLock implements Closeable {
                 + name
                 + ", but this release reads only "
                 + PREVIOUS_FORMAT
-                + " and "
+                + " to "
                 + CURRENT_FORMAT);
       }
     }
-    if (!names.contains(CURRENT_FORMAT)) {
+    if (names.contains(COMPATIBLE_FORMAT)) {
+      // A rename needs no free block, and leaves one marker after a kill.
+      disk.moveFile(directory.resolve(COMPATIBLE_FORMAT), directory.resolve(CURRENT_FORMAT));
+      disk.syncDirectory(directory);
+    } else if (!names.contains(CURRENT_FORMAT)) {
       // The marker comes second, so that it proves that the directory itself is durable.
       disk.syncDirectory(Disk.getParent(directory));
       Files.createFile(directory.resolve(CURRENT_FORMAT));

@@ -45,7 +45,7 @@ class MigrationTest {
         .isSorted()
         .endsWith(store.getLog().getAppendPosition());
     assertThat(TestStore.listFiles(store.directory, "format-.*"))
-        .containsExactly(store.directory.resolve("format-3"));
+        .containsExactly(store.directory.resolve("format-4"));
     for (Path segment : TestStore.listFiles(store.directory, ".*segment")) {
       assertThat(segment)
           .hasSameBinaryContentAs(
