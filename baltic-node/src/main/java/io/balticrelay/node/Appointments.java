@@ -12,10 +12,26 @@ public final class Appointments {
   /**
    * Returns a signed appointment for {@link BalticNode#applyAppointment}, in URL-safe base64.
    *
-   * @param roster it replaces the earlier administrator's, so take it from a caught-up member
+   * @param roster only its members remain, so take it from a caught-up member
+   * @throws IllegalArgumentException if {@code roster} is of a device that has received none, or is
+   *     full and lacks {@code administrator}
    */
   public static String signAppointment(
       Authority authority, String channel, MemberId administrator, ChannelMembers roster) {
+    if (roster.version() == 0
+        && (roster.members().isEmpty()
+            || roster.unconfirmedMembers().contains(roster.administrator()))) {
+      throw new IllegalArgumentException(
+          "no roster has arrived at this device, so an appointment would remove every member;"
+              + " check the name, and wait until a carrier of the channel is in reach");
+    } else if (!roster.members().contains(administrator)
+        && roster.members().size() >= ChannelMembers.MAX_MEMBER_COUNT) {
+      throw new IllegalArgumentException(
+          "a private channel has at most "
+              + ChannelMembers.MAX_MEMBER_COUNT
+              + " members; appoint one of them instead of "
+              + administrator);
+    }
     String kind = ChannelRoster.APPOINTMENT_KIND;
     long version = Math.max(roster.version() + 1, System.currentTimeMillis());
     ByteString body = ChannelRoster.encodeRoster(roster);

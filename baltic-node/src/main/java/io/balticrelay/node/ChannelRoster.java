@@ -7,6 +7,8 @@ import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The members of a private channel. The administrator signs one statement for each member, so a
  * change from a stale copy cannot undo another member's. Immutable.
+ *
+ * <p>The present administrator's statements decide first, and then the appointment. Its copy of the
+ * roster may be stale, and an earlier administrator's key may be stolen, so earlier statements
+ * count only to reduce access: a listed device stays listed, and only an addition ends a removal.
  */
 final class ChannelRoster {
   /** The key is the member's id. The body is {@link #ADDITION}, or empty for a removal. */
   static final String MEMBER_KIND = StatementSet.PRIVATE_KIND_PREFIX + "member 1";
 
-  /** The authority's statement. The key is the administrator's id; the body is the roster. */
+  /** The authority's statement. The key is the administrator's id; the body lists members. */
   static final String APPOINTMENT_KIND = StatementSet.PRIVATE_KIND_PREFIX + "administrator 1";
 
   /** Each follower's statement. The body is the key for which its grants are encrypted. */
@@ -34,6 +40,9 @@ final class ChannelRoster {
   /** 557 years of milliseconds. Keeps an administrator from exhausting its successor's versions. */
   private static final long MAX_VERSIONS_PER_TERM = 1L << 44;
 
+  /** The version of a device that the appointment omits. Any later listing ends its exclusion. */
+  private static final long OMITTED_VERSION = -1;
+
   private final SortedMap<MemberId, Entry> entries = new TreeMap<>();
   private final List<Statement> statements = new ArrayList<>();
   private final SortedMap<MemberId, ByteString> publicKeys = new TreeMap<>();
@@ -42,41 +51,83 @@ final class ChannelRoster {
   private final long version;
   private final long highestSignedVersion;
 
-  private record Entry(long version, boolean isMember) {}
+  /**
+   * An addition or a removal.
+   *
+   * @param signerTerm the version of its signer's latest appointment, or 0
+   */
+  private record Entry(long signerTerm, long version, boolean isMember) {
+    /** A replaced administrator's changes precede its successor's, whatever their versions. */
+    static Entry selectLater(Entry first, Entry second) {
+      Comparator<Entry> order =
+          Comparator.comparingLong((Entry entry) -> Math.min(entry.signerTerm, entry.version))
+              .thenComparingLong(Entry::version);
+      return order.compare(first, second) >= 0 ? first : second;
+    }
+
+    /** Returns whether this change follows one with {@code otherVersion} in {@code otherTerm}. */
+    boolean isLaterThan(long otherTerm, long otherVersion) {
+      return version > otherVersion || (signerTerm > otherTerm && version >= signerTerm);
+    }
+  }
 
   ChannelRoster(MemberId creator, StatementSet source, Predicate<MemberId> isRevoked) {
-    Statement appointment =
-        source.getStatements(APPOINTMENT_KIND).stream()
-            .filter(statement -> statement.signer() == null)
-            .max(Comparator.comparingLong(Statement::version).thenComparingLong(Statement::key))
-            .orElse(null);
-    administrator = appointment == null ? creator : new MemberId(appointment.key());
-    term = appointment == null ? 0 : appointment.version();
-    if (appointment != null) {
-      // It replaces all statements of earlier administrators, whose keys may have been stolen.
-      statements.add(appointment);
+    List<Statement> appointments = source.getStatements(APPOINTMENT_KIND);
+    appointments.removeIf(statement -> statement.signer() != null);
+    appointments.sort(
+        Comparator.comparingLong(Statement::version).thenComparingLong(Statement::key));
+    statements.addAll(appointments);
+    Map<MemberId, Long> termsByAdministrator = new HashMap<>(Map.of(creator, 0L));
+    Map<MemberId, Entry> earlierEntries = new HashMap<>(Map.of(creator, new Entry(0, 0, true)));
+    Set<MemberId> copiedMembers = Set.of();
+    for (Statement appointment : appointments) {
+      MemberId appointee = new MemberId(appointment.key());
+      termsByAdministrator.put(appointee, appointment.version());
+      earlierEntries.put(appointee, new Entry(appointment.version(), appointment.version(), true));
+      copiedMembers = new HashSet<>();
       ByteBuffer body = appointment.body().asReadOnlyByteBuffer();
       while (body.remaining() > Long.BYTES) {
-        entries.put(new MemberId(body.getLong()), new Entry(term, body.get() == 1));
+        MemberId member = new MemberId(body.getLong());
+        earlierEntries.putIfAbsent(member, new Entry(0, 0, true));
+        if (body.get() == 1) {
+          copiedMembers.add(member);
+        }
       }
     }
+    Statement latest = appointments.isEmpty() ? null : appointments.get(appointments.size() - 1);
+    administrator = latest == null ? creator : new MemberId(latest.key());
+    term = latest == null ? 0 : latest.version();
+
     List<Statement> changes = source.getStatements(MEMBER_KIND);
+    long latestVersion = term;
     for (Statement change : changes) {
-      if (administrator.equals(change.getSignerId())
-          && change.version() > term
-          && change.version() - term <= MAX_VERSIONS_PER_TERM) {
-        statements.add(change);
-        entries.put(
-            new MemberId(change.key()),
-            new Entry(change.version(), change.body().equals(ADDITION)));
+      Long signerTerm = termsByAdministrator.get(change.getSignerId());
+      if (signerTerm == null) {
+        continue;
+      }
+      statements.add(change);
+      MemberId member = new MemberId(change.key());
+      Entry entry = new Entry(signerTerm, change.version(), change.body().equals(ADDITION));
+      boolean isInPresentTerm =
+          administrator.equals(change.getSignerId())
+              && change.version() > term
+              && change.version() - term <= MAX_VERSIONS_PER_TERM;
+      (isInPresentTerm ? entries : earlierEntries).merge(member, entry, Entry::selectLater);
+      if (isInPresentTerm || change.version() <= getMaxClockVersion()) {
+        latestVersion = Math.max(latestVersion, change.version());
       }
     }
-    entries.put(administrator, new Entry(term, true));
-    version = entries.values().stream().mapToLong(Entry::version).reduce(term, Math::max);
+    for (Map.Entry<MemberId, Entry> earlier : earlierEntries.entrySet()) {
+      entries.putIfAbsent(
+          earlier.getKey(),
+          inheritEntry(earlier.getValue(), copiedMembers.contains(earlier.getKey())));
+    }
+    entries.put(administrator, new Entry(term, term, true));
+    version = latestVersion;
     highestSignedVersion = changes.stream().mapToLong(Statement::version).reduce(term, Math::max);
     entries.replaceAll(
         (member, entry) ->
-            isRevoked.test(member) ? new Entry(KeyEpoch.Scope.REVOKED, false) : entry);
+            isRevoked.test(member) ? new Entry(term, KeyEpoch.Scope.REVOKED, false) : entry);
     for (Statement publicKey : source.getStatements(PUBLIC_KEY_KIND)) {
       MemberId signer = publicKey.getSignerId();
       if (signer != null && isMember(signer) && publicKey.key() == 0) {
@@ -86,14 +137,34 @@ final class ChannelRoster {
     }
   }
 
-  /** Returns an appointment's body: each id, followed by 1 for a member and 0 for a former one. */
+  /** Limits the version of a removal to the term, so that each later addition exceeds it. */
+  private Entry inheritEntry(Entry earlier, boolean isCopied) {
+    if (!earlier.isMember) {
+      return new Entry(term, Math.min(term, earlier.version), false);
+    }
+    return isCopied ? earlier : new Entry(term, OMITTED_VERSION, false);
+  }
+
+  /** Returns an appointment's body: each member's id, followed by 1. A 0 marks a former member. */
   static ByteString encodeRoster(ChannelMembers roster) {
-    ByteBuffer body =
-        ByteBuffer.allocate(
-            (roster.members().size() + roster.formerMembers().size()) * (Long.BYTES + 1));
+    ByteBuffer body = ByteBuffer.allocate(roster.members().size() * (Long.BYTES + 1));
     roster.members().forEach(member -> body.putLong(member.value()).put((byte) 1));
-    roster.formerMembers().forEach(member -> body.putLong(member.value()).put((byte) 0));
     return ByteString.copyFrom(body.array());
+  }
+
+  /** Returns the version of the latest appointment, or 0. */
+  long getTerm() {
+    return term;
+  }
+
+  /** Returns the version for the administrator's next change. */
+  long computeNextVersion(long wallTimeMillis) {
+    return Math.max(version + 1, Math.min(wallTimeMillis, getMaxClockVersion()));
+  }
+
+  /** No clock and no earlier administrator can use up the upper half of a term's versions. */
+  private long getMaxClockVersion() {
+    return term + MAX_VERSIONS_PER_TERM / 2;
   }
 
   MemberId getAdministrator() {
@@ -110,7 +181,7 @@ final class ChannelRoster {
     return version;
   }
 
-  /** Like {@link #getVersion}, but also counts the changes of replaced administrators. */
+  /** Like {@link #getVersion}, but also counts the changes that have no effect. */
   long getHighestSignedVersion() {
     return highestSignedVersion;
   }
@@ -148,6 +219,11 @@ final class ChannelRoster {
     return members;
   }
 
+  /** Returns whether the addition of {@code member} stays within the limit on members. */
+  boolean hasCapacityFor(MemberId member) {
+    return isMember(member) || getMembers().size() < ChannelMembers.MAX_MEMBER_COUNT;
+  }
+
   List<MemberId> getFormerMembers() {
     return List.copyOf(computeScope().exclusions().keySet());
   }
@@ -165,16 +241,16 @@ final class ChannelRoster {
   }
 
   /**
-   * Returns whether every member may get a key with {@code scope}. A later addition or appointment
-   * ends an exclusion, unless that is a revocation.
+   * Returns whether every member may get a key with {@code scope}. A later addition ends an
+   * exclusion, unless that is a revocation. The copy in an appointment is no addition.
    */
   boolean isWithinScope(KeyEpoch.Scope scope) {
     for (Map.Entry<MemberId, Long> exclusion : scope.exclusions().entrySet()) {
       Entry entry = entries.get(exclusion.getKey());
       if (entry != null
           && entry.isMember
-          && entry.version <= exclusion.getValue()
-          && (scope.term() == term || exclusion.getValue() == KeyEpoch.Scope.REVOKED)) {
+          && (exclusion.getValue() == KeyEpoch.Scope.REVOKED
+              || !entry.isLaterThan(scope.term(), exclusion.getValue()))) {
         return false;
       }
     }

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.messaging.Messaging.ChannelStatus;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
@@ -46,6 +47,7 @@ final class PrivateChannel {
   private final ChannelCrypto crypto;
   private final KeyVault vault;
   private final KeyPublisher publisher;
+  private final OwnRosterChanges ownChanges;
   private final PrivateReader reader;
   private final Alarm updateAlarm;
   private final Alarm grantAlarm;
@@ -73,6 +75,7 @@ final class PrivateChannel {
     KeyWrapper wrapper = new KeyWrapper(crypto.deriveSecret("hpke key"));
     vault = new KeyVault(self, statements, engine.store.getChannelState(id), crypto, wrapper);
     publisher = new KeyPublisher(id, statements, engine.authenticator, crypto, wrapper);
+    ownChanges = new OwnRosterChanges(engine.store.getChannelState(id));
     keyRing = vault.createKeyRing(readRoster(engine, name, statements));
     reader = new PrivateReader(engine, id, crypto, this::getKeyRing);
     updateAlarm = new Alarm(engine.scheduler, () -> runIfFollowed(this::applyChanges));
@@ -114,6 +117,9 @@ final class PrivateChannel {
   void setCaughtUp(boolean isCaughtUp) {
     refreshKeyRing();
     reader.setCaughtUp(isCaughtUp);
+    if (ownChanges.hasStoredRemovals()) {
+      updateAlarm.scheduleWithin(0);
+    }
     engine.subscriptions.onChannelChanged(id);
   }
 
@@ -143,6 +149,11 @@ final class PrivateChannel {
   private void applyChanges() {
     refreshKeyRing();
     publishChanges();
+    if (ownChanges.hasStoredRemovals() && isComparedWithPeer()) {
+      ownChanges.deleteStoredRemovals();
+    } else if (ownChanges.hasStoredRemovals()) {
+      updateAlarm.scheduleWithin(RETRY_DELAY_MILLIS);
+    }
     grantAlarm.scheduleWithin(
         (long) GRANT_DELAY_MILLIS + engine.random.nextInt(4 * GRANT_DELAY_MILLIS));
     if (sealedDigest != null) {
@@ -186,6 +197,7 @@ final class PrivateChannel {
     }
     publisher.publishPublicKey();
     refreshKeyRing();
+    repeatReplacedChanges();
     if (rosterFiles.setStatements(name, keyRing.getDurableStatements())) {
       engine.runtime.getDiskExecutor().execute(this::writeRosterFile);
     }
@@ -245,18 +257,36 @@ final class PrivateChannel {
       throw new IllegalArgumentException(member + " has never been a member of this channel");
     } else if (isMember && engine.revocations.isRevoked(member)) {
       throw new IllegalArgumentException("member " + member + " is revoked");
-    } else if (isMember && roster.isMember(member)) {
-      return;
-    } else if (isMember && roster.getMembers().size() >= ChannelMembers.MAX_MEMBER_COUNT) {
+    } else if (isMember && !roster.hasCapacityFor(member)) {
       throw new IllegalArgumentException(
           "a private channel has at most " + ChannelMembers.MAX_MEMBER_COUNT + " members");
     }
-    long version = Math.max(roster.getVersion() + 1, engine.scheduler.getWallTimeMillis());
+    long version = roster.computeNextVersion(engine.scheduler.getWallTimeMillis());
+    ownChanges.forgetChange(member);
     publisher.publishMember(member, version, isMember);
+    ownChanges.recordChange(member, isMember, roster.getTerm(), isComparedWithPeer());
     publishChanges();
     if (keyRing.getRoster().isMember(member) != isMember) {
       throw new IllegalStateException(
-          "the roster has refused version " + version + "; check this device's wall clock");
+          "the roster has refused version " + version + "; appoint another administrator");
+    }
+  }
+
+  private boolean isComparedWithPeer() {
+    ChannelStatus status = engine.protocol.getMessaging().getChannelStatus(id);
+    return status.isCaughtUp() && !(status.eagerPeers().isEmpty() && status.lazyPeers().isEmpty());
+  }
+
+  /** Signs each own change again that a statement from before a restore has replaced. */
+  private void repeatReplacedChanges() {
+    for (MemberId member : ownChanges.findReplacedChanges(keyRing.getRoster())) {
+      ChannelRoster roster = keyRing.getRoster();
+      boolean isAddition = !roster.isMember(member);
+      if (!isAddition || (roster.hasCapacityFor(member) && !engine.revocations.isRevoked(member))) {
+        publisher.publishMember(
+            member, roster.computeNextVersion(engine.scheduler.getWallTimeMillis()), isAddition);
+        refreshKeyRing();
+      }
     }
   }
 

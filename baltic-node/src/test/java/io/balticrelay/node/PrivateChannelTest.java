@@ -315,7 +315,9 @@ final class PrivateChannelTest {
           () ->
               Set.copyOf(getMembers(excluded).members())
                   .equals(Set.of(successor.getId(), added.getId())));
-      assertThat(getMembers(excluded).formerMembers()).containsExactly(creator.getId());
+      waitUntil(() -> getMembers(excluded).formerMembers().contains(unconfirmed.getId()));
+      assertThat(getMembers(excluded).formerMembers())
+          .containsExactlyInAnyOrder(creator.getId(), unconfirmed.getId());
       assertThat(readHistory(excluded)).doesNotContain("second");
     }
   }

@@ -1,0 +1,236 @@
+package io.balticrelay.node;
+
+import static io.balticrelay.node.TestDeployment.awaitResult;
+import static io.balticrelay.node.TestDeployment.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.reconciliation.Statement;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Appointments from stale rosters, and changes by an administrator that has been restored. */
+final class RosterChangeTest extends OfflineChannelFixture {
+  private static final MemberId OTHER_ID = new MemberId(1);
+  private static final long FUTURE_VERSION = System.currentTimeMillis() + TimeUnit.DAYS.toMillis(1);
+
+  @Test
+  void omittedMemberKeepsItsPostsAndEpochs() throws IOException {
+    NodeEngine successor = startMember("successor");
+    copyAllStatements(creator, successor);
+    NodeEngine omitted = startMember("omitted");
+    copyAllStatements(creator, omitted);
+    Post post = encryptPost(omitted);
+    appointAdministrator(successor, successor);
+
+    copyAllStatements(omitted, successor);
+    copyAllStatements(successor, omitted);
+
+    assertThat(isReadable(successor, omitted, post)).isTrue();
+    assertThat(isReadable(omitted, omitted, post)).isTrue();
+    assertThat(getMembers(successor).formerMembers()).containsExactly(getId(omitted));
+    Post laterPost = encryptPost(successor);
+    copyAllStatements(successor, omitted);
+    assertThat(isReadable(omitted, successor, laterPost)).isFalse();
+  }
+
+  @Test
+  void missedRemovalStaysInForceUntilAnAddition() throws IOException {
+    NodeEngine successor = startMember("successor");
+    NodeEngine removed = startMember("removed");
+    copyAllStatements(creator, successor);
+    setMember(getId(removed), false);
+    Post secret = encryptPost(creator);
+    appointAdministrator(successor, successor);
+
+    copyStatements(creator, successor, statement -> statement.key() != getId(removed).value());
+    encryptPost(successor);
+    copyAllStatements(successor, removed);
+    assertThat(isReadable(successor, creator, secret)).isTrue();
+    assertThat(isReadable(removed, creator, secret)).as("while the removal is missing").isFalse();
+
+    copyAllStatements(creator, successor);
+    assertThat(getMembers(successor).formerMembers()).containsExactly(getId(removed));
+
+    awaitResult(new BalticNode(successor).addChannelMember(channel, getId(removed)));
+    waitUntilReadable(successor, removed, creator, secret);
+  }
+
+  @Test
+  void laterAppointmentKeepsADeviceThatWasAddedAgain() throws IOException {
+    NodeEngine second = startMember("second");
+    NodeEngine third = startMember("third");
+    NodeEngine member = startMember("member");
+    copyAllStatements(creator, second);
+    addChange(creator, getId(member), FUTURE_VERSION, false);
+    Post post = encryptPost(creator);
+    appointAdministrator(second, second);
+    awaitResult(new BalticNode(second).addChannelMember(channel, getId(member)));
+    copyAllStatements(second, third);
+    appointAdministrator(third, third);
+
+    copyAllStatements(creator, third);
+
+    assertThat(getMembers(third).members()).contains(getId(member));
+    waitUntilReadable(third, member, creator, post);
+  }
+
+  @Test
+  void laterAppointmentGivesTheKeysToADeviceThatAnEarlierOneOmitted() throws IOException {
+    NodeEngine successor = startMember("successor");
+    copyAllStatements(creator, successor);
+    NodeEngine member = startMember("member");
+    ChannelMembers completeRoster = getMembers(creator);
+    appointAdministrator(successor, successor);
+    copyAllStatements(creator, successor);
+    Post post = encryptPost(successor);
+
+    applyAppointment(
+        successor,
+        successor,
+        new ChannelMembers(
+            getId(creator),
+            completeRoster.members(),
+            List.of(),
+            getMembers(successor).version(),
+            0));
+
+    waitUntilReadable(successor, member, successor, post);
+  }
+
+  @Test
+  void replacedAdministratorAddsNobody() throws IOException {
+    NodeEngine successor = startMember("successor");
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, successor);
+    appointAdministrator(successor, successor);
+    awaitResult(new BalticNode(successor).removeChannelMember(channel, OTHER_ID));
+    ChannelMembers staleRoster = getMembers(creator);
+    addChange(creator, OTHER_ID, FUTURE_VERSION, true);
+    addChange(creator, new MemberId(2), FUTURE_VERSION, true);
+    copyAllStatements(creator, successor);
+    assertThat(getMembers(successor).members())
+        .containsExactlyInAnyOrder(getId(creator), getId(successor));
+
+    NodeEngine third = startEngine("third");
+    awaitResult(new BalticNode(third).followChannel(channel));
+    applyAppointment(
+        third,
+        third,
+        new ChannelMembers(
+            getId(creator), staleRoster.members(), List.of(), getMembers(successor).version(), 0));
+    copyAllStatements(successor, third);
+
+    assertThat(getMembers(third).members())
+        .containsExactlyInAnyOrder(getId(creator), getId(successor), getId(third));
+  }
+
+  @Test
+  void reappointmentRevivesNoChangeWithAFutureVersion() throws IOException {
+    NodeEngine successor = startMember("successor");
+    copyAllStatements(creator, successor);
+    addChange(creator, OTHER_ID, FUTURE_VERSION, true);
+    appointAdministrator(successor, successor);
+    copyAllStatements(creator, successor);
+
+    appointAdministrator(successor, creator);
+
+    assertThat(getMembers(successor).members()).doesNotContain(OTHER_ID);
+  }
+
+  @Test
+  void formerMembersTakeNoSpaceInAnAppointment() throws IOException {
+    NodeEngine successor = startMember("successor");
+    List<Statement> removals = new ArrayList<>();
+    for (int key = 1; key <= Statement.MAX_BODY_BYTES / Long.BYTES; key++) {
+      removals.add(signStatement(creator, ChannelRoster.MEMBER_KIND, key, key, ByteString.EMPTY));
+    }
+    addStatements(creator, removals);
+
+    appointAdministrator(creator, successor);
+
+    assertThat(getMembers(creator).administrator()).isEqualTo(getId(successor));
+    assertThat(getMembers(creator).formerMembers()).hasSameSizeAs(removals);
+  }
+
+  @Test
+  void appointmentWithoutARosterOrBeyondTheMemberLimitIsRefused() throws IOException {
+    NodeEngine replacement = startEngine("replacement");
+    BalticNode node = new BalticNode(replacement);
+    awaitResult(node.followChannel(channel));
+    addSyntheticMembers(ChannelMembers.MAX_MEMBER_COUNT - 1);
+
+    assertThatThrownBy(() -> appointAdministrator(replacement, replacement))
+        .hasMessageContaining("no roster");
+    awaitResult(node.applyRevocation(Authority.fromSeed(1).revokeDevice(getId(creator))));
+    assertThatThrownBy(() -> appointAdministrator(replacement, replacement))
+        .hasMessageContaining("no roster");
+    assertThatThrownBy(() -> appointAdministrator(creator, replacement))
+        .hasMessageContaining("at most 128");
+  }
+
+  @Test
+  void additionOfAPresentMemberOutlastsARemovalFromBeforeARestore() {
+    setMember(OTHER_ID, true);
+    long version = getMembers(creator).version();
+
+    setMember(OTHER_ID, true);
+    assertThat(getMembers(creator).version()).isGreaterThan(version);
+    addChange(creator, OTHER_ID, FUTURE_VERSION, false);
+
+    waitUntil(() -> getMembers(creator).members().contains(OTHER_ID));
+  }
+
+  @Test
+  void removalOutlastsAnAdditionFromBeforeARestoreAlsoAfterARestart() throws IOException {
+    NodeEngine removed = startMember("removed");
+    setMember(getId(removed), false);
+    creator.stopNode(false);
+    creator = startEngine("creator");
+
+    addChange(creator, getId(removed), FUTURE_VERSION, true);
+    Post secret = encryptPost(creator);
+    copyAllStatements(creator, removed);
+
+    assertThat(isReadable(removed, creator, secret)).isFalse();
+    assertThat(getMembers(removed).formerMembers()).containsExactly(getId(removed));
+  }
+
+  @Test
+  void additionFromBeforeARestartUndoesNoLaterRemoval() throws IOException {
+    setMember(OTHER_ID, true);
+    creator.stopNode(false);
+    creator = startEngine("creator");
+
+    addChange(creator, OTHER_ID, FUTURE_VERSION, false);
+    encryptPost(creator);
+
+    assertThat(getMembers(creator).formerMembers()).containsExactly(OTHER_ID);
+  }
+
+  private void addChange(NodeEngine signer, MemberId member, long version, boolean isMember) {
+    ByteString body = isMember ? ChannelRoster.ADDITION : ByteString.EMPTY;
+    addStatements(
+        signer,
+        List.of(signStatement(signer, ChannelRoster.MEMBER_KIND, member.value(), version, body)));
+  }
+
+  /** Appoints {@code administrator} on {@code target}, with the roster of {@code target}. */
+  private void appointAdministrator(NodeEngine target, NodeEngine administrator) {
+    applyAppointment(target, administrator, getMembers(target));
+  }
+
+  private void applyAppointment(
+      NodeEngine target, NodeEngine administrator, ChannelMembers roster) {
+    String appointment =
+        Appointments.signAppointment(Authority.fromSeed(1), channel, getId(administrator), roster);
+    awaitResult(new BalticNode(target).applyAppointment(channel, appointment));
+  }
+}
