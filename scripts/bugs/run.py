@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the bug scripts in the subdirectories of this file's directory, and prints one line for each.
 
-Exits with 0 if every selected script passed. README.md describes the environment.
+Exits with 0 if every selected script passed, and with --expected-failures in any case. README.md describes the environment.
 """
 
 from __future__ import annotations
@@ -42,6 +42,12 @@ def read_index() -> dict[str, tuple[str, int]]:
     return entries
 
 
+def read_open_bugs() -> set[str]:
+    """Returns the names in open.txt, whose scripts are expected to fail."""
+    lines = (line.strip() for line in (ROOT / "open.txt").read_text().splitlines())
+    return {line for line in lines if line and not line.startswith("#")}
+
+
 def get_script_name(path: Path) -> str:
     return f"{path.parent.name}/{path.stem}"
 
@@ -78,13 +84,20 @@ def main() -> int:
     parser.add_argument("--control", action="store_true", help="omit each trigger; every script must then pass")
     parser.add_argument("--jobs", type=int, default=4, help="scripts that run at once (default: 4)")
     parser.add_argument("--logs", type=Path, help="the directory for the output of the scripts")
+    parser.add_argument("--fixed", action="store_true", help="only the scripts that open.txt does not list")
+    parser.add_argument("--expected-failures", action="store_true", help="only the scripts in open.txt; report, and exit with 0")
+    parser.add_argument("--time-limit", type=int, metavar="SECONDS", help="start no script after this time")
     arguments = parser.parse_args()
     index = read_index()
+    open_bugs = read_open_bugs()
+    if unknown_names := sorted(name for name in open_bugs if not (ROOT / f"{name}.py").exists()):
+        parser.error(f"open.txt lists scripts that do not exist: {', '.join(unknown_names)}")
 
     def is_selected(name: str) -> bool:
         area, rank = index.get(name, ("", 0))
         is_match = any(fnmatch.fnmatch(name, pattern) for pattern in arguments.patterns)
-        return is_match and arguments.area in (None, area) and arguments.rank in (None, rank)
+        is_excluded = arguments.fixed if name in open_bugs else arguments.expected_failures
+        return is_match and not is_excluded and arguments.area in (None, area) and arguments.rank in (None, rank)
 
     paths = [path for path in sorted(ROOT.glob("*/*.py")) if is_selected(get_script_name(path)) and is_bug_script(path)]
     if not paths:
@@ -92,9 +105,20 @@ def main() -> int:
     log_directory = arguments.logs or Path(tempfile.mkdtemp(prefix="baltic-bugs-"))
     log_directory.mkdir(parents=True, exist_ok=True)
     options = ["--control"] if arguments.control else []
+    start_time = time.monotonic()
+
+    def run_within_limit(path: Path) -> str:
+        if arguments.time_limit is not None and time.monotonic() - start_time > arguments.time_limit:
+            return "skipped"
+        return run_script(path, options, log_directory)
+
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        counts = Counter(executor.map(lambda path: run_script(path, options, log_directory), paths))
-    print(f"{counts['pass']} passed, {counts['FAIL']} failed, {counts['ERROR']} script errors; logs in {log_directory}")
+        counts = Counter(executor.map(run_within_limit, paths))
+    details = f"{counts['ERROR']} script errors, {counts['skipped']} not started; logs in {log_directory}"
+    if arguments.expected_failures:
+        print(f"open bugs: {counts['FAIL']} expected failures, {counts['pass']} unexpected passes, {details}")
+        return 0
+    print(f"{counts['pass']} passed, {counts['FAIL']} failed, {details}")
     return 0 if counts["pass"] == len(paths) else 1
 
 
