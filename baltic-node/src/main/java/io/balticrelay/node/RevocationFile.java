@@ -10,7 +10,6 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.DurableFiles;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file {@code identity/revocations}: records of a fixed size, each a revocation and its CRC-32.
@@ -34,6 +34,9 @@ final class RevocationFile implements RevocationStore {
   private final Set<MemberId> revokedMembers = ConcurrentHashMap.newKeySet();
 
   private final DiskReads diskTasks;
+
+  /** The failure of the last append. Each append repeats the revocations of the failed ones. */
+  private volatile @Nullable StoreException appendFailure;
 
   RevocationFile(Path dataDirectory, DiskReads diskTasks) {
     this.diskTasks = diskTasks;
@@ -70,19 +73,29 @@ final class RevocationFile implements RevocationStore {
       byte[] body = WireWriter.encodeValue(revocation::writeTo);
       records.put(body).putInt(computeChecksum(body, 0));
     }
-    try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
-      // An incomplete record of an interrupted write is overwritten.
-      output.seek(output.length() / RECORD_BYTES * RECORD_BYTES);
-      output.write(records.array());
-    } catch (IOException e) {
-      throw new StoreException("cannot append to " + file + ": " + e, false, e);
+    try {
+      DurableFiles.appendRecords(file, RECORD_BYTES, records.array());
+    } catch (StoreException e) {
+      appendFailure = e;
+      throw e;
     }
+    appendFailure = null;
     CompletableFuture<Void> unused = syncFile();
   }
 
-  /** Makes the appended revocations durable, on a disk thread, and logs a failure. */
+  /**
+   * Makes the appended revocations durable, on a disk thread, and logs a failure. Fails while one
+   * is not written.
+   */
   CompletableFuture<Void> syncFile() {
-    return diskTasks.submitTask(() -> DurableFiles.syncFile(file));
+    return diskTasks.submitTask(
+        () -> {
+          StoreException failure = appendFailure;
+          if (failure != null) {
+            throw failure;
+          }
+          DurableFiles.syncFile(file);
+        });
   }
 
   /**

@@ -1,10 +1,14 @@
 package io.balticrelay.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
+import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +27,48 @@ class RevocationFileTest {
     return Arrays.stream(ids)
         .mapToObj(id -> new Revocation(new MemberId(id), new byte[Credential.SIGNATURE_BYTES]))
         .toList();
+  }
+
+  @Test
+  void nodeConfirmsARevocationOnlyOnceItIsWritten() throws IOException {
+    try (TestDeployment deployment = new TestDeployment(dataDirectory)) {
+      BalticNode node = deployment.startNode(deployment.createBuilder("laptop").setOffline(true));
+      Authority authority = Authority.fromSeed(1);
+      Revocation revocation = authority.revokeDevice(new MemberId(2));
+      Path file = deployment.getDataDirectory("laptop").resolve("identity/revocations");
+      // This device refuses each write with ENOSPC, and accepts an open.
+      Path fullDevice = Path.of("/dev/full");
+      assumeTrue(Files.isWritable(fullDevice));
+      Files.createSymbolicLink(file, fullDevice);
+
+      assertThatThrownBy(() -> TestDeployment.awaitResult(node.applyRevocation(revocation)))
+          .cause()
+          .isInstanceOfSatisfying(
+              StoreException.class, failure -> assertThat(failure.isDiskFull()).isTrue());
+      Files.delete(file);
+      TestDeployment.awaitResult(node.applyRevocation(revocation));
+
+      assertThat(
+              new RevocationFile(deployment.getDataDirectory("laptop"), diskReads)
+                  .readRevocations())
+          .extracting(Revocation::member)
+          .containsExactly(revocation.member());
+    }
+  }
+
+  @Test
+  void syncFailsWhileARevocationIsNotWritten() throws IOException {
+    Path file = Files.createDirectories(dataDirectory.resolve("identity/revocations"));
+    RevocationFile store =
+        new RevocationFile(dataDirectory, new DiskReads(Runnable::run, new StoreMonitor(null)));
+    assertThatThrownBy(() -> store.appendRevocations(createRevocations(1)))
+        .isInstanceOf(StoreException.class);
+    Files.delete(file);
+    Files.createFile(file);
+
+    assertThat(store.syncFile()).isCompletedExceptionally();
+    store.appendRevocations(createRevocations(1));
+    assertThat(store.syncFile()).isCompleted();
   }
 
   @Test

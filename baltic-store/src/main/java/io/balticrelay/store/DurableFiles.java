@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,6 +23,21 @@ public final class DurableFiles {
       new Disk().syncDirectory(Disk.getParent(path));
     } catch (IOException e) {
       throw Disk.createFailure("sync " + path.getFileName(), Disk.getParent(path), e);
+    }
+  }
+
+  /**
+   * Writes {@code records} after the last complete record of {@code file}, without a sync.
+   *
+   * @throws StoreException if the write fails
+   */
+  public static void appendRecords(Path file, int recordBytes, byte[] records) {
+    Path path = file.toAbsolutePath();
+    try (RandomAccessFile output = new RandomAccessFile(path.toFile(), "rw")) {
+      output.seek(output.length() / recordBytes * recordBytes);
+      output.write(records);
+    } catch (IOException e) {
+      throw Disk.createFailure("append to " + path.getFileName(), Disk.getParent(path), e);
     }
   }
 

@@ -340,10 +340,9 @@ public final class ContactClient implements SessionTable.Listener {
     }
     List<Contact> dialable = new ArrayList<>();
     for (Contact contact : contacts) {
-      boolean isExcluded =
-          contact.member != null
-              && (busyKeys.contains(contact.member) || listener.isBlocked(contact.member));
-      if (!isExcluded
+      // A blocked member is refused after the handshake, because another may have its address now.
+      boolean isConnected = contact.member != null && busyKeys.contains(contact.member);
+      if (!isConnected
           && contact.retryMillis <= self.getTimeMillis()
           && !busyKeys.containsAll(contact.addresses)) {
         dialable.add(contact);

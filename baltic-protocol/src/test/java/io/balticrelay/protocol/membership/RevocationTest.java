@@ -15,6 +15,8 @@ import io.balticrelay.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RevocationTest {
   private final TestNetwork network = new TestNetwork(1);
@@ -59,6 +61,40 @@ class RevocationTest {
     assertThat(contact.events.stream().distinct())
         .containsExactly(
             "revoked " + revocations.get(1).member(), "up " + phone.id, "frame " + phone.id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void joinsThroughANewContactAtTheAddressOfARevokedOne(boolean isAddressConfigured) {
+    TestMember phone = network.addMember(CONE, PHONE, "alpha");
+    network.runFor(10_000);
+    contact.isRunning = false;
+    phone.membership.applyRevocation(createRevocation(contact.id));
+    network.members.remove(contact);
+    TestMember replacement = network.addMember(PUBLIC, LAPTOP, "alpha");
+    replacement.address = contact.address;
+    replacement.start();
+    if (!isAddressConfigured) {
+      phone.setContacts();
+    }
+
+    phone.start();
+    network.runFor(5_000);
+
+    assertThat(phone.getPeers()).containsExactly(replacement.id);
+  }
+
+  @Test
+  void getsNoLinkToARevokedContactThatStillAnswers() {
+    TestMember phone = network.addMember(CONE, PHONE, "alpha");
+    network.runFor(10_000);
+    phone.membership.applyRevocation(createRevocation(contact.id));
+    phone.events.clear();
+
+    network.runFor(60_000);
+
+    assertThat(phone.getPeers()).isEmpty();
+    assertThat(phone.events).doesNotContain("up " + contact.id, "frame " + contact.id);
   }
 
   @Test

@@ -41,7 +41,7 @@ final class TestMember
 
   final MemberId id;
   final NatType natType;
-  final InetSocketAddress address;
+  InetSocketAddress address;
   final List<Neighbor> neighbors = new ArrayList<>();
   MembershipService membership;
   TestTransport transport;
