@@ -136,7 +136,10 @@ final class KeyPublisher {
 
   private void addStatement(String kind, long key, long version, ByteString body) {
     Statement statement = Statement.sign(authenticator, channel, kind, key, version, body);
-    StatementSet.AddResult result = statements.addStatement(statement);
+    // Signing a grant or a public key again is harmless, so a full disk withholds neither.
+    boolean isRepeatable = kind.equals(KeyGrant.KIND) || kind.equals(ChannelRoster.PUBLIC_KEY_KIND);
+    StatementSet.AddResult result =
+        isRepeatable ? statements.keepStatement(statement) : statements.addStatement(statement);
     if (result == StatementSet.AddResult.OVER_QUOTA) {
       throw new BalticException(
           BalticException.Reason.KEY_UNAVAILABLE,

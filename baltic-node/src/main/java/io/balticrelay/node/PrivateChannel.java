@@ -192,7 +192,7 @@ final class PrivateChannel {
     }
     if (!hasLoadedRosterFile) {
       // A lost or restored store must not make this device forget a removal or a key.
-      rosterFiles.getStatements(name).forEach(statements::addStatement);
+      rosterFiles.getStatements(name).forEach(statements::keepStatement);
       hasLoadedRosterFile = true;
     }
     publisher.publishPublicKey();
@@ -201,9 +201,9 @@ final class PrivateChannel {
     if (rosterFiles.setStatements(name, keyRing.getDurableStatements())) {
       engine.runtime.getDiskExecutor().execute(this::writeRosterFile);
     }
-    vault.storeKeys();
+    boolean areKeysStored = tryTask(vault::storeKeys);
     publishGrants(KeyRing::getOwnHeads);
-    hasUnpublishedChanges = false;
+    hasUnpublishedChanges = !areKeysStored;
   }
 
   /** Runs on a disk thread. */
@@ -222,6 +222,11 @@ final class PrivateChannel {
   ChannelAccess getAccess() {
     refreshKeyRing();
     return reader.getAccess();
+  }
+
+  boolean isMember() {
+    refreshKeyRing();
+    return keyRing.getRoster().isMember(self);
   }
 
   ChannelMembers getMembers() {

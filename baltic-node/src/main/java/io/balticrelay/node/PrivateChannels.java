@@ -196,6 +196,16 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   }
 
   @Override
+  public boolean isMember(ChannelId channel) {
+    KnownChannel known = knownChannels.get(channel);
+    if (known == null) {
+      return true;
+    }
+    PrivateChannel attached = channelsByName.get(known.name());
+    return attached != null && attached.isMember();
+  }
+
+  @Override
   public boolean needsKey(ChannelId channel, Post draft) {
     return isPrivate(channel) && ChannelCrypto.isDraft(draft);
   }

@@ -37,6 +37,7 @@ public final class Channel {
   private boolean isOverQuota;
   private long writeRetryMillis;
   private boolean hasWriteFailed;
+  private long rosterWaitStartMillis = -1;
 
   /** Why a device carries a channel. */
   public enum Role {
@@ -162,6 +163,17 @@ public final class Channel {
     this.isOwnFeedIncomplete = isOwnFeedIncomplete;
   }
 
+  /** Returns how long private drafts have waited for carriers to report removals, or -1. */
+  public long getRosterWaitMillis() {
+    return rosterWaitStartMillis < 0 ? -1 : context.getTimeMillis() - rosterWaitStartMillis;
+  }
+
+  public void setWaitingForRoster(boolean isWaiting) {
+    if (isWaiting != (rosterWaitStartMillis >= 0)) {
+      rosterWaitStartMillis = isWaiting ? context.getTimeMillis() : -1;
+    }
+  }
+
   public boolean isCaughtUp() {
     return syncState == SyncState.CURRENT;
   }
@@ -172,7 +184,7 @@ public final class Channel {
   }
 
   public boolean hasResponsiveLink() {
-    return context.getLinks().stream().anyMatch(link -> !link.getNeighbor().isSuspected());
+    return context.hasResponsiveLink();
   }
 
   /** Returns whether a peer responds or, in a channel without peers, any neighbor. */

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.Frame;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A neighbor that carries one of this device's channels. */
@@ -9,6 +10,7 @@ public final class ChannelPeer {
   private final Link link;
   private @Nullable StatusFrame status;
   private boolean isCompared;
+  private Consumer<Runnable> statementComparator = onCompared -> {};
   private boolean isEager;
   private boolean isOpen = true;
 
@@ -81,6 +83,16 @@ public final class ChannelPeer {
 
   public void setCompared(boolean isCompared) {
     this.isCompared = isCompared;
+  }
+
+  /** Runs {@code onCompared} once this device has every statement that the peer has now. */
+  public void compareStatements(Runnable onCompared) {
+    statementComparator.accept(onCompared);
+  }
+
+  /** Sets the implementation of {@link #compareStatements}. */
+  public void setStatementComparator(Consumer<Runnable> statementComparator) {
+    this.statementComparator = statementComparator;
   }
 
   /** Returns whether new messages are pushed to the peer; otherwise they are announced. */

@@ -21,6 +21,8 @@ public final class NodeContext extends PortContext {
 
   private final NetworkClock networkClock;
   private final SharedQuota sharedQuota = new SharedQuota();
+  private final PendingStateWrites pendingStateWrites;
+  private final OnlinePeriod onlinePeriod;
   private final Alarm syncAlarm;
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private long lastSyncMillis;
@@ -32,6 +34,8 @@ public final class NodeContext extends PortContext {
     super(ports);
     this.overlay = overlay;
     this.networkClock = new NetworkClock(ports.scheduler());
+    this.pendingStateWrites = new PendingStateWrites(this);
+    this.onlinePeriod = new OnlinePeriod(this);
     this.syncAlarm = createAlarm(this::requestSync);
   }
 
@@ -50,6 +54,14 @@ public final class NodeContext extends PortContext {
 
   public SharedQuota getSharedQuota() {
     return sharedQuota;
+  }
+
+  public PendingStateWrites getPendingStateWrites() {
+    return pendingStateWrites;
+  }
+
+  public OnlinePeriod getOnlinePeriod() {
+    return onlinePeriod;
   }
 
   public PrivacyPolicy getPrivacyPolicy() {
@@ -77,13 +89,20 @@ public final class NodeContext extends PortContext {
     return links.values();
   }
 
+  boolean hasResponsiveLink() {
+    return links.values().stream().anyMatch(link -> !link.getNeighbor().isSuspected());
+  }
+
   public @Nullable Link findLink(Neighbor neighbor) {
     return links.get(neighbor);
   }
 
   public Link addLink(Neighbor neighbor) {
     Link link = new Link(neighbor, overlay);
+    // The new link must not hide that the others have stopped responding.
+    onlinePeriod.updateState();
     links.put(neighbor, link);
+    onlinePeriod.updateState();
     return link;
   }
 

@@ -12,11 +12,24 @@ public interface PrivacyPolicy {
   /** The policy of a device without private channels. */
   PrivacyPolicy NONE = channel -> channel;
 
+  /** Lets a post that is made at the first link be saved within the default timeout of 10 s. */
+  int REQUIRED_ONLINE_MILLIS = 8_000;
+
   /** Returns the id by which this device's messages in other channels name {@code channel}. */
   ChannelId getAlias(ChannelId channel);
 
   default boolean isPrivate(ChannelId channel) {
     return false;
+  }
+
+  /** Returns false if {@code channel} is private, and this device is not known to be a member. */
+  default boolean isMember(ChannelId channel) {
+    return true;
+  }
+
+  /** Returns how long the device looks for carriers after connecting, before it encrypts. */
+  default int getRequiredOnlineMillis() {
+    return REQUIRED_ONLINE_MILLIS;
   }
 
   /** Returns the bytes by which payloads and digest steps may exceed their limits. */

@@ -10,7 +10,6 @@ import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.port.Counter;
-import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -92,6 +91,7 @@ public final class AntiEntropy implements ListingQueue.Host {
   public void addPeer(ChannelPeer peer) {
     PeerState state = new PeerState(peer);
     peers.put(peer, state);
+    peer.setStatementComparator(state.statementExchange.reconciler::requestComparison);
     queueComparison(state);
     state.sendStatus();
   }
@@ -201,6 +201,8 @@ public final class AntiEntropy implements ListingQueue.Host {
 
   /** Repeats the comparisons that are due. Called once a second. */
   public void runMaintenance() {
+    // An outage must end the period even if no post is waiting meanwhile.
+    context.getOnlinePeriod().updateState();
     for (PeerState state : peers.values()) {
       state.checkHashes();
       state.heads.startComparisonIfDue();
@@ -276,15 +278,11 @@ public final class AntiEntropy implements ListingQueue.Host {
     }
 
     private void addStatements(List<Statement> received) {
-      try {
-        for (Statement statement : received) {
-          if (statements.addStatement(statement) == StatementSet.AddResult.FORGED) {
-            context.rejectPeer(peer.getLink(), "forged statement");
-            return;
-          }
+      for (Statement statement : received) {
+        if (statements.keepStatement(statement) == StatementSet.AddResult.FORGED) {
+          context.rejectPeer(peer.getLink(), "forged statement");
+          return;
         }
-      } catch (StoreException e) {
-        context.incrementCounter(Counter.STORE_FAILURES);
       }
     }
   }

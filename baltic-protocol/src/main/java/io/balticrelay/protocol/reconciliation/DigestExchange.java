@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>After a change, eager peers get the summary at once and lazy ones with the next heartbeat. A
  * lazy summary that the tree does not make obsolete in time is fetched, and its sender is grafted.
  * One request is open at a time, and its answer uses the bulk lane. A member without a digest
- * relays between those that have one.
+ * relays between those that have one, and so does one whose {@link DigestGate} is closed.
  */
 public final class DigestExchange {
   private static final int PUSH_DELAY_MILLIS = 50;
@@ -56,7 +56,14 @@ public final class DigestExchange {
   private final Map<RelayPath, ByteString> awaitedSummaries = new HashMap<>();
 
   private final Set<ChannelPeer> peersWithoutDigest = new HashSet<>();
+  private final DigestGate gate;
+  private final Runnable pushTask = this::pushSummary;
+  private final Runnable answerTask = this::answerRequests;
+  private @Nullable Digest attachedDigest;
+
+  /** The attached digest while the gate is open, and otherwise null. */
   private @Nullable Digest digest;
+
   private @Nullable OfferedSummary requestedOffer;
   private @Nullable ByteString pushedSummary;
   private @Nullable ByteString announcedSummary;
@@ -93,26 +100,45 @@ public final class DigestExchange {
     this.channel = channel;
     this.context = channel.getContext();
     this.listener = listener;
-    pushTimer = context.createAlarm(this::pushSummary);
-    answerTimer = context.createAlarm(this::answerRequests);
+    gate = new DigestGate(channel, this::updateDigest);
+    pushTimer = context.createAlarm(this::pushChange);
+    answerTimer = context.createAlarm(() -> gate.runAfterCheck(answerTask));
     fetchTimer = context.createAlarm(this::advanceExchange);
   }
 
   /** Attaches {@code newDigest}, or detaches the present one if it is null. */
   public void setDigest(@Nullable Digest newDigest) {
+    attachedDigest = newDigest;
+    hasFailed = false;
+    activateDigest(getUsableDigest());
+  }
+
+  private @Nullable Digest getUsableDigest() {
+    return attachedDigest != null && gate.isOpen() ? attachedDigest : null;
+  }
+
+  /** Follows the gate. */
+  private void updateDigest() {
+    Digest usableDigest = getUsableDigest();
+    if ((usableDigest == null) != (digest == null)) {
+      activateDigest(usableDigest);
+    }
+  }
+
+  private void activateDigest(@Nullable Digest newDigest) {
     digest = newDigest;
     offers.clear();
     awaitedSummaries.clear();
     requestedOffer = null;
     pushedSummary = null;
-    hasFailed = false;
     restartCatchUp();
     announceChange();
   }
 
   /** Returns whether the digest has yet to be compared with the peers', or to fetch from them. */
   public boolean isCatchingUp() {
-    return isCatchingUp && !channel.getPeers().isEmpty();
+    boolean isWaiting = digest == null && attachedDigest != null && gate.isMember();
+    return (isCatchingUp || isWaiting) && !channel.getPeers().isEmpty();
   }
 
   /** Compares the digest with every peer's, as after a suspension. */
@@ -157,13 +183,15 @@ public final class DigestExchange {
   }
 
   public void onHeartbeat() {
+    updateDigest();
+    gate.advanceCheck();
     if (digest == null) {
       return;
     }
     long nowMillis = context.getTimeMillis();
     if (nowMillis >= nextPollMillis) {
       nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
-      pushSummary();
+      pushChange();
     }
     boolean isQueryDue = nowMillis >= nextQueryMillis;
     nextQueryMillis = isQueryDue ? nowMillis + QUERY_INTERVAL_MILLIS : nextQueryMillis;
@@ -178,6 +206,12 @@ public final class DigestExchange {
     }
     announcedSummary = pushedSummary;
     advanceExchange();
+  }
+
+  private void pushChange() {
+    if (!gate.isPrivate() || !Objects.equals(summarizeState(), pushedSummary)) {
+      gate.runAfterCheck(pushTask);
+    }
   }
 
   private void pushSummary() {
@@ -196,6 +230,7 @@ public final class DigestExchange {
   }
 
   public void onFrame(ChannelPeer sender, DigestFrame frame) {
+    updateDigest();
     if (!frame.remainingMembers().isEmpty() || (digest == null && frame.step() == Step.NOTICE)) {
       relayFrame(sender, frame);
     } else {
@@ -242,7 +277,7 @@ public final class DigestExchange {
         if (receivedRequests.size() < MAX_OFFER_COUNT || hasCapacity(route.peer, Lane.BULK)) {
           receivedRequests.put(route, body);
         }
-        answerRequests();
+        gate.runAfterCheck(answerTask);
       }
       case DELTA -> mergeDelta(route, body);
       case ABSENT -> {
@@ -337,7 +372,8 @@ public final class DigestExchange {
     if (requestedOffer == null) {
       requestNextOffer(nowMillis);
     }
-    if (isCatchingUp()
+    if (isCatchingUp
+        && !channel.getPeers().isEmpty()
         && awaitedSummaries.isEmpty()
         && (queriedPeers.isEmpty() || nowMillis >= queryDeadlineMillis)) {
       isCatchingUp = false;
@@ -370,7 +406,7 @@ public final class DigestExchange {
 
   private @Nullable ByteString callDigest(Call call) {
     try {
-      byte[] body = digest == null ? null : call.computeBody(digest);
+      byte[] body = digest == null || !gate.isOpen() ? null : call.computeBody(digest);
       int overheadBytes = context.getPrivacyPolicy().getOverheadBytes(channel.getId());
       if (body != null && body.length > Digest.MAX_BYTES + overheadBytes) {
         throw new IllegalStateException(

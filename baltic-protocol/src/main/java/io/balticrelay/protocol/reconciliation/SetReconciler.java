@@ -50,6 +50,12 @@ public final class SetReconciler<T> {
   private @Nullable Comparison answered;
   private boolean hasBegun;
 
+  /** The callbacks that wait for {@link #requested}, or a comparison that replaces it. */
+  private final List<Runnable> coveredCallbacks = new ArrayList<>();
+
+  /** The callbacks that wait for a comparison which is yet to be opened. */
+  private final List<Runnable> queuedCallbacks = new ArrayList<>();
+
   /** The weight in this end's opening, if it had received none before. */
   private @Nullable Long firstWeight;
 
@@ -82,12 +88,26 @@ public final class SetReconciler<T> {
     sendHashes(false);
   }
 
+  /** Runs {@code callback} after a comparison that this end opens now, or after the running one. */
+  void requestComparison(Runnable callback) {
+    queuedCallbacks.add(callback);
+    startAwaitedComparison();
+  }
+
+  private void startAwaitedComparison() {
+    if (requested == null && !(queuedCallbacks.isEmpty() && coveredCallbacks.isEmpty())) {
+      startComparison();
+    }
+  }
+
   /** Like {@link #startComparison}, but sends nothing before {@link #sendHashes}. */
   void prepareComparison() {
     if (answered != null) {
       answered.isSuperseded = true;
     }
     requested = new Comparison(random.nextInt(), hasBegun);
+    coveredCallbacks.addAll(queuedCallbacks);
+    queuedCallbacks.clear();
     if (!hasBegun) {
       firstWeight = set.getWeight();
     }
@@ -160,6 +180,7 @@ public final class SetReconciler<T> {
     if (requested != null) {
       requested.sendSteps();
     }
+    startAwaitedComparison();
   }
 
   private int countItems(KeyRange keys) {
@@ -359,10 +380,16 @@ public final class SetReconciler<T> {
 
     private void finish() {
       if (isOpen()) {
+        List<Runnable> callbacks = new ArrayList<>();
+        if (this == requested) {
+          callbacks.addAll(coveredCallbacks);
+          coveredCallbacks.clear();
+        }
         close();
         if (!isSuperseded) {
           peer.onCompared();
         }
+        callbacks.forEach(Runnable::run);
       }
     }
   }

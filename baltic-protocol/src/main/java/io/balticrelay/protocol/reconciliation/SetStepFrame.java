@@ -41,6 +41,12 @@ public sealed interface SetStepFrame extends ChannelFrame {
       return new Statements(channel, SetStep.readFrom(reader, Statement::readFrom));
     }
 
+    /** Private posts wait for these comparisons, so no catch-up may delay them. */
+    @Override
+    public Lane getLane() {
+      return Lane.LIVE;
+    }
+
     @Override
     public int getType() {
       return FrameTypes.STATEMENTS;

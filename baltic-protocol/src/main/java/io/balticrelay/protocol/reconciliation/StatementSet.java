@@ -2,6 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.PendingStateWrites;
 import io.balticrelay.protocol.channel.SharedQuota;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Quotas keep a member from filling the others' heaps. At a quota its lowest versions are
  * evicted, so all carriers keep the same statements, whatever the order of their arrival.
+ *
+ * <p>A failed write discards no statement that {@link #keepStatement} has verified: it may be a
+ * removal or a retention policy. It takes effect in memory, and its write is retried.
  */
 public final class StatementSet implements ReconciledSet<Statement> {
   /** The quota of one member in one channel, for each {@link Category}. */
@@ -50,6 +55,7 @@ public final class StatementSet implements ReconciledSet<Statement> {
 
   private final ChannelId channel;
   private final StateStore state;
+  private final PendingStateWrites pendingWrites;
   private final Authenticator authenticator;
   private final SharedQuota sharedQuota;
   private final Map<String, Entry> entriesByStateKey = new HashMap<>();
@@ -100,12 +106,19 @@ public final class StatementSet implements ReconciledSet<Statement> {
     this.state = context.getStore().getChannelState(channel);
     this.authenticator = context.getAuthenticator();
     this.sharedQuota = context.getSharedQuota();
+    this.pendingWrites = context.getPendingStateWrites();
     for (String stateKey : state.listKeys(KEY_PREFIX)) {
-      byte[] bytes = state.readValue(stateKey);
-      if (bytes != null) {
-        Statement statement = WireReader.decodeValue(ByteBuffer.wrap(bytes), Statement::readFrom);
-        putEntry(stateKey, new Entry(statement, Identifiers.hashToLong(bytes), bytes.length));
-      }
+      loadEntry(stateKey, state.readValue(stateKey));
+    }
+    pendingWrites.getUpdates(channel).forEach(this::loadEntry);
+  }
+
+  private void loadEntry(String stateKey, byte @Nullable [] bytes) {
+    if (bytes == null) {
+      removeEntry(stateKey);
+    } else if (stateKey.startsWith(KEY_PREFIX)) {
+      Statement statement = WireReader.decodeValue(ByteBuffer.wrap(bytes), Statement::readFrom);
+      putEntry(stateKey, new Entry(statement, Identifiers.hashToLong(bytes), bytes.length));
     }
   }
 
@@ -123,10 +136,17 @@ public final class StatementSet implements ReconciledSet<Statement> {
     return statements;
   }
 
-  /** Takes values of {@link Statement#computeFingerprint}. */
+  /**
+   * Returns whether the statements are present and written. Takes values of {@link
+   * Statement#computeFingerprint}.
+   */
   public boolean containsAll(List<Long> fingerprints) {
+    Map<String, byte @Nullable []> unwritten = pendingWrites.getUpdates(channel);
     for (long fingerprint : fingerprints) {
-      if (index.getItems(fingerprint, fingerprint).isEmpty()) {
+      List<Entry> entries = index.getItems(fingerprint, fingerprint);
+      if (entries.isEmpty()
+          || (!unwritten.isEmpty()
+              && unwritten.containsKey(createStateKey(entries.get(0).statement)))) {
         return false;
       }
     }
@@ -134,11 +154,22 @@ public final class StatementSet implements ReconciledSet<Statement> {
   }
 
   /**
-   * Verifies and stores {@code statement}, which is durable after the store's next sync.
+   * Verifies and stores {@code statement}. The whole set is durable after the store's next sync.
    *
-   * @throws io.balticrelay.protocol.port.StoreException if the write fails
+   * @throws io.balticrelay.protocol.port.StoreException if a write fails; it is then not added
    */
   public AddResult addStatement(Statement statement) {
+    pendingWrites.writeUpdates(channel);
+    return insertStatement(statement, state::writeValue);
+  }
+
+  /** Like {@link #addStatement}, but adds {@code statement} even if its write must be retried. */
+  public AddResult keepStatement(Statement statement) {
+    return insertStatement(
+        statement, (stateKey, bytes) -> pendingWrites.submitUpdate(channel, stateKey, bytes));
+  }
+
+  private AddResult insertStatement(Statement statement, BiConsumer<String, byte[]> writer) {
     byte[] bytes = WireWriter.encodeValue(statement::writeTo);
     Entry entry = new Entry(statement, Identifiers.hashToLong(bytes), bytes.length);
     String stateKey = createStateKey(statement);
@@ -153,12 +184,12 @@ public final class StatementSet implements ReconciledSet<Statement> {
     if (!statement.isAuthentic(channel, authenticator)) {
       return AddResult.FORGED;
     }
+    writer.accept(stateKey, bytes);
     for (Entry evicted : evictions) {
       String evictedKey = createStateKey(evicted.statement);
-      state.removeValue(evictedKey);
+      pendingWrites.submitUpdate(channel, evictedKey, null);
       removeEntry(evictedKey);
     }
-    state.writeValue(stateKey, bytes);
     putEntry(stateKey, entry);
     listeners.forEach(listener -> listener.accept(statement));
     return AddResult.ADDED;

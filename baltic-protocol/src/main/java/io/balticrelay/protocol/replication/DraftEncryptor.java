@@ -5,22 +5,26 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.reconciliation.RosterCheck;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Gives the drafts of a private channel their key, once the device has learned of the removals that
- * its peers know. The ciphertext replaces the draft in the outbox, and is durable before it is
+ * Gives the drafts of a private channel their key, after a {@link RosterCheck} that began when they
+ * were already stored. The ciphertext replaces the draft in the outbox, and is durable before it is
  * sequenced, so a post that may have left the device is never encrypted again. A new key reaches
  * the peers before its first ciphertext, because readers wait at a message whose key is missing.
  */
 final class DraftEncryptor {
-  /** The longest wait for a peer that does not finish its comparison. */
-  private static final int COMPARISON_TIMEOUT_MILLIS = 30_000;
+  /** The longest wait for the membership to find the channel's carriers. */
+  private static final int SEARCH_TIMEOUT_MILLIS = 30_000;
 
   /**
    * The longest wait for peers to report a new key. Other signers can keep their sets different.
@@ -34,12 +38,11 @@ final class DraftEncryptor {
   private final StatementSet statements;
   private final ForkGuard guard;
   private final Alarm retryAlarm;
+  private final RosterCheck rosterCheck;
 
-  /** Whether the statements have been compared since the channel last had no peer. */
-  private boolean isCompared;
+  /** The unencrypted drafts that existed when the present round of {@link #rosterCheck} began. */
+  private final Set<Post> coveredDrafts = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private long waitStartMillis = -1;
-  private long resumeCount;
   private boolean isSyncing;
 
   /** The required statements for which {@link #checkKeySpread} has last succeeded. */
@@ -54,6 +57,7 @@ final class DraftEncryptor {
     this.context = channel.getContext();
     this.statements = statements;
     this.guard = guard;
+    this.rosterCheck = new RosterCheck(channel, retryAlarm);
   }
 
   boolean needsKey(Post draft) {
@@ -62,7 +66,12 @@ final class DraftEncryptor {
 
   /** Encrypts at most the first {@code maxCount} of {@code drafts}, unless they must still wait. */
   void encryptDrafts(Deque<Post> drafts, int maxCount) {
-    if (isSyncing || !checkComparison()) {
+    if (isSyncing) {
+      return;
+    }
+    boolean isChecked = checkRoster(drafts);
+    channel.setWaitingForRoster(!isChecked);
+    if (!isChecked) {
       return;
     }
     Map<Long, Post> encryptedPosts = new HashMap<>();
@@ -70,13 +79,14 @@ final class DraftEncryptor {
         () -> {
           for (Post draft : drafts) {
             Post encrypted =
-                encryptedPosts.size() < maxCount && needsKey(draft)
+                encryptedPosts.size() < maxCount && coveredDrafts.contains(draft) && needsKey(draft)
                     ? context.getPrivacyPolicy().encryptDraft(channel.getId(), statements, draft)
                     : null;
             if (encrypted == null) {
               return;
             }
             context.getStore().getOutbox().replacePost(channel.getId(), encrypted);
+            coveredDrafts.remove(draft);
             encryptedPosts.put(draft.id(), encrypted);
           }
         });
@@ -140,31 +150,23 @@ final class DraftEncryptor {
   }
 
   /** Returns whether every carrier in reach has had the opportunity to report a removal. */
-  private boolean checkComparison() {
-    if (resumeCount != context.getOverlay().getResumeCount() || channel.countPeers() == 0) {
-      resetComparison();
+  private boolean checkRoster(Deque<Post> drafts) {
+    if (!coveredDrafts.contains(drafts.getFirst())) {
+      coveredDrafts.clear();
+      coveredDrafts.addAll(drafts);
+      rosterCheck.startRound();
     }
-    if (channel.countPeers() == 0) {
-      return channel.getPeers().isEmpty() && guard.isComparisonConclusive();
-    }
-    waitStartMillis = waitStartMillis < 0 ? context.getTimeMillis() : waitStartMillis;
-    isCompared |=
-        (channel.countPeers(peer -> !peer.isCompared()) == 0
-                && (guard.isComparisonConclusive() || channel.isSettled()))
-            || context.getTimeMillis() - waitStartMillis > COMPARISON_TIMEOUT_MILLIS;
-    return isCompared;
+    return rosterCheck.advanceRound()
+        && (guard.isComparisonConclusive()
+            || channel.isSettled()
+            || Math.min(
+                    channel.getRosterWaitMillis(), context.getOnlinePeriod().getDurationMillis())
+                > SEARCH_TIMEOUT_MILLIS);
   }
 
   void onPeerRemoved() {
     if (channel.countPeers() == 0) {
-      resetComparison();
+      keyDeadlineMillis = -1;
     }
-  }
-
-  private void resetComparison() {
-    resumeCount = context.getOverlay().getResumeCount();
-    isCompared = false;
-    waitStartMillis = -1;
-    keyDeadlineMillis = -1;
   }
 }

@@ -110,7 +110,7 @@ final class ReplicaPlacement {
         || laptopCount >= Publisher.HOLDER_COUNT) {
       laptopDeadlineMillis = nowMillis + SHORTAGE_MILLIS;
     }
-    long stallMillis = saves.getStallMillis();
+    long stallMillis = Math.max(saves.getStallMillis(), channel.getRosterWaitMillis());
     requestCount = stallMillis < SEARCH_MILLIS ? 0 : requestCount;
     if (channel.getRole() == Channel.Role.ARCHIVE) {
       return;

@@ -24,6 +24,7 @@ final class FakeLink implements Neighbor {
   boolean isOpen = true;
   boolean isRelayed;
   boolean isOnLan;
+  boolean isSuspected;
 
   /** Replaces each frame before it is sent; null drops it. */
   UnaryOperator<Frame> filter = frame -> frame;
@@ -107,7 +108,7 @@ final class FakeLink implements Neighbor {
 
   @Override
   public boolean isSuspected() {
-    return false;
+    return isSuspected;
   }
 
   @Override

@@ -8,10 +8,12 @@ import io.balticrelay.protocol.channel.SharedQuota;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.reconciliation.SetStep;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.reconciliation.StatementSet.AddResult;
+import io.balticrelay.protocol.wire.Frame;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,12 @@ class PrivatePostTest {
         @Override
         public ChannelId getAlias(ChannelId channel) {
           return channel;
+        }
+
+        /** {@link RosterCheckTest} covers the default. */
+        @Override
+        public int getRequiredOnlineMillis() {
+          return 0;
         }
 
         @Override
@@ -104,8 +112,7 @@ class PrivatePostTest {
     fleet.linkToAll(author, laptops);
     author.postMessage();
     fleet.advanceTime(2_000);
-    author.links.forEach(
-        link -> link.filter = frame -> frame instanceof SetStepFrame.Statements ? null : frame);
+    author.links.forEach(link -> link.filter = PrivatePostTest::removeStatements);
     Statement grant = createStatement(CHANNEL, StatementSet.GRANT_KIND, 0, 10);
     author.service.getStatements(CHANNEL).addStatement(grant);
     requiredStatements.add(grant.computeFingerprint());
@@ -177,6 +184,23 @@ class PrivatePostTest {
     fleet.advanceTime(30_000);
 
     assertThat(author.getHolders(postId)).hasSize(3);
+  }
+
+  /** Lets a comparison finish without the delivery of a statement. */
+  private static Frame removeStatements(Frame frame) {
+    if (!(frame instanceof SetStepFrame.Statements statements)) {
+      return frame;
+    }
+    SetStep<Statement> step = statements.step();
+    return new SetStepFrame.Statements(
+        CHANNEL,
+        new SetStep<>(
+            step.comparisonId(),
+            step.isRepeat(),
+            step.weight(),
+            step.endsTurn(),
+            step.ranges(),
+            List.of()));
   }
 
   private AddResult addStatement(

@@ -1,0 +1,90 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.OnlinePeriod;
+import io.balticrelay.protocol.context.Alarm;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps a private channel's digest from members whose removal this device has missed. The digest
+ * takes no part in the exchange until a {@link RosterCheck} has passed in the present {@link
+ * OnlinePeriod}, and each change and delta waits for a further one. An open channel never waits.
+ */
+final class DigestGate {
+  private final Channel channel;
+  private final NodeContext context;
+  private final RosterCheck check;
+  private final Runnable openListener;
+  private final Alarm alarm;
+
+  /** The tasks that the running round covers. */
+  private final Set<Runnable> coveredTasks = new LinkedHashSet<>();
+
+  private final Set<Runnable> queuedTasks = new LinkedHashSet<>();
+  private long checkedPeriodNumber = -1;
+
+  /** Takes the {@code openListener} that runs after each check which {@link #isOpen} has begun. */
+  DigestGate(Channel channel, Runnable openListener) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.openListener = openListener;
+    this.alarm = context.createAlarm(this::advanceCheck);
+    this.check = new RosterCheck(channel, alarm);
+  }
+
+  /** Returns whether this device's own access allows the exchange, now or after a check. */
+  boolean isMember() {
+    return context.getPrivacyPolicy().isMember(channel.getId());
+  }
+
+  /** Returns whether the digest may be used now. Begins a check if one is missing. */
+  boolean isOpen() {
+    if (!isPrivate()) {
+      return true;
+    } else if (!isMember()) {
+      return false;
+    }
+    OnlinePeriod period = context.getOnlinePeriod();
+    period.updateState();
+    if (checkedPeriodNumber == period.getNumber()) {
+      return true;
+    } else if (!coveredTasks.contains(openListener)) {
+      runAfterCheck(openListener);
+    }
+    return false;
+  }
+
+  /** Runs {@code task} once, after a check that begins no earlier than this call. */
+  void runAfterCheck(Runnable task) {
+    if (!isPrivate()) {
+      task.run();
+    } else {
+      queuedTasks.add(task);
+      alarm.scheduleWithin(0);
+    }
+  }
+
+  /** Advances the check for the waiting tasks. Called with each heartbeat, for the timeouts. */
+  void advanceCheck() {
+    if (coveredTasks.isEmpty()) {
+      coveredTasks.addAll(queuedTasks);
+      queuedTasks.clear();
+      check.startRound();
+    }
+    if (!coveredTasks.isEmpty() && check.advanceRound()) {
+      checkedPeriodNumber = context.getOnlinePeriod().getNumber();
+      List<Runnable> tasks = new ArrayList<>(coveredTasks);
+      coveredTasks.clear();
+      tasks.forEach(Runnable::run);
+      alarm.scheduleWithin(0);
+    }
+  }
+
+  boolean isPrivate() {
+    return context.getPrivacyPolicy().isPrivate(channel.getId());
+  }
+}
