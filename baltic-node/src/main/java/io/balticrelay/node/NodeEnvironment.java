@@ -32,7 +32,9 @@ class NodeEnvironment {
       Executor diskExecutor,
       MigrationListener listener)
       throws IOException {
-    return DiskStore.open(directory, self, protocolExecutor, diskExecutor, listener);
+    DiskStore store = DiskStore.open(directory, self, protocolExecutor, diskExecutor, listener);
+    store.requireOwnStore();
+    return store;
   }
 
   /** Returns a transport to use in place of the machine's sockets, or null. */

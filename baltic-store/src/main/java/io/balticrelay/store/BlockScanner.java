@@ -5,14 +5,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a file's blocks through a buffer. A missing file counts as empty. */
+/** Reads a file's blocks through a buffer. A missing file counts as empty; other errors throw. */
 final class BlockScanner implements Closeable {
   private static final int BUFFER_BYTES = 64 * 1024;
 
@@ -22,24 +21,14 @@ final class BlockScanner implements Closeable {
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long bufferPosition;
 
-  /**
-   * Opens {@code path}.
-   *
-   * @param isReplaceable whether the data can be rebuilt or fetched again, so that a read error
-   *     makes a block invalid instead of throwing
-   */
-  BlockScanner(Disk disk, Path path, boolean isReplaceable) throws IOException {
-    FileChannel channel = Files.exists(path) ? disk.openFile(path, StandardOpenOption.READ) : null;
-    fileBytes = channel == null ? 0 : channel.size();
+  BlockScanner(Disk disk, Path path) throws IOException {
+    fileBytes = Disk.readFileBytes(path);
+    FileChannel channel = fileBytes == 0 ? null : disk.openFile(path, StandardOpenOption.READ);
     resource = channel == null ? () -> {} : channel;
     source =
         (position, byteCount) -> {
           ByteBuffer bytes = ByteBuffer.allocate(byteCount);
-          if (isReplaceable) {
-            Disk.readIntactPrefix(Objects.requireNonNull(channel), bytes, position);
-          } else {
-            Disk.readFully(Objects.requireNonNull(channel), bytes, position);
-          }
+          Disk.readFully(path, Objects.requireNonNull(channel), bytes, position);
           return bytes;
         };
   }

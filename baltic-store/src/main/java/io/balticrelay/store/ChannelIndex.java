@@ -147,6 +147,11 @@ final class ChannelIndex {
             >= (previous.getIndex() > 0 ? lastInnerGapPosition : lastGapPosition);
   }
 
+  /** Adds a feed of the floor, before a rebuild replays the records above it. */
+  synchronized void addFloorFeed(Feed feed) {
+    feeds.markModified(feed);
+  }
+
   /** Adds a stored record, unless it does not fit its feed. It does not update the vector. */
   synchronized void replayRecord(RecordHeader header, long endPosition, long headerBytes)
       throws IOException {
@@ -181,18 +186,19 @@ final class ChannelIndex {
     addToVector(applyRecord(feed, header, header.previousBranch()));
   }
 
-  /** Removes the messages, and those that follow them, from the vector. */
-  synchronized void markLost(List<SegmentCheck.LostSpan> spans) throws IOException {
+  /** Removes the messages, and those that follow them, from the vector, or restores them. */
+  synchronized void setLost(List<SegmentCheck.LostSpan> spans, boolean isLost) throws IOException {
     Set<Feed> changedFeeds = new LinkedHashSet<>();
     for (SegmentCheck.LostSpan span : spans) {
 
       for (long sequence = span.firstSequence(); sequence <= span.lastSequence(); sequence++) {
         // A known loss changes no head, whose read could schedule the same check again.
-        if (!getFeed(span.author()).getBranches().get(span.branch()).isLost(sequence)) {
+        Branch branch = getFeed(span.author()).getBranches().get(span.branch());
+        if (branch.hasSequence(sequence) && branch.isLost(sequence) != isLost) {
           beginChange(span.author(), changedFeeds)
               .getBranches()
               .get(span.branch())
-              .setLost(sequence, true);
+              .setLost(sequence, isLost);
         }
       }
     }

@@ -28,18 +28,16 @@ record Checkpoint(
   /** The newest checkpoint, from which a start replays. */
   static final String FILE_NAME = "checkpoint";
 
-  /** The checkpoint at the end of the pruned records, from which a rebuild replays. */
-  static final String FLOOR_FILE_NAME = "floor";
-
   /** Returns null if the file is missing or invalid, or if a run does not have its size. */
   static @Nullable Checkpoint readFile(StoreContext context, Path path) throws IOException {
     Path directory = Disk.getParent(path);
     Function<WireReader, SortedRun> runDecoder =
         reader ->
             new SortedRun(
-                context, RunList.getRunPath(directory, reader.readLong()), reader.readVarint());
+                    context, RunList.getRunPath(directory, reader.readLong()), reader.readVarint())
+                .asDerived();
     Checkpoint checkpoint;
-    try (BlockScanner scanner = new BlockScanner(context.disk(), path, true)) {
+    try (BlockScanner scanner = new BlockScanner(context.disk(), path)) {
       checkpoint =
           scanner.readBlock(
               0,
@@ -58,11 +56,16 @@ record Checkpoint(
       return null;
     }
     for (SortedRun run : checkpoint.listRuns()) {
-      if (run.getPath().toFile().length() != run.getFileBytes()) {
+      if (Disk.readFileBytes(run.getPath()) != run.getFileBytes()) {
         return null;
       }
     }
     return checkpoint;
+  }
+
+  /** Returns the checkpoint of a log that has no record above {@code floor}, without its feeds. */
+  static Checkpoint fromFloor(LogPrefix floor) {
+    return new Checkpoint(floor, floor, RunList.EMPTY, RunList.EMPTY, List.of());
   }
 
   /** Returns whether a run orders messages of format 1 by sequence number, and not by offset. */

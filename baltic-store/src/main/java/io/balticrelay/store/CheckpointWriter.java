@@ -20,9 +20,11 @@ final class CheckpointWriter {
 
   private final StoreContext context;
   private final SegmentDirectory directory;
+  private final FloorFiles floors;
   private volatile boolean isCancelled;
 
-  CheckpointWriter(StoreContext context, SegmentDirectory directory) {
+  CheckpointWriter(StoreContext context, SegmentDirectory directory, FloorFiles floors) {
+    this.floors = floors;
     this.context = context;
     this.directory = directory;
   }
@@ -54,8 +56,8 @@ final class CheckpointWriter {
                   FeedTable.KEY_LENGTH);
       RunList feedRuns = base.feedRuns().replaceSuffix(feedStart, writeRun(feedRows, row -> row));
       Checkpoint checkpoint = addMessageRun(changes, feedRuns);
-      if (hasPruned) {
-        writeFloor(changes.floor, feedRuns);
+      if (hasPruned || floors.isStale(changes.floor.position())) {
+        floors.writeCopies(changes.floor, feedRuns);
       }
       checkpoint.writeFile(context, directory.getPath().resolve(Checkpoint.FILE_NAME));
       return checkpoint;
@@ -66,18 +68,22 @@ final class CheckpointWriter {
   }
 
   /**
-   * Deletes the runs that neither {@code current} nor a checkpoint file names, and pruned segments.
+   * Deletes the runs that neither {@code current} nor the checkpoint file names, and pruned
+   * segments.
    */
   synchronized void deleteUnusedFiles(Checkpoint current) {
     try {
       requireNotCancelled();
       Set<Path> usedPaths = new HashSet<>();
       current.listRuns().forEach(run -> usedPaths.add(run.getPath()));
-      for (String name : List.of(Checkpoint.FILE_NAME, Checkpoint.FLOOR_FILE_NAME)) {
-        Checkpoint checkpoint = Checkpoint.readFile(context, directory.getPath().resolve(name));
-        if (checkpoint != null) {
-          checkpoint.listRuns().forEach(run -> usedPaths.add(run.getPath()));
-        }
+      directory.deleteSegmentsBefore(current.floor().position(), context.files());
+      if (floors.mayNeedRuns()) {
+        return;
+      }
+      Checkpoint written =
+          Checkpoint.readFile(context, directory.getPath().resolve(Checkpoint.FILE_NAME));
+      if (written != null) {
+        written.listRuns().forEach(run -> usedPaths.add(run.getPath()));
       }
       for (String name : Disk.listFileNames(directory.getPath())) {
         if (name.contains(RunList.SUFFIX)
@@ -85,7 +91,6 @@ final class CheckpointWriter {
           context.files().deleteFile(directory.getPath().resolve(name));
         }
       }
-      directory.deleteSegmentsBefore(current.floor().position(), context.files());
     } catch (IOException expected) {
       // The next checkpoint retries.
     }
@@ -125,37 +130,24 @@ final class CheckpointWriter {
         changes.floor, changes.end, feedRuns, runs.replaceSuffix(start, merged), runEnds);
   }
 
-  /** Preserves what a rebuild of the index would need from the pruned records. */
-  private void writeFloor(LogPrefix floor, RunList feedRuns) throws IOException {
-    SortedRun feeds =
-        writeRun(
-            feedRuns.mergeRows(0, List.of(), FeedTable.KEY_LENGTH),
-            row -> {
-              Feed feed = Feed.fromRow(row);
-              feed.truncateToFloor(floor.position());
-              return feed.getBranches().isEmpty() ? null : feed.toRow();
-            });
-    new Checkpoint(floor, floor, new RunList(List.of(feeds)), RunList.EMPTY, List.of())
-        .writeFile(context, directory.getPath().resolve(Checkpoint.FLOOR_FILE_NAME));
-  }
-
   /**
    * The name is random, so that a checkpoint from a backup cannot name a run of another history.
    */
   private SortedRun writeRun(RowCursor rows, RowMapper mapper) throws IOException {
     return SortedRun.writeRun(
-        context,
-        RunList.getRunPath(directory.getPath(), ThreadLocalRandom.current().nextLong()),
-        () -> {
-          requireNotCancelled();
-          for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
-            long[] mapped = mapper.mapRow(row);
-            if (mapped != null) {
-              return mapped;
-            }
-          }
-          return null;
-        });
+            context,
+            RunList.getRunPath(directory.getPath(), ThreadLocalRandom.current().nextLong()),
+            () -> {
+              requireNotCancelled();
+              for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
+                long[] mapped = mapper.mapRow(row);
+                if (mapped != null) {
+                  return mapped;
+                }
+              }
+              return null;
+            })
+        .asDerived();
   }
 
   private void requireNotCancelled() throws IOException {

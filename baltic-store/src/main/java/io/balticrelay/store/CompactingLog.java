@@ -166,7 +166,7 @@ final class CompactingLog implements Syncable, Closeable {
    * can keep any subset of the unsynced pages, and an update must not overtake a lost one.
    */
   private long replayUpdates() throws IOException {
-    try (BlockScanner scanner = new BlockScanner(context.disk(), path, false)) {
+    try (BlockScanner scanner = new BlockScanner(context.disk(), path)) {
       Queue<ScannedBlock> undecidedBlocks = new ArrayDeque<>();
       long keptEnd = 0;
       long validEnd = 0;

@@ -1,5 +1,6 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.wire.WireReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -12,11 +13,13 @@ import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sealed segment as separately deflated chunks, followed by the file position of each chunk and
- * of their end. The records' own checksums detect damage. The codec is the platform's, so that no
- * saved message depends on a native library that may fail to load.
+ * of their end. A descriptor block at both ends tells the file from a plain segment; store format 3
+ * had a file suffix instead. The records' own checksums detect damage. The codec is the platform's,
+ * so that no saved message depends on a native library that may fail to load.
  */
 final class DeflatedSegment implements SegmentFile {
   /** Each random read inflates one chunk. journal/store-index.md compares sizes. */
@@ -27,19 +30,70 @@ final class DeflatedSegment implements SegmentFile {
   /** A smaller saving does not justify the slower reads. */
   private static final double MAX_SIZE_RATIO = 0.75;
 
+  /** A block with the segment's size. Every record header is larger. */
+  private static final int DESCRIPTOR_BYTES = Blocks.FRAME_BYTES + Long.BYTES;
+
   private final Path path;
   private final long segmentBytes;
+  private final int trailerBytes;
 
   /** The file position of the table, or a negative value while the file's size is unknown. */
   private volatile long tablePosition = -1;
 
-  DeflatedSegment(Path path, long segmentBytes) {
+  private DeflatedSegment(Path path, long segmentBytes, int trailerBytes) {
     this.path = path;
     this.segmentBytes = segmentBytes;
+    this.trailerBytes = trailerBytes;
   }
 
-  /** Writes the file from {@code source}. Returns false if that would save little. */
-  boolean writeFile(StoreContext context, SegmentFile source, BooleanSupplier isCancelled)
+  /** Takes a file of store format 3. */
+  static DeflatedSegment withoutDescriptor(Path path, long segmentBytes) {
+    return new DeflatedSegment(path, segmentBytes, 0);
+  }
+
+  /** Returns null if the file at {@code path} is plain or missing. */
+  static @Nullable DeflatedSegment readDescriptor(FileCache files, Path path) throws IOException {
+    long fileBytes = Disk.readFileBytes(path);
+    if (fileBytes < 2 * DESCRIPTOR_BYTES) {
+      return null;
+    }
+    Long segmentBytes = null;
+    try {
+      ByteBuffer first = files.readBytes(path, 0, DESCRIPTOR_BYTES);
+      // A torn plain segment can end in a payload that imitates a descriptor.
+      if (first.remaining() < DESCRIPTOR_BYTES
+          || Blocks.decodeBlockBytes(first.getInt(0)) > DESCRIPTOR_BYTES) {
+        return null;
+      }
+      segmentBytes = Blocks.decodeBlock(first, WireReader::readLong);
+    } catch (UnreadableFileException expected) {
+      // The other descriptor decides.
+    }
+    if (segmentBytes == null) {
+      segmentBytes =
+          Blocks.decodeBlock(
+              files.readBytes(path, fileBytes - DESCRIPTOR_BYTES, DESCRIPTOR_BYTES),
+              WireReader::readLong);
+    }
+    return segmentBytes == null ? null : new DeflatedSegment(path, segmentBytes, DESCRIPTOR_BYTES);
+  }
+
+  /**
+   * Deflates {@code source}, as {@link Disk#writeReplacement} does. Returns false if that would
+   * save little.
+   */
+  static boolean writeReplacement(
+      StoreContext context, SegmentFile source, long segmentBytes, BooleanSupplier isCancelled)
+      throws IOException {
+    return new DeflatedSegment(source.getPath(), segmentBytes, DESCRIPTOR_BYTES)
+        .writeChunks(context, source, isCancelled);
+  }
+
+  long getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  private boolean writeChunks(StoreContext context, SegmentFile source, BooleanSupplier isCancelled)
       throws IOException {
     int chunkCount = countChunks();
     long plainBytes = 0;
@@ -52,22 +106,29 @@ final class DeflatedSegment implements SegmentFile {
     if (deflatedBytes > plainBytes * MAX_SIZE_RATIO) {
       return false;
     }
-    context.replaceFile(
-        path,
-        output -> {
-          ByteBuffer table = ByteBuffer.allocate((chunkCount + 1) * Integer.BYTES).putInt(0);
-          int position = 0;
-          for (int index = 0; index < chunkCount; index++) {
-            if (isCancelled.getAsBoolean()) {
-              throw new InterruptedIOException("the log is closed");
-            }
-            byte[] chunk = deflateChunk(context.files(), source, index);
-            output.write(chunk);
-            position += chunk.length;
-            table.putInt(position);
-          }
-          output.write(table.array());
-        });
+    byte[] descriptor = Blocks.encodeBlock(writer -> writer.writeLong(segmentBytes));
+    context.lock().requireIntactStore();
+    context
+        .disk()
+        .writeReplacement(
+            path,
+            output -> {
+              output.write(descriptor);
+              int position = descriptor.length;
+              ByteBuffer table =
+                  ByteBuffer.allocate((chunkCount + 1) * Integer.BYTES).putInt(position);
+              for (int index = 0; index < chunkCount; index++) {
+                if (isCancelled.getAsBoolean()) {
+                  throw new InterruptedIOException("the log is closed");
+                }
+                byte[] chunk = deflateChunk(context.files(), source, index);
+                output.write(chunk);
+                position += chunk.length;
+                table.putInt(position);
+              }
+              output.write(table.array());
+              output.write(descriptor);
+            });
     return true;
   }
 
@@ -118,7 +179,8 @@ final class DeflatedSegment implements SegmentFile {
       return cached.bytes;
     }
     if (tablePosition < 0) {
-      tablePosition = path.toFile().length() - (countChunks() + 1L) * Integer.BYTES;
+      tablePosition =
+          Disk.readFileBytes(path) - trailerBytes - (countChunks() + 1L) * Integer.BYTES;
     }
     long tableStart = tablePosition;
     ByteBuffer bounds =

@@ -11,15 +11,16 @@ import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -104,16 +105,25 @@ class Disk {
 
   /** Returns the names in {@code directory}, or none if it is missing. */
   static List<String> listFileNames(Path directory) throws IOException {
-    String[] names = directory.toFile().list();
-    if (names == null && !Files.notExists(directory)) {
-      // This slower call names the cause of a failure.
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-        List<String> found = new ArrayList<>();
-        files.forEach(file -> found.add(file.getFileName().toString()));
-        return found;
-      }
+    // File.list would return a partial result after a read error.
+    List<String> names = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      files.forEach(file -> names.add(file.getFileName().toString()));
+    } catch (NoSuchFileException e) {
+      return List.of();
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
-    return names == null ? List.of() : Arrays.asList(names);
+    return names;
+  }
+
+  /** Returns 0 for a missing file. Unlike {@link File#length}, it throws for other errors. */
+  static long readFileBytes(Path path) throws IOException {
+    try {
+      return Files.size(path);
+    } catch (NoSuchFileException e) {
+      return 0;
+    }
   }
 
   /** Returns the identity of the file at {@code path}, or null if the file system has none. */
@@ -132,27 +142,23 @@ class Disk {
     }
   }
 
-  /** Fills {@code target} up to the end of the file, and flips it. */
-  static void readFully(FileChannel channel, ByteBuffer target, long position) throws IOException {
-    int byteCount = 0;
-    while (target.hasRemaining() && byteCount >= 0) {
-      byteCount = channel.read(target, position + target.position());
-    }
-    ((Buffer) target).flip();
-  }
-
   /**
-   * Like {@link #readFully}, but an unreadable sector ends the read as the end of the file does.
+   * Fills {@code target} from {@code channel}, the file at {@code path}, up to its end, and flips
+   * it.
    */
-  static void readIntactPrefix(FileChannel channel, ByteBuffer target, long position)
-      throws ClosedChannelException {
+  static void readFully(Path path, FileChannel channel, ByteBuffer target, long position)
+      throws IOException {
     try {
-      readFully(channel, target, position);
+      int byteCount = 0;
+      while (target.hasRemaining() && byteCount >= 0) {
+        byteCount = channel.read(target, position + target.position());
+      }
     } catch (ClosedChannelException e) {
       throw e;
     } catch (IOException e) {
-      ((Buffer) target).flip();
+      throw new UnreadableFileException(path, e);
     }
+    ((Buffer) target).flip();
   }
 
   /** Describes a failed {@code operation} on a file in {@code directory}. */

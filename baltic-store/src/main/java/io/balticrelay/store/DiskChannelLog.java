@@ -307,6 +307,24 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public byte[] getRetentionProof() {
+    return log.getRetentionProof();
+  }
+
+  @Override
+  public void storeRetentionProof(byte[] proof) {
+    log.storeRetentionProof(proof);
+  }
+
+  /** Called once a second. */
+  void runMaintenance() {
+    log.runMaintenance();
+    if (isRecoveryPending && !isRecoveryRunning) {
+      context.committer().requestCommit(this);
+    }
+  }
+
+  @Override
   public void pruneBefore(long position) {
     context.listener().onPruning();
     try {

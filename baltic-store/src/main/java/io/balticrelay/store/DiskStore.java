@@ -43,6 +43,7 @@ public final class DiskStore implements MessageStore, Closeable {
   private final Set<ChannelId> releasedLogs = new HashSet<>();
 
   private final LogLoader loader;
+  private final LogVerifier verifier;
   private volatile boolean isClosed;
   private volatile Consumer<ChannelId> deliveryListener = channel -> {};
   private volatile Consumer<ChannelId> damageListener = channel -> {};
@@ -74,6 +75,7 @@ public final class DiskStore implements MessageStore, Closeable {
             events);
     channelStates = new ChannelStates(context, logs::containsKey);
     loader = new LogLoader(context, logs);
+    verifier = new LogVerifier(context, logs.values());
     try {
       outbox = new DiskOutbox(context, events);
       state = StateMap.openDeviceState(context);
@@ -135,6 +137,20 @@ public final class DiskStore implements MessageStore, Closeable {
   }
 
   /**
+   * Records that the store belongs to the device, if it has no member yet. Any thread may call it.
+   *
+   * @throws IOException if it belongs to another member; the store is then closed
+   */
+  public void requireOwnStore() throws IOException {
+    try {
+      StoreOwner.requireOwner(context);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /**
    * Returns the application's view of {@code channel}, and opens its log if necessary, but waits
    * for no rebuild. Any thread may call it.
    *
@@ -164,6 +180,13 @@ public final class DiskStore implements MessageStore, Closeable {
    */
   public void setDeliveryListener(Consumer<ChannelId> listener) {
     deliveryListener = listener;
+  }
+
+  /** Checks segments, and retries failed recoveries. */
+  @Override
+  public void runMaintenance() {
+    logs.values().forEach(DiskChannelLog::runMaintenance);
+    verifier.runMaintenance();
   }
 
   /** Sets the receiver, on any thread, of each failed read, write or sync. */

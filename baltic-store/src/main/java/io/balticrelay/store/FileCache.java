@@ -45,15 +45,15 @@ final class FileCache implements Closeable {
 
   /**
    * Fills {@code target} from index 0 to its limit, and flips it. The result is shorter if the file
-   * is missing, ends, or has an unreadable sector.
+   * is missing or ends.
    *
-   * @throws IOException for failures that say nothing about the data, such as a descriptor limit
+   * @throws IOException for failures that say nothing about the data, such as a read error
    */
   void fillBuffer(Path path, long position, ByteBuffer target) throws IOException {
     while (true) {
       ((Buffer) target).position(0);
       try (OpenFile file = acquireFile(readableFiles, path, StandardOpenOption.READ)) {
-        Disk.readIntactPrefix(file.channel, target, position);
+        Disk.readFully(path, file.channel, target, position);
         return;
       } catch (NoSuchFileException e) {
         ((Buffer) target).flip();

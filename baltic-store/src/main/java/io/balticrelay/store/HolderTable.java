@@ -54,10 +54,13 @@ final class HolderTable {
         SortedRun run = new SortedRun(context, path, Files.size(path));
         try {
           run.scanRows();
-          found.add(run);
-        } catch (IndexDamagedException e) {
+        } catch (IOException e) {
           context.reportFailure("read the holders of saved posts", directory, e);
+          if (e instanceof IndexDamagedException) {
+            continue;
+          }
         }
+        found.add(run);
       }
     }
     runs = new RunList(found);
@@ -185,7 +188,17 @@ final class HolderTable {
     context.lock().requireIntactStore();
     Files.createDirectories(directory);
     context.disk().syncDirectory(context.getDirectory());
-    int start = base.findMergeStart(newRows.size(), 1);
+    try {
+      return mergeRuns(base, base.findMergeStart(newRows.size(), 1), newRows, runId);
+    } catch (IOException e) {
+      // A merge needs more space, and readable runs.
+      return mergeRuns(base, base.runs().size(), newRows, runId);
+    }
+  }
+
+  /** Replaces the runs from {@code start} with one that also has {@code newRows}. */
+  private RunList mergeRuns(RunList base, int start, List<long[]> newRows, long runId)
+      throws IOException {
     List<RowCursor> cursors = new ArrayList<>();
     for (SortedRun run : base.runs().subList(start, base.runs().size())) {
       cursors.add(skipDamagedPages(run.scanRows()));

@@ -74,7 +74,7 @@ final class LogLoader {
       if (logs.containsKey(channel)) {
         runTasks(channel, earlierTasks, null);
       }
-    } else if (logs.containsKey(channel) || !Files.exists(getPath(channel))) {
+    } else if (logs.containsKey(channel) || Files.notExists(getPath(channel))) {
       task.run();
     } else {
       Queue<Runnable> tasks = new ArrayDeque<>();

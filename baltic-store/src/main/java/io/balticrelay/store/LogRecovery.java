@@ -3,12 +3,14 @@ package io.balticrelay.store;
 import io.balticrelay.store.ActiveSegment.IndexEntry;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Replays a log's records from its index files, and from the segments where those end. */
 final class LogRecovery {
@@ -22,6 +24,9 @@ final class LogRecovery {
   private long indexedBytes;
   private long segmentFileBytes;
   private final List<IndexEntry> unindexedRecords = new ArrayList<>();
+
+  /** The failure to read the index file, which the segment then replaces. */
+  private @Nullable IOException indexFailure;
 
   private LogRecovery(
       StoreContext context,
@@ -47,6 +52,7 @@ final class LogRecovery {
       LogPrefix checkpoint,
       RecordConsumer consumer)
       throws IOException {
+    directory.ensurePlainEnd(context.files());
     long lastStart = directory.getStartPositions().last();
     for (long start :
         new ArrayList<>(
@@ -56,7 +62,8 @@ final class LogRecovery {
       LogRecovery recovery = new LogRecovery(context, directory, start, checkpoint, consumer);
       boolean mayBeTorn =
           directory.findEndPosition(start) == lastStart
-              && !hasSyncedRecord(context, directory, lastStart);
+              && !hasSyncedRecord(context, directory, lastStart)
+              && !directory.isDeflated(context.files(), start);
       recovery.replaySegment(!mayBeTorn);
       if (mayBeTorn && start + recovery.getRecordBytes() < lastStart) {
         directory.discardLastSegment(context);
@@ -75,7 +82,7 @@ final class LogRecovery {
   /** Returns whether a sync of the segment has finished, which proves its predecessor durable. */
   private static boolean hasSyncedRecord(
       StoreContext context, SegmentDirectory directory, long start) throws IOException {
-    if (directory.getIndexPath(start).toFile().length() > 0) {
+    if (Disk.readFileBytes(directory.getIndexPath(start)) > 0) {
       return true;
     }
     try (BlockScanner segment = directory.scanSegment(context, start)) {
@@ -125,8 +132,26 @@ final class LogRecovery {
   }
 
   private void replaySegment(boolean isSealed) throws IOException {
-    Disk disk = context.disk();
-    try (BlockScanner index = new BlockScanner(disk, directory.getIndexPath(startPosition), true);
+    replayFiles(isSealed);
+    // The unread entries may describe records that the segment has lost.
+    if (indexFailure != null
+        && getRecordBytes()
+            < (isSealed ? maxSegmentBytes : Math.min(maxSegmentBytes, segmentFileBytes))) {
+      throw indexFailure;
+    }
+  }
+
+  private BlockScanner scanIndex() {
+    try {
+      return new BlockScanner(context.disk(), directory.getIndexPath(startPosition));
+    } catch (IOException e) {
+      indexFailure = e;
+      return new BlockScanner((position, byteCount) -> ByteBuffer.allocate(0), 0);
+    }
+  }
+
+  private void replayFiles(boolean isSealed) throws IOException {
+    try (BlockScanner index = scanIndex();
         BlockScanner segment = directory.scanSegment(context, startPosition)) {
       segmentFileBytes = segment.getFileBytes();
       long checkpointBytes = checkpoint.position() - startPosition;
@@ -147,8 +172,15 @@ final class LogRecovery {
 
   private void replayIndex(BlockScanner index) throws IOException {
     while (indexedBytes < maxSegmentBytes) {
-      int headerBytes = index.readBlockBytes(indexFileBytes);
-      RecordHeader header = index.readBlock(indexFileBytes, headerBytes, RecordHeader::readFrom);
+      int headerBytes;
+      RecordHeader header;
+      try {
+        headerBytes = index.readBlockBytes(indexFileBytes);
+        header = index.readBlock(indexFileBytes, headerBytes, RecordHeader::readFrom);
+      } catch (UnreadableFileException e) {
+        indexFailure = e;
+        return;
+      }
       if (header == null) {
         return;
       }

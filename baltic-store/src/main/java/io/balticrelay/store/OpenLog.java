@@ -26,11 +26,13 @@ final class OpenLog implements Closeable {
   private final ChannelId channel;
   private final StoreContext context;
   private final SegmentDirectory directory;
+  private final FloorFiles floors;
   private final CheckpointWriter checkpoints;
   private final ChannelIndex index;
   private final Tombstones tombstones;
   private final LogWriter writer;
   private final SegmentArchiver archiver;
+  private final CheckSchedule checkSchedule;
 
   /** Requests a commit of the log. Thread-safe. */
   private final Runnable commitRequester;
@@ -45,17 +47,21 @@ final class OpenLog implements Closeable {
   private boolean isCheckpointRequested;
   private boolean isCheckpointRunning;
   private boolean isPruning;
+  private boolean hasReplacedCheckpoint;
   private @Nullable IOException checkpointFailure;
 
   /**
    * Replays the records after {@code checkpoint}, and writes further checkpoints if they are many.
    *
+   * @param floorFeeds the feeds of a {@code checkpoint} that has no runs
    * @param progressListener takes the position of each such checkpoint
    */
   private OpenLog(
       ChannelId channel,
       StoreContext context,
+      FloorFiles floors,
       Checkpoint checkpoint,
+      List<Feed> floorFeeds,
       Runnable commitRequester,
       LongConsumer progressListener)
       throws IOException {
@@ -66,10 +72,12 @@ final class OpenLog implements Closeable {
         new SegmentDirectory(
             SegmentDirectory.getChannelPath(context.getDirectory(), channel),
             checkpoint.floor().position());
-    checkpoints = new CheckpointWriter(context, directory);
+    this.floors = floors;
+    checkpoints = new CheckpointWriter(context, directory, floors);
     archiver = new SegmentArchiver(context, directory);
     tombstones = new Tombstones(context, directory.getPath());
     index = new ChannelIndex(context, directory, checkpoint, this::reportDamage);
+    floorFeeds.forEach(index::addFloorFeed);
     // Until the constructor ends, reported damage only collects in suspectSegments.
     isClosed = true;
     ActiveSegment segment =
@@ -87,12 +95,16 @@ final class OpenLog implements Closeable {
             });
     writer = new LogWriter(context, directory, segment);
     durableEnd = index.getEnd();
+    checkSchedule = new CheckSchedule(directory, durableEnd.position());
     index.buildVector();
     checkSuspectSegments();
     directory.deleteSegmentsBefore(checkpoint.floor().position(), context.files());
     isClosed = false;
     if (directory.findArchiveEnd() > directory.getStartPositions().first()) {
       context.committer().scheduleTask(() -> archiver.startIfDue(durableEnd.position()));
+    }
+    if (floors.isStale(checkpoint.floor().position())) {
+      context.committer().scheduleTask(this::requestCheckpoint);
     }
   }
 
@@ -104,23 +116,68 @@ final class OpenLog implements Closeable {
       LongConsumer progressListener)
       throws IOException {
     Path path = SegmentDirectory.getChannelPath(context.getDirectory(), channel);
-    for (String name : List.of(Checkpoint.FILE_NAME, Checkpoint.FLOOR_FILE_NAME)) {
-      Checkpoint checkpoint = Checkpoint.readFile(context, path.resolve(name));
-      try {
-        if (checkpoint != null && !checkpoint.hasObsoleteOrderRows()) {
-          return new OpenLog(channel, context, checkpoint, commitRequester, progressListener);
-        }
-      } catch (IndexDamagedException e) {
-        context.reportFailure("read the index, which is therefore rebuilt,", path, e);
-      }
-      discardCheckpoint(context, path.resolve(name));
+    Path checkpointPath = path.resolve(Checkpoint.FILE_NAME);
+    FloorFiles floors = new FloorFiles(context, path);
+    Checkpoint checkpoint = null;
+    boolean isCheckpointUnreadable = false;
+    try {
+      checkpoint = readCheckpoint(context, checkpointPath);
+    } catch (IOException e) {
+      context.reportFailure("read the index, which is therefore rebuilt,", path, e);
+      isCheckpointUnreadable = true;
     }
-    return new OpenLog(channel, context, Checkpoint.EMPTY, commitRequester, progressListener);
+    try {
+      // In a backup, the segments before a later floor are missing.
+      if (checkpoint != null && checkpoint.floor().position() >= floors.getPosition()) {
+        return new OpenLog(
+            channel, context, floors, checkpoint, List.of(), commitRequester, progressListener);
+      }
+    } catch (IndexDamagedException e) {
+      context.reportFailure("read the index, which is therefore rebuilt,", path, e);
+    }
+    FloorFiles.Contents base = floors.readContents();
+    // If other files are unreadable too, the rebuild fails, and a later opening needs none.
+    if (!isCheckpointUnreadable) {
+      discardCheckpoint(context, checkpointPath);
+    }
+    OpenLog log =
+        new OpenLog(
+            channel,
+            context,
+            floors,
+            Checkpoint.fromFloor(base.floor()),
+            base.feeds(),
+            commitRequester,
+            progressListener);
+    try {
+      if (isCheckpointUnreadable && !log.hasReplacedCheckpoint) {
+        discardCheckpoint(context, checkpointPath);
+      }
+    } catch (IOException e) {
+      log.close();
+      throw e;
+    }
+    return log;
+  }
+
+  /**
+   * Returns null if the checkpoint is missing or invalid, and throws if a file of it is unusable.
+   */
+  private static @Nullable Checkpoint readCheckpoint(StoreContext context, Path path)
+      throws IOException {
+    Checkpoint checkpoint = Checkpoint.readFile(context, path);
+    if (checkpoint == null || checkpoint.hasObsoleteOrderRows()) {
+      return null;
+    }
+    for (SortedRun run : checkpoint.feedRuns().runs()) {
+      run.readRowCount();
+    }
+    return checkpoint;
   }
 
   /** Durable, because the checkpoint may not describe the log that a rebuild leaves. */
   static void discardCheckpoint(StoreContext context, Path path) throws IOException {
-    if (Files.exists(path)) {
+    if (!Files.notExists(path)) {
       context.lock().requireIntactStore();
       Files.delete(path);
       context.disk().syncDirectory(Disk.getParent(path));
@@ -225,6 +282,39 @@ final class OpenLog implements Closeable {
   private void publishRecords(LogPrefix end) {
     durableEnd = end;
     archiver.startIfDue(end.position());
+  }
+
+  byte[] getRetentionProof() {
+    return floors.getProof();
+  }
+
+  /** Implements {@link ChannelLog#storeRetentionProof}. */
+  void storeRetentionProof(byte[] proof) {
+    floors.setProof(proof);
+    if (floors.isStale(index.getView().getFloor().position())) {
+      requestCheckpoint();
+    }
+  }
+
+  /** Called once a second. */
+  void runMaintenance() {
+    checkSchedule.advanceTick(durableEnd.position());
+  }
+
+  /**
+   * Starts the next scheduled check of a segment, and runs {@code callback} after it.
+   *
+   * @return the size of the segment, at least 1, or 0 if no check is due
+   */
+  long startDueCheck(Runnable callback) {
+    long startPosition = isClosed ? CheckSchedule.NO_SEGMENT : checkSchedule.takeDueSegment();
+    if (startPosition == CheckSchedule.NO_SEGMENT) {
+      return 0;
+    }
+    checkSegment(startPosition, callback);
+    return Math.max(
+        1,
+        Math.min(durableEnd.position(), directory.findEndPosition(startPosition)) - startPosition);
   }
 
   /** Implements {@link ChannelLog#pruneBefore}. */
@@ -335,10 +425,11 @@ final class OpenLog implements Closeable {
     Path segment =
         directory.getSegmentPath(directory.findStartPosition(changes.end().position() - 1));
     try {
-      if (Files.exists(segment)) {
+      if (!Files.notExists(segment)) {
         context.files().syncFile(segment);
       }
       Checkpoint written = checkpoints.writeCheckpoint(changes);
+      hasReplacedCheckpoint = true;
       index.installCheckpoint(written);
       checkpoints.deleteUnusedFiles(written);
       return true;
@@ -385,76 +476,116 @@ final class OpenLog implements Closeable {
   }
 
   private void checkSuspectSegments() throws IOException {
-    suspectSegments.addAll(directory.listSuspectSegments());
+    suspectSegments.addAll(directory.listSuspectSegments(context.files()));
     Set<Long> checkedSegments = new HashSet<>();
+    Set<Long> unreadableSegments = new HashSet<>();
     while (!checkedSegments.containsAll(suspectSegments)) {
       for (long startPosition : new TreeSet<>(suspectSegments)) {
         if (checkedSegments.add(startPosition)) {
-          List<SegmentCheck.LostSpan> spans =
+          SegmentCheck.Result result =
               SegmentCheck.findLostMessages(
                   context, directory, index.getView(), startPosition, index.getEnd());
-          directory.setDamaged(context, startPosition, !spans.isEmpty());
-          index.markLost(spans);
+          if (!result.unreadableSpans().isEmpty()) {
+            unreadableSegments.add(startPosition);
+            checkSchedule.recordFailure(startPosition, result.unreadableSpans());
+          }
+          if (result.unreadableSpans().isEmpty() || !result.damagedSpans().isEmpty()) {
+            directory.setDamaged(context, startPosition, !result.damagedSpans().isEmpty());
+          }
+          index.setLost(result.damagedSpans(), true);
         }
       }
     }
-    suspectSegments.clear();
+    suspectSegments.retainAll(unreadableSegments);
   }
 
   /**
-   * Schedules a check of the segment of an unreadable message, unless its loss is known.
-   * Thread-safe.
+   * Schedules a check of the segment of an unreadable message, or returns true if its loss is
+   * known. Thread-safe.
    */
-  private void reportDamage(Extent extent, long sequence) throws IOException {
+  private boolean reportDamage(Extent extent, long sequence) throws IOException {
     if (index.isLostOrPruned(extent, sequence)) {
-      return;
+      return true;
     }
     long startPosition = directory.findStartPosition(extent.getPosition());
     if (suspectSegments.add(startPosition) && !isClosed) {
-      context.committer().scheduleTask(() -> checkSegment(startPosition));
+      context.committer().scheduleTask(() -> checkSegment(startPosition, () -> {}));
     }
+    return false;
   }
 
-  private void checkSegment(long startPosition) {
+  private void checkSegment(long startPosition, Runnable callback) {
     LogPrefix end = index.getEnd();
     context
         .committer()
         .runInBackground(
             () -> {
-              List<SegmentCheck.LostSpan> spans =
-                  tryReadIndex(
-                      "check a segment",
-                      records ->
-                          SegmentCheck.findLostMessages(
-                              context, directory, records.getView(), startPosition, end));
-              if (spans != null && !spans.isEmpty() && !isClosed) {
+              SegmentCheck.Result result =
+                  isClosed
+                      ? null
+                      : tryReadIndex(
+                          "check a segment",
+                          records ->
+                              SegmentCheck.findLostMessages(
+                                  context, directory, records.getView(), startPosition, end));
+              if (result != null && !result.damagedSpans().isEmpty() && !isClosed) {
                 directory.setDamaged(context, startPosition, true);
               }
               return () -> {
-                // After a failed check, the next read of the damaged record schedules another.
-                suspectSegments.remove(startPosition);
-                if (spans != null && !isClosed) {
-                  finishCheck(startPosition, spans);
+                try {
+                  if (!isClosed) {
+                    finishCheck(startPosition, result);
+                  }
+                } finally {
+                  callback.run();
                 }
               };
             });
   }
 
-  private void finishCheck(long startPosition, List<SegmentCheck.LostSpan> spans) {
-    long previousCount = index.getAvailableCount();
-    if (!spans.isEmpty()) {
-      context.reportFailure(
-          "read messages",
-          directory.getPath(),
-          new IOException(directory.getSegmentPath(startPosition).getFileName() + " is damaged"));
-      updateIndex(() -> index.markLost(spans));
-    }
-    if (index.getAvailableCount() < previousCount) {
-      context.listener().onDamage(channel);
+  /** Takes a null {@code result} if the index was unreadable. */
+  private void finishCheck(long startPosition, SegmentCheck.@Nullable Result result) {
+    List<SegmentCheck.LostSpan> previousSpans = checkSchedule.getAbandonedSpans(startPosition);
+    if (result == null) {
+      checkSchedule.recordFailure(startPosition, previousSpans);
+      return;
+    } else if (result.unreadableSpans().isEmpty()) {
+      checkSchedule.recordSuccess(startPosition);
+      suspectSegments.remove(startPosition);
     } else {
-      // The read error may have been transient, so a waiting reader tries again.
+      checkSchedule.recordFailure(startPosition, result.unreadableSpans());
+      suspectSegments.add(startPosition);
+      reportSegment(startPosition, "unreadable");
+    }
+    if (!result.damagedSpans().isEmpty()) {
+      reportSegment(startPosition, "damaged");
+    }
+    List<SegmentCheck.LostSpan> abandonedSpans = checkSchedule.getAbandonedSpans(startPosition);
+    long previousCount = index.getAvailableCount();
+    updateIndex(
+        () -> {
+          if (!abandonedSpans.equals(previousSpans)) {
+            index.setLost(previousSpans, false);
+            index.setLost(abandonedSpans, true);
+          }
+          index.setLost(result.damagedSpans(), true);
+        });
+    long availableCount = index.getAvailableCount();
+    if (availableCount != previousCount) {
+      context.listener().onDamage(channel);
+    }
+    if (availableCount >= previousCount) {
+      // A read error may have ended, so a waiting reader tries again.
       context.listener().onDelivery(channel);
     }
+  }
+
+  private void reportSegment(long startPosition, String condition) {
+    context.reportFailure(
+        "read messages",
+        directory.getPath(),
+        new IOException(
+            directory.getSegmentPath(startPosition).getFileName() + " is " + condition));
   }
 
   /** A read of the index and of the records that it names. */

@@ -9,6 +9,7 @@ import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class RecordReader {
   // The last original record, and the last one that repairs another.
   private final long[] cachedPositions = {-1, -1};
   private final @Nullable RecordBody[] cachedBodies = new RecordBody[2];
+  private final @Nullable IOException[] cachedFailures = new IOException[2];
 
   RecordReader(
       FileCache files, SegmentDirectory directory, IndexView view, DamageHandler damageHandler) {
@@ -38,9 +40,9 @@ final class RecordReader {
   }
 
   /**
-   * Returns a message of {@code extent}, or null if it is damaged.
+   * Returns a message of {@code extent}, or null if it is damaged or counts as lost.
    *
-   * @throws IOException for failures that say nothing about the record, such as a descriptor limit
+   * @throws IOException for failures that say nothing about the record, such as a read error
    */
   @Nullable Message readMessage(Extent extent, long sequence) throws IOException {
     RecordBody body = readBody(0, extent.getPosition(), extent.getBodyBytes());
@@ -50,8 +52,10 @@ final class RecordReader {
       body = readBody(1, Rows.getPosition(repair), (int) repair[5]);
       message = selectMessage(body, (int) repair[6], extent, sequence);
     }
-    if (message == null) {
-      damageHandler.onDamage(extent, sequence);
+    IOException failure =
+        cachedFailures[0] != null || repair == null ? cachedFailures[0] : cachedFailures[1];
+    if (message == null && !damageHandler.onDamage(extent, sequence) && failure != null) {
+      throw failure;
     }
     return message;
   }
@@ -75,28 +79,39 @@ final class RecordReader {
   void cacheBody(long position, @Nullable RecordBody body) {
     cachedPositions[0] = position;
     cachedBodies[0] = body;
+    cachedFailures[0] = null;
   }
 
   /** Reads the body of {@code extent}. Its messages are valid until {@code buffer} is reused. */
   void loadBody(Extent extent, ByteBuffer buffer) throws IOException {
     ((Buffer) buffer).clear().limit(Math.min(extent.getBodyBytes(), buffer.capacity()));
-    cacheBody(extent.getPosition(), decodeBody(extent.getPosition(), buffer));
+    fillCache(0, extent.getPosition(), buffer);
   }
 
   private @Nullable RecordBody readBody(int cacheIndex, long position, int bodyBytes)
       throws IOException {
     if (cachedPositions[cacheIndex] != position) {
-      cachedBodies[cacheIndex] =
-          decodeBody(
-              position, ByteBuffer.allocate(Math.min(bodyBytes, RecordBody.MAX_BLOCK_BYTES)));
-      cachedPositions[cacheIndex] = position;
+      fillCache(
+          cacheIndex,
+          position,
+          ByteBuffer.allocate(Math.min(bodyBytes, RecordBody.MAX_BLOCK_BYTES)));
     }
     return cachedBodies[cacheIndex];
   }
 
-  private @Nullable RecordBody decodeBody(long position, ByteBuffer buffer) throws IOException {
-    directory.fillBuffer(files, position, buffer);
-    return Blocks.decodeBlock(buffer, RecordBody::readFrom);
+  /** A failure is deferred, because another record may have a copy of the message. */
+  private void fillCache(int cacheIndex, long position, ByteBuffer buffer) throws IOException {
+    cachedPositions[cacheIndex] = position;
+    cachedBodies[cacheIndex] = null;
+    cachedFailures[cacheIndex] = null;
+    try {
+      directory.fillBuffer(files, position, buffer);
+      cachedBodies[cacheIndex] = Blocks.decodeBlock(buffer, RecordBody::readFrom);
+    } catch (ClosedByInterruptException e) {
+      throw e;
+    } catch (IOException e) {
+      cachedFailures[cacheIndex] = e;
+    }
   }
 
   private static @Nullable Message selectMessage(
@@ -115,7 +130,8 @@ final class RecordReader {
 
   /** Receives each message that has no readable copy. */
   interface DamageHandler {
-    void onDamage(Extent extent, long sequence) throws IOException;
+    /** Returns whether the message already counts as lost or is pruned. */
+    boolean onDamage(Extent extent, long sequence) throws IOException;
   }
 
   /** The message at {@code index} of a record. */

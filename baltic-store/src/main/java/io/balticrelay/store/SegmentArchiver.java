@@ -93,10 +93,13 @@ final class SegmentArchiver {
     }
   }
 
-  private long readProgress(Path file) throws IOException {
-    try (BlockScanner scanner = new BlockScanner(context.disk(), file, true)) {
+  /** Returns 0 if the file is unusable, which only repeats the sampling. */
+  private long readProgress(Path file) {
+    try (BlockScanner scanner = new BlockScanner(context.disk(), file)) {
       Long position = scanner.readBlock(0, scanner.readBlockBytes(0), WireReader::readVarint);
       return position == null ? 0 : position;
+    } catch (IOException e) {
+      return 0;
     }
   }
 }

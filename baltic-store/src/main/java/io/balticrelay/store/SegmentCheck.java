@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,8 +15,16 @@ final class SegmentCheck {
   /** Consecutive lost messages of one branch. */
   record LostSpan(MemberId author, int branch, long firstSequence, long lastSequence) {}
 
+  /**
+   * The messages of a segment that have no valid copy.
+   *
+   * @param damagedSpans those whose bytes were read, or are missing
+   * @param unreadableSpans those whose read has failed
+   */
+  record Result(List<LostSpan> damagedSpans, List<LostSpan> unreadableSpans) {}
+
   /** Reads the messages of the segment at {@code startPosition} that are before {@code end}. */
-  static List<LostSpan> findLostMessages(
+  static Result findLostMessages(
       StoreContext context,
       SegmentDirectory directory,
       IndexView view,
@@ -25,9 +34,9 @@ final class SegmentCheck {
     // The cached descriptor may be of a file that has been deleted.
     context.files().evictFiles(directory.getPath());
     RecordReader records =
-        new RecordReader(context.files(), directory, view, (extent, sequence) -> {});
+        new RecordReader(context.files(), directory, view, (extent, sequence) -> false);
     long endPosition = Math.min(end.position(), directory.findEndPosition(startPosition));
-    List<LostSpan> spans = new ArrayList<>();
+    Result result = new Result(new ArrayList<>(), new ArrayList<>());
     RowCursor rows = view.scanOffsets(view.findOffsetBefore(startPosition, end.lastOffset()));
     for (long[] row = rows.readRow();
         row != null && Rows.getPosition(row) < endPosition;
@@ -39,18 +48,30 @@ final class SegmentCheck {
       for (long sequence = extent.getFirstSequence();
           sequence <= extent.getLastSequence();
           sequence++) {
-        long firstLost = sequence;
-        while (sequence <= extent.getLastSequence()
-            && records.readMessage(extent, sequence) == null) {
-          sequence++;
-        }
-        if (sequence > firstLost) {
-          spans.add(
-              new LostSpan(
-                  new MemberId(extent.getAuthor()), extent.getBranch(), firstLost, sequence - 1));
+        try {
+          if (records.readMessage(extent, sequence) == null) {
+            addMessage(result.damagedSpans, extent, sequence);
+          }
+        } catch (IndexDamagedException | ClosedByInterruptException e) {
+          throw e;
+        } catch (IOException e) {
+          addMessage(result.unreadableSpans, extent, sequence);
         }
       }
     }
-    return spans;
+    return result;
+  }
+
+  private static void addMessage(List<LostSpan> spans, Extent extent, long sequence) {
+    MemberId author = new MemberId(extent.getAuthor());
+    LostSpan last = spans.isEmpty() ? null : spans.get(spans.size() - 1);
+    if (last != null
+        && last.author.equals(author)
+        && last.branch == extent.getBranch()
+        && last.lastSequence == sequence - 1) {
+      spans.set(spans.size() - 1, new LostSpan(author, last.branch, last.firstSequence, sequence));
+    } else {
+      spans.add(new LostSpan(author, extent.getBranch(), sequence, sequence));
+    }
   }
 }

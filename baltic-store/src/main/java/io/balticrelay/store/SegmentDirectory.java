@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -26,7 +27,10 @@ import java.util.function.BooleanSupplier;
 final class SegmentDirectory {
   static final String CHANNEL_PREFIX = "channel-";
   private static final String SEGMENT_SUFFIX = ".segment";
+
+  /** Only store format 3 wrote such files. */
   private static final String DEFLATED_SUFFIX = ".segment-deflated";
+
   private static final String INDEX_SUFFIX = ".index";
   private static final String DAMAGE_SUFFIX = ".damaged";
   private static final int POSITION_DIGIT_COUNT = 16;
@@ -37,7 +41,8 @@ final class SegmentDirectory {
   private final Path path;
 
   /** The segments by their start positions. Never empty. */
-  private final ConcurrentNavigableMap<Long, SegmentFile> segments = new ConcurrentSkipListMap<>();
+  private final ConcurrentNavigableMap<Long, StoredSegment> segments =
+      new ConcurrentSkipListMap<>();
 
   private final Set<Long> markedSegments = ConcurrentHashMap.newKeySet();
 
@@ -55,7 +60,7 @@ final class SegmentDirectory {
       if (suffix.equals(DAMAGE_SUFFIX)) {
         markedSegments.add(position);
       } else if (suffix.equals(SEGMENT_SUFFIX) || suffix.equals(INDEX_SUFFIX)) {
-        addSegment(position);
+        segments.put(position, new StoredSegment(getSegmentPath(position)));
       } else if (suffix.equals(DEFLATED_SUFFIX)
           && !names.contains(name.replace(DEFLATED_SUFFIX, SEGMENT_SUFFIX))) {
         addSegment(position);
@@ -65,7 +70,11 @@ final class SegmentDirectory {
     // Without a successor, its size is unknown, and it counts as lost.
     deflatedSegments.remove(segments.lastKey());
     for (long start : deflatedSegments) {
-      segments.put(start, createDeflatedSegment(start));
+      segments.put(
+          start,
+          new StoredSegment(
+              DeflatedSegment.withoutDescriptor(
+                  getFilePath(start, DEFLATED_SUFFIX), findEndPosition(start) - start)));
     }
   }
 
@@ -95,7 +104,8 @@ final class SegmentDirectory {
   }
 
   void addSegment(long startPosition) {
-    segments.computeIfAbsent(startPosition, start -> new SegmentFile.Plain(getSegmentPath(start)));
+    segments.computeIfAbsent(
+        startPosition, start -> new StoredSegment(new SegmentFile.Plain(getSegmentPath(start))));
   }
 
   Path getSegmentPath(long startPosition) {
@@ -108,29 +118,34 @@ final class SegmentDirectory {
 
   /** Reads from one segment, as {@link FileCache#fillBuffer} does. */
   void fillBuffer(FileCache files, long position, ByteBuffer target) throws IOException {
-    int byteCount = target.limit();
-    while (true) {
-      Map.Entry<Long, SegmentFile> segment = segments.floorEntry(position);
-      if (segment == null) {
-        ((Buffer) target).flip();
-        return;
-      }
+    Map.Entry<Long, StoredSegment> segment = segments.floorEntry(position);
+    if (segment == null) {
+      ((Buffer) target).flip();
+    } else {
       segment.getValue().fillBuffer(files, position - segment.getKey(), target);
-      // Compression may have replaced the file during the read.
-      if (target.remaining() == byteCount
-          || segment.getValue().equals(segments.get(segment.getKey()))) {
-        return;
-      }
-      ((Buffer) target).clear().limit(byteCount);
     }
   }
 
+  boolean isDeflated(FileCache files, long startPosition) throws IOException {
+    return getSegment(startPosition).isDeflated(files);
+  }
+
+  /** Adds an empty segment if the last is deflated, as after the loss of its successors. */
+  void ensurePlainEnd(FileCache files) throws IOException {
+    long start = segments.lastKey();
+    if (isDeflated(files, start)) {
+      addSegment(start + getSegment(start).readSegmentBytes(files));
+    }
+    files.evictFiles(getSegmentPath(start)); // An idle log keeps no descriptor.
+  }
+
   BlockScanner scanSegment(StoreContext context, long startPosition) throws IOException {
-    return segments.get(startPosition) instanceof DeflatedSegment segment
+    StoredSegment segment = getSegment(startPosition);
+    return segment.isDeflated(context.files())
         ? new BlockScanner(
             (position, byteCount) -> segment.readBytes(context.files(), position, byteCount),
-            findEndPosition(startPosition) - startPosition)
-        : new BlockScanner(context.disk(), getSegmentPath(startPosition), true);
+            segment.readSegmentBytes(context.files()))
+        : new BlockScanner(context.disk(), getSegmentPath(startPosition));
   }
 
   /** Returns the start of the {@link #PLAIN_SEGMENT_COUNT} last segments. */
@@ -145,11 +160,11 @@ final class SegmentDirectory {
   /** Replaces a sealed segment with its deflated form, unless that would save little. */
   void compressSegment(StoreContext context, long start, BooleanSupplier isCancelled)
       throws IOException {
-    if (segments.get(start) instanceof SegmentFile.Plain plain && !markedSegments.contains(start)) {
-      DeflatedSegment deflated = createDeflatedSegment(start);
-      if (deflated.writeFile(context, plain, isCancelled)) {
-        boolean isPruned = !segments.replace(start, plain, deflated);
-        context.files().deleteFile(isPruned ? deflated.getPath() : plain.path());
+    StoredSegment segment = segments.get(start);
+    if (segment != null && !markedSegments.contains(start)) {
+      segment.compressFile(context, findEndPosition(start) - start, isCancelled);
+      if (!segments.containsKey(start)) {
+        context.files().deleteFile(segment.getPath()); // It was pruned meanwhile.
       }
     }
   }
@@ -158,7 +173,7 @@ final class SegmentDirectory {
   void discardLastSegment(StoreContext context) throws IOException {
     long start = segments.lastKey();
     context.lock().requireIntactStore();
-    boolean hasRecords = getSegmentPath(start).toFile().length() > 0;
+    boolean hasRecords = Disk.readFileBytes(getSegmentPath(start)) > 0;
     Files.deleteIfExists(getIndexPath(start));
     Files.deleteIfExists(getSegmentPath(start));
     context.files().evictFiles(path);
@@ -184,12 +199,17 @@ final class SegmentDirectory {
   }
 
   /** Returns the segments that are marked as damaged, or whose files are short. */
-  List<Long> listSuspectSegments() {
+  List<Long> listSuspectSegments(FileCache files) {
     List<Long> suspects = new ArrayList<>(markedSegments);
-    for (Map.Entry<Long, SegmentFile> segment : segments.headMap(segments.lastKey()).entrySet()) {
-      long start = segment.getKey();
-      if (segment.getValue() instanceof SegmentFile.Plain plain
-          && plain.path().toFile().length() < findEndPosition(start) - start) {
+    for (long start : segments.headMap(segments.lastKey()).keySet()) {
+      StoredSegment segment = getSegment(start);
+      long expectedBytes = findEndPosition(start) - start;
+      try {
+        if (Disk.readFileBytes(segment.getPath()) < expectedBytes
+            && segment.readSegmentBytes(files) < expectedBytes) {
+          suspects.add(start);
+        }
+      } catch (IOException e) {
         suspects.add(start);
       }
     }
@@ -197,15 +217,12 @@ final class SegmentDirectory {
   }
 
   /** Returns the size of the segments before compression. */
-  long measureSegments() {
+  long measureSegments() throws IOException {
     long byteCount = 0;
-    for (Map.Entry<Long, SegmentFile> segment : segments.entrySet()) {
-      long start = segment.getKey();
-      long fileBytes =
-          segment.getValue() instanceof SegmentFile.Plain plain
-              ? plain.path().toFile().length()
-              : Long.MAX_VALUE;
-      byteCount += Math.min(fileBytes, findEndPosition(start) - start);
+    for (Map.Entry<Long, StoredSegment> segment : segments.entrySet()) {
+      long fileBytes = Disk.readFileBytes(segment.getValue().getPath());
+      Long end = segments.higherKey(segment.getKey());
+      byteCount += end == null || fileBytes == 0 ? fileBytes : end - segment.getKey();
     }
     return byteCount;
   }
@@ -224,6 +241,7 @@ final class SegmentDirectory {
               DAMAGE_SUFFIX,
               INDEX_SUFFIX,
               DEFLATED_SUFFIX + Disk.TEMPORARY_SUFFIX,
+              SEGMENT_SUFFIX + Disk.TEMPORARY_SUFFIX,
               DEFLATED_SUFFIX,
               SEGMENT_SUFFIX)) {
         files.deleteFile(getFilePath(start, suffix));
@@ -231,10 +249,8 @@ final class SegmentDirectory {
     }
   }
 
-  private DeflatedSegment createDeflatedSegment(long startPosition) {
-    return new DeflatedSegment(
-        getFilePath(startPosition, DEFLATED_SUFFIX),
-        findEndPosition(startPosition) - startPosition);
+  private StoredSegment getSegment(long startPosition) {
+    return Objects.requireNonNull(segments.get(startPosition));
   }
 
   private Path getFilePath(long startPosition, String suffix) {

@@ -21,10 +21,16 @@ final class SortedRun implements RowSource {
   private final Path path;
   private final long fileBytes;
   private final long cacheAddress;
+  private final boolean isDerived;
   private volatile @Nullable Footer footer;
 
   /** Reads nothing until its first use. */
   SortedRun(StoreContext context, Path path, long fileBytes) {
+    this(context, path, fileBytes, false);
+  }
+
+  private SortedRun(StoreContext context, Path path, long fileBytes, boolean isDerived) {
+    this.isDerived = isDerived;
     this.context = context;
     this.path = path;
     this.fileBytes = fileBytes;
@@ -36,6 +42,11 @@ final class SortedRun implements RowSource {
     long fileBytes = context.replaceFile(path, output -> new TreeWriter(output).writeTree(rows));
     context.files().evictFiles(path);
     return new SortedRun(context, path, fileBytes);
+  }
+
+  /** Returns this run as part of an index, which is rebuilt after a read error too. */
+  SortedRun asDerived() {
+    return new SortedRun(context, path, fileBytes, true);
   }
 
   Path getPath() {
@@ -96,11 +107,16 @@ final class SortedRun implements RowSource {
             && position < fileBytes
             && blockBytes >= 0
             && blockBytes <= Blocks.MAX_CONTENT_BYTES;
-    T value =
-        isInFile
-            ? Blocks.decodeBlock(
-                context.files().readBytes(path, position, (int) blockBytes), decoder)
-            : null;
+    T value;
+    try {
+      value =
+          isInFile
+              ? Blocks.decodeBlock(
+                  context.files().readBytes(path, position, (int) blockBytes), decoder)
+              : null;
+    } catch (UnreadableFileException e) {
+      throw isDerived ? new IndexDamagedException(String.valueOf(e.getMessage())) : e;
+    }
     if (value == null) {
       throw new IndexDamagedException(path + " is damaged at position " + position);
     }

@@ -41,7 +41,7 @@ record StoreContext(
     /** The application can read more. */
     void onDelivery(ChannelId channel);
 
-    /** The vector has shrunk. */
+    /** The vector has changed without an append. */
     void onDamage(ChannelId channel);
 
     /** A memtable has grown. */

@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
@@ -50,8 +51,8 @@ final class StoreLock implements Closeable {
   static StoreLock acquireLock(Disk disk, Path storeDirectory) throws IOException {
     if (!Files.isDirectory(storeDirectory)) {
       Files.createDirectories(storeDirectory);
-      restrictToOwner(storeDirectory);
     }
+    restrictToOwner(storeDirectory);
     Path directory = storeDirectory.toRealPath();
     if (!LOCKED_DIRECTORIES.add(directory)) {
       throw new IOException(directory + " is in use by another node in this process");
@@ -135,8 +136,18 @@ final class StoreLock implements Closeable {
   private static void restrictToOwner(Path directory) throws IOException {
     PosixFileAttributeView view =
         Files.getFileAttributeView(directory, PosixFileAttributeView.class);
-    if (view != null) {
-      view.setPermissions(PosixFilePermissions.fromString("rwx------"));
+    Set<PosixFilePermission> expected = PosixFilePermissions.fromString("rwx------");
+    if (view != null && !expected.containsAll(view.readAttributes().permissions())) {
+      try {
+        view.setPermissions(expected);
+      } catch (IOException e) {
+        throw new IOException(
+            directory
+                + " is accessible to other users, and its mode cannot be set to 700; make the node's user its owner ("
+                + e
+                + ")",
+            e);
+      }
     }
   }
 

@@ -44,7 +44,7 @@ class CompressionTest {
   @Test
   void readsRebuildsAndPrunesCompressedSegments() throws IOException {
     store.appendSingly(feed);
-    assertThat(TestStore.listFiles(store.directory, ".*segment"))
+    assertThat(listSegmentFiles(false))
         .hasSizeLessThanOrEqualTo(SegmentDirectory.PLAIN_SEGMENT_COUNT + 1);
     assertThat(listDeflatedFiles())
         .hasSizeGreaterThan(3)
@@ -64,7 +64,7 @@ class CompressionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reportsFailedCompressionAndWorksOffItsBacklog(boolean isRestarted) throws IOException {
-    store.disk.unwritableSuffix = "deflated.tmp";
+    store.disk.unwritableSuffix = "segment.tmp";
     store.appendSingly(feed.subList(0, 199));
     assertThat(store.failures).anyMatch(failure -> failure.getMessage().contains("compress"));
     store.disk.unwritableSuffix = null;
@@ -77,8 +77,7 @@ class CompressionTest {
       store.appendSingly(feed.subList(199, 200));
     }
 
-    assertThat(TestStore.listFiles(store.directory, ".*segment"))
-        .hasSize(SegmentDirectory.PLAIN_SEGMENT_COUNT);
+    assertThat(listSegmentFiles(false)).hasSize(SegmentDirectory.PLAIN_SEGMENT_COUNT);
   }
 
   @Test
@@ -94,11 +93,66 @@ class CompressionTest {
     byte[] original = Files.readAllBytes(segment);
     store.appendSingly(feed.subList(50, 170));
     Files.write(segment, original);
-    Files.write(listDeflatedFiles().get(0), new byte[9]);
+    Files.write(segment.resolveSibling(segment.getFileName() + "-deflated"), new byte[9]);
     Files.delete(store.getLogDirectory().resolve("archived")); // Written after the deletion.
     store.restartStore();
     store.appendSingly(feed.subList(170, 200));
-    assertThat(segment).doesNotExist();
+    assertThat(listDeflatedFiles()).contains(segment);
+    store.assertDelivered(feed);
+  }
+
+  @Test
+  void keepsEverySegmentNameOfAnEarlierListing() throws IOException {
+    store.appendSingly(feed.subList(0, 50));
+    List<Path> listing = TestStore.listFiles(store.directory, ".*segment.*");
+
+    store.appendSingly(feed.subList(50, 200));
+
+    assertThat(listDeflatedFiles()).isNotEmpty();
+    assertThat(listing).allMatch(Files::exists);
+  }
+
+  @Test
+  void readsDeflatedSegmentsOfFormat3() throws IOException {
+    store.appendSingly(feed);
+    store.close();
+    SegmentDirectory segments = store.listSegments();
+    for (Path file : listDeflatedFiles()) {
+      long start = Long.parseLong(file.getFileName().toString().substring(0, 16), 16);
+      int tableBytes =
+          Integer.BYTES * (int) ((segments.findEndPosition(start) - start + 4095) / 4096 + 1);
+      byte[] bytes = Files.readAllBytes(file);
+      ByteBuffer old = ByteBuffer.wrap(Arrays.copyOfRange(bytes, 16, bytes.length - 16));
+      for (int index = old.limit() - tableBytes; index < old.limit(); index += Integer.BYTES) {
+        old.putInt(index, old.getInt(index) - 16);
+      }
+      Files.write(file.resolveSibling(file.getFileName() + "-deflated"), old.array());
+      Files.delete(file);
+    }
+
+    store.deleteFiles(".*index");
+    store.rebuildIndex();
+
+    store.assertDelivered(feed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, Integer.MAX_VALUE})
+  void keepsDeflatedSegmentWhoseSuccessorsAreLost(int lostCount) throws IOException {
+    store.appendSingly(feed);
+    store.close();
+    SegmentDirectory segments = store.listSegments();
+    for (long start : segments.getStartPositions().stream().skip(1).limit(lostCount).toList()) {
+      Files.delete(segments.getSegmentPath(start));
+      Files.delete(segments.getIndexPath(start));
+    }
+
+    store.rebuildIndex();
+
+    assertThat(store.getReader().getMessageCount()).isPositive();
+    store.assertDelivered(feed.subList(0, (int) store.getReader().getMessageCount()));
+    store.appendSingly(feed.subList((int) store.getReader().getMessageCount(), 200));
+    store.restartStore();
     store.assertDelivered(feed);
   }
 
@@ -126,6 +180,18 @@ class CompressionTest {
   }
 
   private List<Path> listDeflatedFiles() throws IOException {
-    return TestStore.listFiles(store.directory, ".*deflated");
+    return listSegmentFiles(true);
+  }
+
+  private List<Path> listSegmentFiles(boolean isDeflated) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path file : TestStore.listFiles(store.directory, "0.*segment")) {
+      if (isDeflated
+          == (Blocks.decodeBlockBytes(ByteBuffer.wrap(Files.readAllBytes(file)).getInt())
+              == Blocks.FRAME_BYTES + Long.BYTES)) {
+        files.add(file);
+      }
+    }
+    return files;
   }
 }

@@ -13,6 +13,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Real files with injected faults. Syncs are only recorded, which keeps the tests fast. */
 final class FaultyDisk extends Disk {
@@ -22,6 +23,11 @@ final class FaultyDisk extends Disk {
   boolean isSyncFailing;
   boolean isOpenFailing;
   Path unreadableFile;
+
+  /** Selects further files whose reads fail. */
+  Predicate<Path> isUnreadable = path -> false;
+
+  Path unopenableFile;
   Path unsyncableDirectory;
   String unwritableSuffix;
 
@@ -39,6 +45,9 @@ final class FaultyDisk extends Disk {
   FileChannel openFile(Path path, OpenOption... options) throws IOException {
     if (isOpenFailing) {
       throw new IOException("Too many open files");
+    }
+    if (path.equals(unopenableFile)) {
+      throw new IOException("Input/output error");
     }
     FileChannel file = FileChannel.open(path, options);
     openFileCount++;
@@ -98,7 +107,7 @@ final class FaultyDisk extends Disk {
 
     @Override
     public int read(ByteBuffer target, long position) throws IOException {
-      if (path.equals(unreadableFile)) {
+      if (path.equals(unreadableFile) || isUnreadable.test(path)) {
         throw new IOException("Input/output error");
       }
       int byteCount = file.read(target, position);

@@ -184,6 +184,20 @@ final class TestStore implements Closeable {
     }
   }
 
+  /** Runs the maintenance of {@code secondCount} seconds. */
+  void advanceTime(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      store.runMaintenance();
+      runTasks();
+    }
+  }
+
+  void deleteFiles(String pattern) throws IOException {
+    for (Path file : listFiles(directory, pattern)) {
+      Files.delete(file);
+    }
+  }
+
   List<StoredMessage> readMessages() {
     return getReader().read(0, Integer.MAX_VALUE, Integer.MAX_VALUE);
   }

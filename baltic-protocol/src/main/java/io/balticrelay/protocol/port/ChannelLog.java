@@ -165,6 +165,17 @@ public interface ChannelLog {
    */
   void pruneBefore(long position);
 
+  /**
+   * Keeps {@code proof}, an encoded retention policy, with the log's floors, so that it outlasts
+   * the channel's state. It is durable before a later pruning deletes a message.
+   */
+  default void storeRetentionProof(byte[] proof) {}
+
+  /** Returns the last value of {@link #storeRetentionProof}, or an empty array. */
+  default byte[] getRetentionProof() {
+    return new byte[0];
+  }
+
   /** Returns the number of held messages. */
   long getMessageCount();
 

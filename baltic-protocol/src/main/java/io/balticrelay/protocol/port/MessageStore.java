@@ -81,6 +81,9 @@ public interface MessageStore {
    */
   void setDamageListener(Consumer<ChannelId> listener);
 
+  /** Called once a second, also while offline, for upkeep in the background. */
+  default void runMaintenance() {}
+
   /** Receives the result of a sync. */
   interface SyncCallback {
     /** Takes null on success. */

@@ -24,9 +24,6 @@ final class HoldingClock {
   /** A smaller change of the wall clock against the monotonic clock is drift. */
   private static final int MIN_STEP_MILLIS = 10_000;
 
-  /** An offline process has no tick, and must notice a step too. */
-  private static final int STEP_CHECK_INTERVAL_MILLIS = 1_000;
-
   private static final int MAX_WITNESS_COUNT = 5;
 
   private final NodeContext context;
@@ -89,7 +86,6 @@ final class HoldingClock {
     storedConfirmation = new StoredValue(context, "confirmed-time", this::writeConfirmation);
     storedConfirmation.readEntries(this::readConfirmation);
     previousWallTimeMillis = originMillis + stoppedMillis + getUptimeMillis();
-    scheduleStepCheck();
   }
 
   /** Returns the current reading. It reads no disk and sends nothing. */
@@ -190,16 +186,6 @@ final class HoldingClock {
       }
     }
     return false;
-  }
-
-  private void scheduleStepCheck() {
-    context
-        .createAlarm(
-            () -> {
-              detectStep();
-              scheduleStepCheck();
-            })
-        .scheduleWithin(STEP_CHECK_INTERVAL_MILLIS);
   }
 
   private void readConfirmation(WireReader reader) {

@@ -29,6 +29,9 @@ public final class LogPruner {
   /** The time that the store gets to prune an archive in the background. */
   private static final int CLOSE_DELAY_MILLIS = 5_000;
 
+  /** An offline process has no tick, and must notice a step of its clock and damage too. */
+  private static final int CHECK_INTERVAL_MILLIS = 1_000;
+
   private final NodeContext context;
   private final MessageStore store;
   private final Host host;
@@ -56,6 +59,18 @@ public final class LogPruner {
     this.store = context.getStore();
     this.host = host;
     this.clock = new HoldingClock(context);
+    scheduleChecks();
+  }
+
+  private void scheduleChecks() {
+    context
+        .createAlarm(
+            () -> {
+              clock.detectStep();
+              scheduleChecks();
+              store.runMaintenance();
+            })
+        .scheduleWithin(CHECK_INTERVAL_MILLIS);
   }
 
   /** Returns the holding times of a log, which stay valid while {@link Host#isOpen}. */

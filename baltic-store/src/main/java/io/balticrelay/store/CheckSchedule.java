@@ -1,0 +1,90 @@
+package io.balticrelay.store;
+
+import io.balticrelay.store.SegmentCheck.LostSpan;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides when a log's segments are checked: all after the opening and then daily, and each again
+ * after a read error. A tick is one second. Confined to the log's owner.
+ */
+final class CheckSchedule {
+  /** Messages that are unreadable for this long count as lost, so that peers supply them. */
+  static final int LOSS_DELAY_TICK_COUNT = 10;
+
+  static final int MAX_RETRY_TICK_COUNT = 16;
+  static final int PASS_INTERVAL_TICK_COUNT = 86_400;
+  static final long NO_SEGMENT = -1;
+
+  private final SegmentDirectory directory;
+
+  /** The segments whose last check has failed, by start position. */
+  private final Map<Long, Retry> retries = new TreeMap<>();
+
+  private long tickCount;
+
+  // The records that the pass over all segments has yet to check.
+  private long passPosition;
+  private long passEndPosition;
+
+  /** Begins a pass over a log that ends at {@code endPosition}. */
+  CheckSchedule(SegmentDirectory directory, long endPosition) {
+    this.directory = directory;
+    passEndPosition = endPosition;
+  }
+
+  /** Counts a tick, in a log that ends at {@code endPosition}. */
+  void advanceTick(long endPosition) {
+    if (++tickCount % PASS_INTERVAL_TICK_COUNT == 0 && passPosition >= passEndPosition) {
+      passPosition = 0;
+      passEndPosition = endPosition;
+    }
+  }
+
+  /** Returns the start of a segment that the caller must check, or {@link #NO_SEGMENT}. */
+  long takeDueSegment() {
+    for (Map.Entry<Long, Retry> retry : retries.entrySet()) {
+      if (retry.getValue().dueTick <= tickCount) {
+        retry.getValue().dueTick = Long.MAX_VALUE;
+        return retry.getKey();
+      }
+    }
+    if (passPosition >= passEndPosition) {
+      return NO_SEGMENT;
+    }
+    long startPosition = directory.findStartPosition(passPosition);
+    passPosition = directory.findEndPosition(startPosition);
+    return startPosition;
+  }
+
+  /** Returns the messages of a segment that count as lost only because they were unreadable. */
+  List<LostSpan> getAbandonedSpans(long startPosition) {
+    Retry retry = retries.get(startPosition);
+    return retry == null ? List.of() : retry.abandonedSpans;
+  }
+
+  void recordSuccess(long startPosition) {
+    retries.remove(startPosition);
+  }
+
+  /** Schedules another check of a segment, and updates {@link #getAbandonedSpans}. */
+  void recordFailure(long startPosition, List<LostSpan> unreadableSpans) {
+    Retry retry = retries.computeIfAbsent(startPosition, unused -> new Retry(tickCount));
+    long failedTickCount = tickCount - retry.firstTick;
+    retry.dueTick = tickCount + Math.max(1, Math.min(failedTickCount / 2, MAX_RETRY_TICK_COUNT));
+    if (failedTickCount >= LOSS_DELAY_TICK_COUNT) {
+      retry.abandonedSpans = unreadableSpans;
+    }
+  }
+
+  private static final class Retry {
+    final long firstTick;
+    long dueTick;
+    List<LostSpan> abandonedSpans = List.of();
+
+    Retry(long firstTick) {
+      this.firstTick = firstTick;
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.balticrelay.store;
+
+import static io.balticrelay.store.TestMessage.ALICE;
+import static io.balticrelay.store.TestMessage.BOB;
+import static io.balticrelay.store.TestStore.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.protocol.port.ReadStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A read error shows neither damage nor absence. */
+class ReadErrorTest extends SmallStoreFixture {
+  private final List<TestMessage> feed = TestMessage.createTimedFeed(ALICE, 21);
+  private final TestMessage head = feed.get(20);
+
+  @Test
+  void failsOpeningOfUnreadableLogAndChangesNoFile() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    List<Path> files = TestStore.listFiles(store.directory, ".*");
+    store.disk.isUnreadable = path -> path.startsWith(store.getLogDirectory());
+
+    assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+
+    assertThat(TestStore.listFiles(store.directory, ".*")).isEqualTo(files);
+    store.disk.isUnreadable = path -> false;
+    store.assertDelivered(feed);
+  }
+
+  @Test
+  void cutsNoRecordsBehindDamagedHeaderWhileIndexFileIsUnreadable() throws IOException {
+    store.appendSingly(feed.subList(0, 2));
+    store.restartStore();
+    TestStore.flipByte(store.listSegments().getSegmentPath(0), 12);
+    store.disk.unreadableFile = store.listSegments().getIndexPath(0);
+
+    assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+
+    store.disk.unreadableFile = null;
+    store.assertDelivered(feed.subList(0, 2));
+  }
+
+  @Test
+  void opensLogWithAnyDerivedFileUnusable() throws IOException {
+    store.appendSingly(feed);
+    store.close();
+    Path backup = directory.resolve("backup");
+    TestStore.copyTree(store.directory, backup);
+    for (Path file : TestStore.listFiles(store.directory, "checkpoint|.*run|.*index")) {
+      TestStore.copyTree(backup, store.directory);
+      store.disk.unopenableFile = file;
+      store.openStore();
+
+      store.assertDelivered(feed);
+      store.close();
+    }
+  }
+
+  @Test
+  void refusesStoreWhoseOutboxCannotBeLookedUp() throws IOException {
+    store.close();
+    Path outbox = store.directory.resolve(DiskOutbox.FILE_NAME);
+    Files.createSymbolicLink(outbox, outbox); // Each lookup fails, but not as for a missing file.
+
+    assertThatThrownBy(store::openStore).hasMessageContaining("outbox");
+  }
+
+  @Test
+  void keepsHeadsDuringShortReadError() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    store.getLog();
+    store.disk.isUnreadable = path -> path.toString().endsWith(".segment");
+
+    assertThat(store.readRanges(head, 1).status()).isEqualTo(ReadStatus.RETRY);
+    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT - 1);
+
+    assertThat(store.getLog().getHeads()).containsExactly(head.getPosition());
+    store.disk.isUnreadable = path -> false;
+    assertThat(store.readRanges(head, 1).status()).isEqualTo(ReadStatus.OK);
+  }
+
+  @Test
+  void withdrawsMessagesDuringLongReadErrorAndRestoresThemAfterIt() throws IOException {
+    failFirstSegment();
+
+    store.disk.unreadableFile = null;
+    store.advanceTime(CheckSchedule.MAX_RETRY_TICK_COUNT);
+
+    assertThat(store.getLog().getHeads()).containsExactly(head.getPosition());
+    assertThat(store.damageCount).isEqualTo(2);
+    store.assertDelivered(feed);
+  }
+
+  @Test
+  void repairsSegmentThatStaysUnreadable() throws IOException {
+    failFirstSegment();
+
+    store.appendChain(feed);
+    store.syncStore();
+    store.advanceTime(60);
+
+    assertThat(store.getLog().getHeads()).containsExactly(head.getPosition());
+    store.assertDelivered(feed);
+    store.restartStore();
+    store.assertDelivered(feed);
+  }
+
+  @Test
+  void findsDamageThatNobodyReads() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    damageFirstSegment();
+    assertThat(store.getLog().contains(head.getPosition())).isTrue();
+
+    store.advanceTime(1);
+
+    assertThat(store.getLog().contains(head.getPosition())).isFalse();
+    assertThat(store.damageCount).isEqualTo(1);
+  }
+
+  @Test
+  void findsLaterDamageWithinADay() throws IOException {
+    store.appendSingly(feed);
+    store.advanceTime(100);
+    damageFirstSegment();
+
+    store.advanceTime(CheckSchedule.PASS_INTERVAL_TICK_COUNT);
+
+    assertThat(store.getLog().contains(head.getPosition())).isFalse();
+  }
+
+  @Test
+  void keepsHoldersThatWereUnreadableAtAStartAndInAMerge() throws IOException {
+    savePosts(1, 10);
+    store.close();
+    List<Path> runs = TestStore.listFiles(store.directory, ".*run");
+    assertThat(runs).isNotEmpty();
+    store.disk.isUnreadable = runs::contains;
+    store.openStore();
+
+    assertThatThrownBy(() -> store.store.getOutbox().getHolders(CHANNEL, 1))
+        .hasMessageContaining("Input/output error");
+    savePosts(11, 60);
+
+    store.disk.isUnreadable = path -> false;
+    for (int postId = 1; postId <= 60; postId++) {
+      assertThat(store.store.getOutbox().getHolders(CHANNEL, postId)).containsExactly(BOB);
+    }
+  }
+
+  private void savePosts(int firstPostId, int lastPostId) {
+    for (int postId = firstPostId; postId <= lastPostId; postId++) {
+      store.store.getOutbox().markSaved(CHANNEL, postId, List.of(BOB));
+      store.syncStore();
+    }
+  }
+
+  private void failFirstSegment() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    store.getLog();
+    store.disk.unreadableFile = store.listSegments().getSegmentPath(0);
+    store.advanceTime(2 * CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    assertThat(store.getLog().getHeads()).isEmpty();
+  }
+
+  private void damageFirstSegment() throws IOException {
+    Path segment = store.listSegments().getSegmentPath(0);
+    TestStore.flipByte(segment, (int) Files.size(segment) - 1);
+  }
+}
