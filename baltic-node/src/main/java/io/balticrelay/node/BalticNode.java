@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * One device's member of a deployment: it follows channels, posts to them, and keeps their history
@@ -35,8 +34,9 @@ import java.util.function.Function;
  *
  * <p>All methods are thread-safe, and only {@link #close} and {@link #abort} block. An invalid
  * argument throws {@link IllegalArgumentException} at once; a refusal fails the future with {@link
- * BalticException}. Futures complete outside the protocol thread, so a callback that blocks does
- * not stall the node.
+ * BalticException}. Each future completes in a task of its own, so its callbacks may block and may
+ * wait for other futures. A {@link NodeListener} or {@link Digest} that waits for a future gets an
+ * {@link IllegalStateException}.
  */
 public final class BalticNode implements AutoCloseable {
   /** The limit on the size of a payload. */
@@ -49,6 +49,7 @@ public final class BalticNode implements AutoCloseable {
   public static final int MAX_KEY_LENGTH = 255;
 
   private final NodeEngine engine;
+  private final ApplicationFutures futures;
   private final Membership membership;
   private final Messaging messaging;
 
@@ -60,6 +61,7 @@ public final class BalticNode implements AutoCloseable {
 
   BalticNode(NodeEngine engine) {
     this.engine = engine;
+    this.futures = engine.futures;
     this.membership = engine.protocol.getMembership();
     this.messaging = engine.protocol.getMessaging();
   }
@@ -127,17 +129,17 @@ public final class BalticNode implements AutoCloseable {
 
   /** Returns the state of an own post, or fails with {@link Reason#UNKNOWN_MESSAGE}. */
   public CompletableFuture<PostStatus> getPostStatus(String channel, MessageId id) {
-    return engine.posts.getPostStatus(resolveId(channel), id);
+    return futures.publishResult(engine.posts.getPostStatus(resolveId(channel), id));
   }
 
   /** Returns the own posts that are not yet saved, by channel, and within each oldest first. */
   public CompletableFuture<List<StoredPost>> getStoredPosts() {
-    return engine.posts.getStoredPosts();
+    return futures.publishResult(engine.posts.getStoredPosts());
   }
 
   /** Returns {@link PostReceipt#saved} of an own post, which may precede a restart. */
   public CompletableFuture<List<MemberId>> awaitSaved(String channel, MessageId id) {
-    return engine.posts.awaitSaved(resolveId(channel), id);
+    return futures.publishWait(engine.posts.awaitSaved(resolveId(channel), id));
   }
 
   /**
@@ -187,7 +189,7 @@ public final class BalticNode implements AutoCloseable {
    * missing messages. If those arrive later, they follow.
    */
   public CompletableFuture<Void> releaseHeldMessages() {
-    return engine.subscriptions.releaseHeldMessages(null);
+    return futures.publishResult(engine.subscriptions.releaseHeldMessages(null));
   }
 
   /**
@@ -197,14 +199,16 @@ public final class BalticNode implements AutoCloseable {
    */
   public CompletableFuture<Void> releaseHeldMessages(MemberId author) {
     Objects.requireNonNull(author, "author");
-    return syncAfter(engine.calls.runCall(() -> engine.privateChannels.releaseAuthor(author)))
-        .thenCompose(skipped -> engine.subscriptions.releaseHeldMessages(author));
+    return futures.publishResult(
+        syncAfter(engine.calls.runCall(() -> engine.privateChannels.releaseAuthor(author)))
+            .thenCompose(skipped -> engine.subscriptions.releaseHeldMessages(author)));
   }
 
   /** Reads a page of a followed channel in conversation order, which all devices share. */
   public CompletableFuture<History> readHistory(String channel, HistoryQuery query) {
-    return new HistoryReader(engine)
-        .readHistory(resolveName(channel), Objects.requireNonNull(query, "query"));
+    return futures.publishResult(
+        new HistoryReader(engine)
+            .readHistory(resolveName(channel), Objects.requireNonNull(query, "query")));
   }
 
   /**
@@ -213,7 +217,7 @@ public final class BalticNode implements AutoCloseable {
    * @throws BalticException if the channel is not followed
    */
   public CompletableFuture<Void> awaitMessageCount(String channel, long messageCount) {
-    return engine.subscriptions.awaitMessageCount(channel, messageCount);
+    return futures.publishWait(engine.subscriptions.awaitMessageCount(channel, messageCount));
   }
 
   /** Follows {@code channel} and fetches its history. Completes when the change is durable. */
@@ -227,17 +231,18 @@ public final class BalticNode implements AutoCloseable {
     String name = engine.followedChannels.resolveName(channel, options);
     engine.checkChannelName(name);
     ChannelId id = ChannelId.fromName(name);
-    return changeChannels(
-        () -> checkCapacity(id),
-        () -> {
-          engine.store.getReader(
-              id); // Opens the log, which may take long, off the protocol thread.
-          engine.followedChannels.addChannel(name, options);
-        },
-        () -> {
-          engine.applyChannel(name);
-          engine.subscriptions.onChannelChanged(id);
-        });
+    return futures.publishResult(
+        changeChannels(
+            () -> checkCapacity(id),
+            () -> {
+              engine.store.getReader(
+                  id); // Opens the log, which may take long, off the protocol thread.
+              engine.followedChannels.addChannel(name, options);
+            },
+            () -> {
+              engine.applyChannel(name);
+              engine.subscriptions.onChannelChanged(id);
+            }));
   }
 
   private String resolveName(String channel) {
@@ -265,24 +270,25 @@ public final class BalticNode implements AutoCloseable {
   public CompletableFuture<Void> unfollowChannel(String channel) {
     String name = resolveName(channel);
     ChannelId id = ChannelId.fromName(name);
-    return changeChannels(
-        () -> {},
-        () -> {
-          if (engine.followedChannels.findName(id) != null) {
-            // Unsaved posts and aliases still need the name.
-            engine.privateChannels.writeRosterFile(name);
-          }
-          engine.followedChannels.removeChannel(name);
-          engine.subscriptions.terminateChannel(
-              id, FollowedChannels.createNotFollowedException(name));
-        },
-        () -> {
-          attachedDigests.remove(id);
-          engine.privateChannels.runIfPrivate(name, PrivateChannel::detachDigest);
-          messaging.unfollowChannel(id);
-          engine.incompleteChannels.setCaughtUp(id, false);
-          engine.subscriptions.onChannelChanged(id);
-        });
+    return futures.publishResult(
+        changeChannels(
+            () -> {},
+            () -> {
+              if (engine.followedChannels.findName(id) != null) {
+                // Unsaved posts and aliases still need the name.
+                engine.privateChannels.writeRosterFile(name);
+              }
+              engine.followedChannels.removeChannel(name);
+              engine.subscriptions.terminateChannel(
+                  id, FollowedChannels.createNotFollowedException(name));
+            },
+            () -> {
+              attachedDigests.remove(id);
+              engine.privateChannels.runIfPrivate(name, PrivateChannel::detachDigest);
+              messaging.unfollowChannel(id);
+              engine.incompleteChannels.setCaughtUp(id, false);
+              engine.subscriptions.onChannelChanged(id);
+            }));
   }
 
   private synchronized CompletableFuture<Void> changeChannels(
@@ -292,10 +298,10 @@ public final class BalticNode implements AutoCloseable {
             .exceptionally(earlierFailure -> null)
             // Also fails if the node is closed, before the file changes.
             .thenCompose(earlierResult -> engine.calls.runCall(protocolCheck))
-            .thenRunAsync(fileChange, engine.runtime.getDiskExecutor())
+            .thenCompose(checked -> engine.diskReads.submitTask(fileChange))
             .thenCompose(written -> engine.calls.runCall(protocolChange));
     lastChannelChange = change;
-    return change.thenApply(Function.identity());
+    return change;
   }
 
   /**
@@ -307,23 +313,26 @@ public final class BalticNode implements AutoCloseable {
   public CompletableFuture<Void> attachDigest(String channel, Digest digest) {
     ChannelId id = resolveId(channel);
     Objects.requireNonNull(digest, "digest");
-    return runIfFollowed(
-        channel,
-        () -> {
-          if (!attachedDigests.computeIfAbsent(id, key -> digest).equals(digest)) {
-            throw new BalticException(
-                Reason.DIGEST_ATTACHED,
-                "channel '" + channel + "' already has a digest; use one channel for each digest");
-          }
-          messaging.attachDigest(
-              id, engine.privateChannels.sealDigest(resolveName(channel), digest));
-        });
+    return futures.publishResult(
+        runIfFollowed(
+            channel,
+            () -> {
+              if (!attachedDigests.computeIfAbsent(id, key -> digest).equals(digest)) {
+                throw new BalticException(
+                    Reason.DIGEST_ATTACHED,
+                    "channel '"
+                        + channel
+                        + "' already has a digest; use one channel for each digest");
+              }
+              messaging.attachDigest(
+                  id, engine.privateChannels.sealDigest(resolveName(channel), digest));
+            }));
   }
 
   /** Tells the neighbors that the application has changed the state of its attached digest. */
   public CompletableFuture<Void> announceDigest(String channel) {
     ChannelId id = resolveId(channel);
-    return runIfFollowed(channel, () -> messaging.announceDigest(id));
+    return futures.publishResult(runIfFollowed(channel, () -> messaging.announceDigest(id)));
   }
 
   private CompletableFuture<Void> runIfFollowed(String channel, Runnable call) {
@@ -340,17 +349,17 @@ public final class BalticNode implements AutoCloseable {
    * when the network has changed, so that the node dials at once instead of after its backoff.
    */
   public CompletableFuture<Void> connect() {
-    return engine.calls.runCall(membership::connect);
+    return futures.publishResult(engine.calls.runCall(membership::connect));
   }
 
   /** Goes offline. Posting and reading continue on the local disk. */
   public CompletableFuture<Void> disconnect() {
-    return engine.calls.runCall(membership::disconnect);
+    return futures.publishResult(engine.calls.runCall(membership::disconnect));
   }
 
   /** On a metered network, the node serves only what no other member can. Not persistent. */
   public CompletableFuture<Void> setMetered(boolean isMetered) {
-    return engine.calls.runCall(() -> engine.setMetered(isMetered));
+    return futures.publishResult(engine.calls.runCall(() -> engine.setMetered(isMetered)));
   }
 
   /**
@@ -359,26 +368,29 @@ public final class BalticNode implements AutoCloseable {
    */
   public CompletableFuture<Void> forgetBacklog(String channel) {
     ChannelId id = resolveId(channel);
-    return runIfFollowed(channel, () -> messaging.forgetBacklog(id));
+    return futures.publishResult(runIfFollowed(channel, () -> messaging.forgetBacklog(id)));
   }
 
   /** Returns the node's state, its links, and the progress of each followed channel. */
   public CompletableFuture<NodeStatus> getStatus() {
-    return engine
-        .diskReads
-        .supplyResult(engine.store::getDiskUsage)
-        .thenCompose(
-            usage -> engine.calls.supplyResult(() -> StatusReader.readStatus(engine, usage)));
+    return futures.publishResult(
+        engine
+            .diskReads
+            .supplyResult(engine.store::getDiskUsage)
+            .thenCompose(
+                usage -> engine.calls.supplyResult(() -> StatusReader.readStatus(engine, usage))));
   }
 
   /** Returns an offer as text, to pass by hand to a member with which no broker is shared. */
   public CompletableFuture<String> createInvite() {
-    return callIfOnline(promise -> promise.setResult(membership.createInvite()));
+    return futures.publishResult(
+        callIfOnline(promise -> promise.setResult(membership.createInvite())));
   }
 
   /** Takes another member's offer and returns the answer to pass back. An offer works once. */
   public CompletableFuture<String> acceptInvite(String offer) {
-    return callIfOnline(promise -> promise.setResult(membership.acceptInvite(offer)));
+    return futures.publishResult(
+        callIfOnline(promise -> promise.setResult(membership.acceptInvite(offer))));
   }
 
   /**
@@ -386,17 +398,18 @@ public final class BalticNode implements AutoCloseable {
    * is up, or fails within 12 s with {@link Reason#UNREACHABLE} and the cause.
    */
   public CompletableFuture<Void> completeInvite(String answer) {
-    return callIfOnline(
-        promise ->
-            membership.completeInvite(
-                answer,
-                failure -> {
-                  if (failure == null) {
-                    promise.setResult(null);
-                  } else {
-                    promise.setFailure(new BalticException(Reason.UNREACHABLE, failure));
-                  }
-                }));
+    return futures.publishResult(
+        callIfOnline(
+            promise ->
+                membership.completeInvite(
+                    answer,
+                    failure -> {
+                      if (failure == null) {
+                        promise.setResult(null);
+                      } else {
+                        promise.setFailure(new BalticException(Reason.UNREACHABLE, failure));
+                      }
+                    })));
   }
 
   private <T> CompletableFuture<T> callIfOnline(Consumer<ProtocolCalls.Promise<T>> call) {
@@ -416,7 +429,8 @@ public final class BalticNode implements AutoCloseable {
   public CompletableFuture<Void> applyRetention(String channel, String policy) {
     ChannelId id = resolveId(channel);
     Statement statement = StatementText.parseStatement("retention policy", policy);
-    return syncAfter(runIfFollowed(channel, () -> messaging.applyRetention(id, statement)));
+    return futures.publishResult(
+        syncAfter(runIfFollowed(channel, () -> messaging.applyRetention(id, statement))));
   }
 
   private CompletableFuture<Void> syncAfter(CompletableFuture<Void> change) {
@@ -440,7 +454,7 @@ public final class BalticNode implements AutoCloseable {
    */
   public CompletableFuture<String> createPrivateChannel(String label) {
     String name = PrivateChannelNames.deriveName(engine.identity, label);
-    return followChannel(name).thenApply(followed -> name);
+    return futures.publishResult(followChannel(name).thenApply(followed -> name));
   }
 
   /**
@@ -449,19 +463,20 @@ public final class BalticNode implements AutoCloseable {
    */
   public CompletableFuture<Void> addChannelMember(String channel, MemberId member) {
     Objects.requireNonNull(member, "member");
-    return changeRoster(channel, target -> target.setMember(member, true));
+    return futures.publishResult(changeRoster(channel, target -> target.setMember(member, true)));
   }
 
   /** Removes {@code member}. It can read nothing that an author posts after learning of this. */
   public CompletableFuture<Void> removeChannelMember(String channel, MemberId member) {
     Objects.requireNonNull(member, "member");
-    return changeRoster(channel, target -> target.setMember(member, false));
+    return futures.publishResult(changeRoster(channel, target -> target.setMember(member, false)));
   }
 
   /** Stores and spreads the result of {@link Appointments#signAppointment}. */
   public CompletableFuture<Void> applyAppointment(String channel, String appointment) {
     Statement statement = StatementText.parseStatement("appointment", appointment);
-    return changeRoster(channel, target -> target.applyAppointment(statement));
+    return futures.publishResult(
+        changeRoster(channel, target -> target.applyAppointment(statement)));
   }
 
   private CompletableFuture<Void> changeRoster(String channel, Consumer<PrivateChannel> change) {
@@ -470,30 +485,35 @@ public final class BalticNode implements AutoCloseable {
             engine.calls.runCall(
                 engine.createLogGate(name),
                 () -> change.accept(engine.privateChannels.getChannel(name))))
-        .thenRunAsync(
-            () -> engine.privateChannels.writeRosterFile(name), engine.runtime.getDiskExecutor());
+        .thenCompose(
+            synced ->
+                engine.diskReads.submitTask(() -> engine.privateChannels.writeRosterFile(name)));
   }
 
   /** Returns the roster of a followed private channel. */
   public CompletableFuture<ChannelMembers> getChannelMembers(String channel) {
     String name = resolveName(channel);
-    return engine.calls.supplyResult(
-        engine.createLogGate(name), () -> engine.privateChannels.getChannel(name).getMembers());
+    return futures.publishResult(
+        engine.calls.supplyResult(
+            engine.createLogGate(name),
+            () -> engine.privateChannels.getChannel(name).getMembers()));
   }
 
   /** Returns where the history of a followed channel starts on this device. */
   public CompletableFuture<HistoryFloor> getHistoryFloor(String channel) {
-    return engine.calls.supplyResult(
-        engine.createLogGate(resolveName(channel)),
-        () -> RetentionPolicies.readFloor(engine, messaging, channel));
+    return futures.publishResult(
+        engine.calls.supplyResult(
+            engine.createLogGate(resolveName(channel)),
+            () -> RetentionPolicies.readFloor(engine, messaging, channel)));
   }
 
   /** Applies and spreads a revocation. Fails unless the deployment's authority signed it. */
   public CompletableFuture<Void> applyRevocation(Revocation revocation) {
-    return engine
-        .calls
-        .runCall(() -> membership.applyRevocation(revocation))
-        .thenCompose(applied -> engine.revocations.syncFile());
+    return futures.publishResult(
+        engine
+            .calls
+            .runCall(() -> membership.applyRevocation(revocation))
+            .thenCompose(applied -> engine.revocations.syncFile()));
   }
 
   /**

@@ -6,15 +6,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Runs the application's reads: a few at a time, which bounds their buffers. Thread-safe. */
 final class DiskReads {
   private static final int MAX_CONCURRENT_READ_COUNT = 4;
+  private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
   private final Executor executor;
   private final StoreMonitor monitor;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_READ_COUNT, true);
+  private volatile boolean isClosed;
 
   DiskReads(Executor executor, StoreMonitor monitor) {
     this.executor = executor;
@@ -49,6 +52,9 @@ final class DiskReads {
   <T> T runRead(Supplier<T> read) {
     permits.acquireUninterruptibly();
     try {
+      if (isClosed) {
+        throw ProtocolCalls.createClosedException();
+      }
       return read.get();
     } catch (StoreException e) {
       // The store reports a damaged index itself, and a rebuild at the opening is no failure.
@@ -58,6 +64,16 @@ final class DiskReads {
       throw e;
     } finally {
       permits.release();
+    }
+  }
+
+  /**
+   * Refuses later reads and tasks, and waits for the running ones, which use the data directory.
+   */
+  void close() throws InterruptedException {
+    isClosed = true;
+    if (permits.tryAcquire(MAX_CONCURRENT_READ_COUNT, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      permits.release(MAX_CONCURRENT_READ_COUNT);
     }
   }
 }

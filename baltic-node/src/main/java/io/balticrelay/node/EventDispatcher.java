@@ -127,12 +127,18 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
   }
 
   private void dispatchEvent(Consumer<NodeListener> event) {
+    callListeners(listeners, event);
+  }
+
+  /** Neither a listener's failure nor its interrupt flag reaches the caller, whose step goes on. */
+  static void callListeners(List<NodeListener> listeners, Consumer<NodeListener> event) {
     for (NodeListener listener : listeners) {
       try {
         event.accept(listener);
-      } catch (RuntimeException e) {
+      } catch (Throwable e) {
         LoggerFactory.getLogger(NodeListener.class).error("a listener has thrown an exception", e);
       }
+      Thread.interrupted();
     }
   }
 }

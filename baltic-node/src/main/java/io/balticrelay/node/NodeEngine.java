@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 final class NodeEngine {
   private static final int MAX_CRYPTO_THREAD_COUNT = 4;
   private static final int FINAL_SYNC_TIMEOUT_SECONDS = 5;
+  private static final int CALLBACK_TIMEOUT_SECONDS = 1;
   private static final int OPEN_RETRY_MILLIS = 10_000;
 
   final DeviceIdentity identity;
@@ -47,6 +48,7 @@ final class NodeEngine {
   final FollowedChannels followedChannels;
   final Transport transport;
   final ProtocolCalls calls;
+  final ApplicationFutures futures;
   final Subscriptions subscriptions;
   final ContactResolver contactResolver;
   final ProtocolNode protocol;
@@ -108,7 +110,8 @@ final class NodeEngine {
     runtime.getCryptoExecutor().execute(Crypto::preloadProvider);
     eventLoop = runtime.selectEventLoop();
     scheduler = new EventLoopScheduler(eventLoop, settings.monotonicClock, settings.environment);
-    calls = new ProtocolCalls(scheduler, runtime.getCallbackExecutor());
+    calls = new ProtocolCalls(scheduler);
+    futures = new ApplicationFutures(scheduler, runtime.getCallbackExecutor());
 
     storeMonitor = new StoreMonitor(scheduler);
     diskReads = new DiskReads(runtime.getDiskExecutor(), storeMonitor);
@@ -122,7 +125,8 @@ final class NodeEngine {
             runtime.getDiskExecutor(),
             (doneBytes, totalBytes) -> {
               storeMonitor.recordMigrationProgress(doneBytes, totalBytes);
-              settings.listeners.forEach(
+              EventDispatcher.callListeners(
+                  settings.listeners,
                   listener -> listener.onMigrationProgress(doneBytes, totalBytes));
             });
     store.setFailureListener(storeMonitor::recordFailure);
@@ -192,7 +196,8 @@ final class NodeEngine {
             messageFactory,
             random);
     subscriptions =
-        new Subscriptions(store, diskReads, followedChannels, deviceStream, messageFactory);
+        new Subscriptions(
+            store, diskReads, futures, followedChannels, deviceStream, messageFactory);
     List<InetSocketAddress> namedContacts =
         configuredContacts.stream()
             .filter(InetSocketAddress::isUnresolved)
@@ -335,19 +340,38 @@ final class NodeEngine {
     if (eventLoop.inEventLoop()) {
       throw new IllegalStateException("a node cannot be closed from its protocol thread");
     }
-    synchronized (this) {
-      if (isStopped) {
-        return;
+    // An interrupt would cut the final sync short, and close any file that this thread writes.
+    boolean isInterrupted = Thread.interrupted();
+    try {
+      // The application's callbacks may block, so they get only a short time.
+      if (!releaseNode(isGraceful).await(CALLBACK_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        LoggerFactory.getLogger(BalticNode.class).debug("a callback is still running after close");
       }
-      isStopped = true;
-      if (isGraceful) {
-        disconnectAndSync();
+    } catch (InterruptedException e) {
+      isInterrupted = true;
+    } finally {
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
       }
-      scheduler.discardTasks();
-      resources.push(subscriptions::close);
-      resources.push(calls::close);
-      releaseResources(resources);
     }
+  }
+
+  /** Returns the latch of {@link ApplicationFutures#close}. */
+  private synchronized CountDownLatch releaseNode(boolean isGraceful) {
+    if (isStopped) {
+      return new CountDownLatch(0);
+    }
+    isStopped = true;
+    if (isGraceful) {
+      disconnectAndSync();
+    }
+    scheduler.discardTasks();
+    CountDownLatch completionLatch = futures.close();
+    resources.push(subscriptions::close);
+    resources.push(diskReads::close);
+    resources.push(calls::close);
+    releaseResources(resources);
+    return completionLatch;
   }
 
   private void disconnectAndSync() {

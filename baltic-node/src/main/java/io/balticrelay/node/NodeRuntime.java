@@ -7,7 +7,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,12 +14,10 @@ import java.util.concurrent.TimeUnit;
  * {@link NodeBuilder#setRuntime} gives it a shared one.
  */
 public final class NodeRuntime implements AutoCloseable {
-  private static final int MIN_CALLBACK_THREAD_COUNT = 2;
-
   private final EventLoopGroup eventLoops;
   private final ExecutorService cryptoExecutor;
   private final ExecutorService diskExecutor;
-  private final ExecutorService callbackExecutor;
+  private final Executor callbackExecutor;
 
   /**
    * Creates a runtime. Most threads start when they are first needed.
@@ -45,13 +42,7 @@ public final class NodeRuntime implements AutoCloseable {
             cryptoThreadCount, new DefaultThreadFactory("baltic-crypto", true));
     // Bounded by its users: a store and a subscription each have one task at a time.
     diskExecutor = Executors.newCachedThreadPool(new DefaultThreadFactory("baltic-disk", true));
-    // This pool adds a thread while a callback waits for another future of the node.
-    callbackExecutor =
-        new ForkJoinPool(
-            Math.max(MIN_CALLBACK_THREAD_COUNT, eventLoopCount),
-            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
-            null,
-            true);
+    callbackExecutor = new CallbackExecutor();
   }
 
   /** Creates a runtime on the given executors, such as those of a test in virtual time. */
@@ -59,7 +50,7 @@ public final class NodeRuntime implements AutoCloseable {
       EventLoopGroup eventLoops,
       ExecutorService cryptoExecutor,
       ExecutorService diskExecutor,
-      ExecutorService callbackExecutor) {
+      Executor callbackExecutor) {
     this.eventLoops = eventLoops;
     this.cryptoExecutor = cryptoExecutor;
     this.diskExecutor = diskExecutor;
@@ -88,6 +79,5 @@ public final class NodeRuntime implements AutoCloseable {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     cryptoExecutor.shutdown();
     diskExecutor.shutdown();
-    callbackExecutor.shutdown();
   }
 }

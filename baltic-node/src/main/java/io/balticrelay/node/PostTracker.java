@@ -22,8 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes posts to the protocol, and completes their futures. */
@@ -85,15 +83,21 @@ final class PostTracker {
                 new BalticException(
                     Reason.OVERLOADED,
                     MAX_UNSTORED_BYTES + " bytes of posts are waiting for the disk"));
-    stored = stored.whenComplete((result, failure) -> submission.lookupEnd.complete(null));
-    Supplier<MessageId> lastId = () -> submission.get(requests.size() - 1);
-    // The application gets a copy, so that its timeout or cancellation affects nothing else.
+    stored =
+        stored.whenComplete(
+            (result, failure) -> {
+              submission.lookupEnd.complete(null);
+              if (failure != null) {
+                submission.saved.completeExceptionally(failure);
+              }
+            });
+    ApplicationFuture<Void> publishedStored = engine.futures.publishResult(stored);
     return new BatchReceipt(
         submission,
         new PostReceipt(
-            stored.thenApply(Function.identity()),
-            awaitSavedAfter(stored, submission.channel, lastId),
-            lastId));
+            publishedStored,
+            engine.futures.publishWaitAfter(stored, publishedStored, submission.saved),
+            () -> submission.get(requests.size() - 1)));
   }
 
   private List<PostRequest> blindKeys(String channelName, List<PostRequest> requests) {
@@ -126,32 +130,6 @@ final class PostTracker {
               + byteCount);
     }
     return (int) byteCount;
-  }
-
-  /** Unlike {@code thenCompose}, passes a cancellation on, which releases the waiter. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The callbacks complete saved.
-  private CompletableFuture<List<MemberId>> awaitSavedAfter(
-      CompletableFuture<Void> stored, ChannelId channel, Supplier<MessageId> id) {
-    CompletableFuture<List<MemberId>> saved = new CompletableFuture<>();
-    stored
-        .thenCompose(
-            done -> {
-              if (saved.isDone()) {
-                return saved;
-              }
-              CompletableFuture<List<MemberId>> waiter = awaitSaved(channel, id.get());
-              saved.whenComplete((holders, failure) -> waiter.cancel(false));
-              return waiter;
-            })
-        .whenComplete(
-            (holders, failure) -> {
-              if (failure == null) {
-                saved.complete(holders);
-              } else {
-                saved.completeExceptionally(failure);
-              }
-            });
-    return saved;
   }
 
   /** A full outbox is an overload while it drains, and a full disk once saving has stalled. */
@@ -346,6 +324,7 @@ final class PostTracker {
     final long[] postIds;
 
     final CompletableFuture<Void> lookupEnd = new CompletableFuture<>();
+    final CompletableFuture<List<MemberId>> saved = new CompletableFuture<>();
 
     Submission(String channelName, List<PostRequest> requests) {
       this.channelName = channelName;
@@ -392,6 +371,63 @@ final class PostTracker {
       }
     }
 
+    /**
+     * Completes {@link #saved} once each of the first {@code postCount} posts is saved. A key may
+     * name an earlier post, so the last of a batch need not be the last in the feed.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callbacks complete saved.
+    private void awaitPosts(int postCount) {
+      try {
+        int index = postCount - 1;
+        while (index >= 0 && !getHolders(channel, getId(index)).isEmpty()) {
+          index--;
+        }
+        if (index < 0) {
+          List<MemberId> holders = getHolders(channel, findNewestId());
+          if (holders.isEmpty()) {
+            scheduler.execute(() -> awaitPosts(size())); // A holder has been revoked meanwhile.
+          } else {
+            saved.complete(holders);
+          }
+          return;
+        }
+        int unsavedIndex = index;
+        CompletableFuture<List<MemberId>> waiter = awaitSaved(channel, getId(index));
+        saved.whenComplete((holders, failure) -> waiter.cancel(false));
+        waiter.whenComplete(
+            (holders, failure) -> {
+              if (failure != null) {
+                saved.completeExceptionally(failure);
+              } else if (size() == 1 || requests.get(0).keyHash() == null) {
+                saved.complete(holders); // Posts without keys are new, and are saved in order.
+              } else {
+                scheduler.execute(() -> awaitPosts(unsavedIndex));
+              }
+            });
+      } catch (RuntimeException e) {
+        saved.completeExceptionally(e);
+      }
+    }
+
+    private MessageId getId(int index) {
+      return new MessageId(self, postIds[index]);
+    }
+
+    /** Returns the post that is last in the feed, whose holders also hold the others. */
+    private MessageId findNewestId() {
+      ChannelLog log = store.openLog(channel);
+      int newestIndex = size() - 1;
+      long newestSequence = 0;
+      for (int index = 0; index < size(); index++) {
+        FeedPosition position = log.findOwnPost(postIds[index]);
+        if (position != null && position.sequence() >= newestSequence) {
+          newestSequence = position.sequence();
+          newestIndex = index;
+        }
+      }
+      return getId(newestIndex);
+    }
+
     /** Returns false if the outbox has refused the post. Its callback then follows. */
     private boolean storePost(int index, ProtocolCalls.Promise<Void> promise) {
       postIds[index] = resolvePostId(channelName, channel, requests.get(index));
@@ -403,6 +439,8 @@ final class PostTracker {
             if (failure != null) {
               promise.setFailure(classifyFailure(failure));
             } else if (index == size() - 1) {
+              // First, so that the repeat of a saved post is saved as soon as it is stored.
+              awaitPosts(size());
               promise.setResult(null);
             }
           });

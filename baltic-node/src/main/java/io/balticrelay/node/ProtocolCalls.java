@@ -10,18 +10,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes calls to the protocol thread, and their results back to threads on which the application
- * may block. Every future completes, at the latest when the node closes.
+ * Passes calls to the protocol thread. Every future completes, at the latest when the node closes.
+ * Its continuations run on that thread and must not block, so the application gets only a copy from
+ * {@link ApplicationFutures}.
  */
 final class ProtocolCalls {
   private final Executor protocolExecutor;
-  private final Executor callbackExecutor;
   private final Set<Promise<?>> pendingPromises = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
-  ProtocolCalls(Executor protocolExecutor, Executor callbackExecutor) {
+  ProtocolCalls(Executor protocolExecutor) {
     this.protocolExecutor = protocolExecutor;
-    this.callbackExecutor = callbackExecutor;
   }
 
   static BalticException createClosedException() {
@@ -99,7 +98,7 @@ final class ProtocolCalls {
 
     void setResult(@Nullable T value) {
       if (pendingPromises.remove(this)) {
-        callbackExecutor.execute(() -> future.complete(value));
+        future.complete(value);
       }
     }
 
@@ -118,7 +117,7 @@ final class ProtocolCalls {
 
     void setFailure(Throwable failure) {
       if (pendingPromises.remove(this)) {
-        callbackExecutor.execute(() -> future.completeExceptionally(failure));
+        future.completeExceptionally(failure);
       }
     }
   }

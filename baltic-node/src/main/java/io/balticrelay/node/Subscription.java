@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * nothing and misses nothing.
  *
  * <p>A subscription has one read at a time. A read that is cancelled or times out consumes no
- * message. A callback of a read may block, but must not wait for the same subscription's next read.
+ * message: after a {@code get} that has timed out or was interrupted, the next read returns the
+ * same batch, unless the application has taken it since, with {@code get}, {@code join} or a
+ * callback.
  */
 public final class Subscription implements AutoCloseable {
   /** The default limit on the payload bytes of one batch. */
@@ -24,25 +27,34 @@ public final class Subscription implements AutoCloseable {
 
   private final MessageSource source;
   private final Executor diskExecutor;
+  private final ApplicationFutures futures;
   private final Consumer<Subscription> onClosed;
-
-  // Confined to the one task that runs serveRequests.
-  private Cursor cursor;
 
   private volatile int maxBatchBytes = MAX_BATCH_BYTES;
 
   // Guarded by this.
-  private CompletableFuture<List<Message>> request = CompletableFuture.completedFuture(List.of());
+  private Cursor cursor;
+  private @Nullable BatchRead request;
+
+  /** The result of {@link #request}, which a cancellation or timeout may still discard. */
+  private MessageSource.@Nullable Batch offeredBatch;
+
+  private boolean isRequestDecided = true;
   private boolean acceptsEmptyBatch;
   private boolean shouldRead = true;
   private boolean isTaskRunning;
   private @Nullable BalticException closeReason;
 
   Subscription(
-      MessageSource source, Cursor cursor, Executor diskExecutor, Consumer<Subscription> onClosed) {
+      MessageSource source,
+      Cursor cursor,
+      Executor diskExecutor,
+      ApplicationFutures futures,
+      Consumer<Subscription> onClosed) {
     this.source = source;
     this.cursor = cursor;
     this.diskExecutor = diskExecutor;
+    this.futures = futures;
     this.onClosed = onClosed;
   }
 
@@ -76,93 +88,135 @@ public final class Subscription implements AutoCloseable {
   /** Ends the subscription, and fails its incomplete read. */
   @Override
   public void close() {
-    closeWithReason(new BalticException(Reason.CLOSED, "the subscription is closed"));
+    BatchRead lastRequest =
+        decideClose(new BalticException(Reason.CLOSED, "the subscription is closed"));
+    if (lastRequest != null) {
+      lastRequest.runCompletion();
+    }
   }
 
+  /** Like {@link #close}, but runs no callback on the calling thread. */
   void closeWithReason(BalticException reason) {
-    CompletableFuture<List<Message>> lastRequest;
-    synchronized (this) {
-      if (closeReason != null) {
-        return;
-      }
-      closeReason = reason;
-      lastRequest = request;
+    BatchRead lastRequest = decideClose(reason);
+    if (lastRequest != null) {
+      lastRequest.scheduleCompletion();
     }
+  }
+
+  /** Returns the read that is still to complete, if any. */
+  private synchronized @Nullable BatchRead decideClose(BalticException reason) {
+    if (closeReason != null) {
+      return null;
+    }
+    closeReason = reason;
     onClosed.accept(this);
-    lastRequest.completeExceptionally(reason);
+    isRequestDecided = true;
+    return request != null && request.decideOutcome(null, reason) ? request : null;
   }
 
   /** Reports that the stream may have more messages. Never blocks on the reader. */
   synchronized void onDelivery() {
     shouldRead = true;
-    startTask();
+    if (!isTaskRunning && canRead()) {
+      isTaskRunning = true;
+      diskExecutor.execute(this::serveRequest);
+    }
   }
 
-  private synchronized void startTask() {
-    if (shouldRead && !isTaskRunning && !request.isDone() && closeReason == null) {
-      isTaskRunning = true;
-      diskExecutor.execute(this::serveRequests);
-    }
+  private synchronized boolean canRead() {
+    return shouldRead && !isRequestDecided && request != null && !request.isDone();
   }
 
   private synchronized CompletableFuture<List<Message>> requestBatch(boolean acceptsEmptyBatch) {
     if (closeReason != null) {
       return ProtocolCalls.createFailedFuture(closeReason);
     }
-    if (request.isDone()) {
-      request = new CompletableFuture<>();
-      this.acceptsEmptyBatch = acceptsEmptyBatch;
-      shouldRead |= acceptsEmptyBatch;
-      startTask();
+    if (request != null) {
+      boolean isDone = request.isDone();
+      MessageSource.Batch batch = offeredBatch;
+      boolean hasBatch = isDone && batch != null && request.hasResult(batch.messages());
+      if (!isDone || (hasBatch && request.isMissed())) {
+        request.onRepeated();
+        return request;
+      }
+      if (hasBatch && batch != null) {
+        cursor = batch.end();
+      }
+      shouldRead |= batch != null && !hasBatch;
+      futures.removeFuture(request);
     }
-    return request;
+    BatchRead newRequest = new BatchRead(futures);
+    futures.addFuture(newRequest);
+    request = newRequest;
+    offeredBatch = null;
+    isRequestDecided = false;
+    this.acceptsEmptyBatch = acceptsEmptyBatch;
+    if (shouldRead || acceptsEmptyBatch) {
+      onDelivery();
+    }
+    return newRequest;
   }
 
-  private void serveRequests() {
-    while (true) {
-      CompletableFuture<List<Message>> currentRequest;
-      boolean mayBeEmpty;
+  /** Completes the read last, when another task can serve the reads of its callbacks. */
+  private void serveRequest() {
+    BatchRead decidedRequest = null;
+    while (decidedRequest == null) {
+      BatchRead currentRequest;
+      Cursor start;
       synchronized (this) {
-        if (request.isDone() || !shouldRead) {
+        if (!canRead()) {
           isTaskRunning = false;
           return;
         }
         shouldRead = false;
-        currentRequest = request;
-        mayBeEmpty = acceptsEmptyBatch;
+        currentRequest = Objects.requireNonNull(request);
+        start = cursor;
       }
-      if (serveRequest(currentRequest, mayBeEmpty)) {
-        onDelivery();
+      try {
+        int byteLimit = maxBatchBytes;
+        int maxCount = Math.max(1, byteLimit / MESSAGE_OVERHEAD_BYTES);
+        decidedRequest = offerBatch(currentRequest, source.readBatch(start, maxCount, byteLimit));
+      } catch (RuntimeException e) {
+        decidedRequest = decideRequest(currentRequest, null, e);
       }
     }
+    decidedRequest.runCompletion();
   }
 
-  /** Returns whether the next read may have a result without a further delivery. */
-  private boolean serveRequest(
-      CompletableFuture<List<Message>> currentRequest, boolean mayBeEmpty) {
-    try {
-      int byteLimit = maxBatchBytes;
-      MessageSource.Batch batch =
-          source.readBatch(cursor, Math.max(1, byteLimit / MESSAGE_OVERHEAD_BYTES), byteLimit);
-      boolean hasMore = batch.remainder() == MessageSource.Remainder.AVAILABLE;
-      if (!batch.messages().isEmpty()) {
-        if (!currentRequest.complete(batch.messages())) {
-          return true;
-        }
-      } else if (mayBeEmpty && batch.remainder() == MessageSource.Remainder.DAMAGED) {
-        throw new BalticException(
-            Reason.DAMAGED,
-            "the message at offset "
-                + (batch.end().offset() + 1)
-                + " is damaged on the disk, and is not repaired yet");
-      } else if (mayBeEmpty && batch.remainder() == MessageSource.Remainder.NONE) {
-        currentRequest.complete(batch.messages());
-      }
-      cursor = batch.end();
-      return hasMore;
-    } catch (RuntimeException e) {
-      currentRequest.completeExceptionally(e);
-      return true;
+  /** Returns {@code currentRequest} if {@code batch} decides it. */
+  private synchronized @Nullable BatchRead offerBatch(
+      BatchRead currentRequest, MessageSource.Batch batch) {
+    shouldRead |= batch.remainder() == MessageSource.Remainder.AVAILABLE;
+    if (!batch.messages().isEmpty()) {
+      return decideRequest(currentRequest, batch, null);
     }
+    if (acceptsEmptyBatch && batch.remainder() == MessageSource.Remainder.DAMAGED) {
+      throw new BalticException(
+          Reason.DAMAGED,
+          "the message at offset "
+              + (batch.end().offset() + 1)
+              + " is damaged on the disk, and is not repaired yet");
+    }
+    cursor = batch.end();
+    return acceptsEmptyBatch && batch.remainder() == MessageSource.Remainder.NONE
+        ? decideRequest(currentRequest, batch, null)
+        : null;
+  }
+
+  /**
+   * Returns {@code currentRequest}, or null if it has been replaced or the subscription is closed.
+   */
+  private synchronized @Nullable BatchRead decideRequest(
+      BatchRead currentRequest, MessageSource.@Nullable Batch batch, @Nullable Throwable failure) {
+    boolean isCurrent = currentRequest == request && !isRequestDecided;
+    shouldRead |= !isCurrent || failure != null;
+    if (!isCurrent) {
+      return null;
+    }
+    currentRequest.decideOutcome(batch == null ? null : batch.messages(), failure);
+    offeredBatch = batch == null || batch.messages().isEmpty() ? null : batch;
+    isRequestDecided = true;
+    isTaskRunning = false;
+    return currentRequest;
   }
 }

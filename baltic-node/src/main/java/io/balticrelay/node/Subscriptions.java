@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscriptions {
   private final DiskStore store;
   private final DiskReads diskReads;
+  private final ApplicationFutures futures;
   private final FollowedChannels followedChannels;
   private final DeviceStream deviceStream;
   private final MessageFactory messageFactory;
@@ -30,11 +31,13 @@ final class Subscriptions {
   Subscriptions(
       DiskStore store,
       DiskReads diskReads,
+      ApplicationFutures futures,
       FollowedChannels followedChannels,
       DeviceStream deviceStream,
       MessageFactory messageFactory) {
     this.store = store;
     this.diskReads = diskReads;
+    this.futures = futures;
     this.followedChannels = followedChannels;
     this.deviceStream = deviceStream;
     this.messageFactory = messageFactory;
@@ -87,7 +90,7 @@ final class Subscriptions {
     MessageSource counter =
         (cursor, maxCount, maxPayloadBytes) -> {
           if (store.getReader(channel).getMessageCount() >= messageCount) {
-            diskReads.getExecutor().execute(() -> reached.complete(null));
+            reached.complete(null);
           }
           return new MessageSource.Batch(List.of(), cursor, MessageSource.Remainder.NONE);
         };
@@ -116,6 +119,7 @@ final class Subscriptions {
                 readBatch(source, cursor, maxCount, maxPayloadBytes),
             start,
             diskReads.getExecutor(),
+            futures,
             subscriptions::remove);
     subscriptions.add(subscription);
     if (isClosed) {

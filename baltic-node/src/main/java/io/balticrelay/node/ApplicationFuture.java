@@ -1,0 +1,64 @@
+package io.balticrelay.node;
+
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A future that the application holds. The node first decides its outcome, which runs no callback.
+ * A task that does nothing else then completes the future, so a callback may block or call the
+ * node.
+ */
+class ApplicationFuture<T> extends GuardedFuture<T> {
+  private final ApplicationFutures owner;
+  private final AtomicReference<@Nullable Outcome<T>> outcome = new AtomicReference<>();
+
+  /** Must be complete before this future succeeds. */
+  private final @Nullable ApplicationFuture<?> predecessor;
+
+  private record Outcome<T>(@Nullable T value, @Nullable Throwable failure) {}
+
+  ApplicationFuture(ApplicationFutures owner, @Nullable ApplicationFuture<?> predecessor) {
+    super(owner.scheduler);
+    this.owner = owner;
+    this.predecessor = predecessor;
+  }
+
+  /** Returns false if the outcome was decided before. */
+  boolean decideOutcome(@Nullable T value, @Nullable Throwable failure) {
+    return outcome.compareAndSet(null, new Outcome<>(value, failure));
+  }
+
+  /** Completes this future in a task of its own, if its outcome is decided. */
+  void scheduleCompletion() {
+    owner.executor.execute(this::runCompletion);
+  }
+
+  /** Completes this future on the calling thread, which thereby runs the application's code. */
+  void runCompletion() {
+    Outcome<T> decided = outcome.get();
+    if (decided == null) {
+      return;
+    }
+    if (decided.failure() == null && predecessor != null && !predecessor.isDone()) {
+      // A callback on the predecessor would have to wait for the application's callbacks.
+      predecessor.scheduleCompletion();
+      scheduleCompletion();
+      return;
+    }
+    if (decided.failure() == null) {
+      complete(decided.value());
+    } else {
+      completeExceptionally(decided.failure());
+    }
+    owner.removeFuture(this);
+  }
+
+  /** Comes too late once the outcome is decided, even if its task has yet to run. */
+  @Override
+  public boolean cancel(boolean mayInterruptIfRunning) {
+    if (predecessor == null || predecessor.isDone()) {
+      runCompletion();
+    }
+    return super.cancel(mayInterruptIfRunning);
+  }
+}
