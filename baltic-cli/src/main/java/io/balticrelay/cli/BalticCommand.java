@@ -14,6 +14,7 @@ import io.balticrelay.cli.device.StatusCommand;
 import io.balticrelay.cli.device.TailCommand;
 import io.balticrelay.cli.http.Version;
 import io.balticrelay.cli.testbed.TestbedCommands;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine;
@@ -80,9 +81,20 @@ final class BalticCommand {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        // Otherwise the text "-heavy rain" is the option -h, which prints the help and succeeds.
+        .setPosixClusteredShortOptionsAllowed(false)
+        .registerConverter(Path.class, BalticCommand::parsePath)
         .setExecutionExceptionHandler(
             (exception, failedCommand, parseResult) ->
                 ExitCodes.reportFailure(exception, failedCommand.getErr()));
+  }
+
+  /** An unset shell variable must not name the current directory. */
+  private static Path parsePath(String text) {
+    if (text.isEmpty()) {
+      throw new CommandLine.TypeConversionException("a path must not be empty");
+    }
+    return Path.of(text);
   }
 
   private static List<Object> selectNamed(List<Object> subcommands, String[] arguments) {

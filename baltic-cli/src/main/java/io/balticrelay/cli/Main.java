@@ -19,10 +19,16 @@ public final class Main {
               File.separatorChar == '\\'
                   && !"UTF-8".equals(System.getProperty("sun.jnu.encoding")));
       NodeRunCommand nodeRun = NodeRunCommand.parsePlainArguments(arguments);
-      System.exit(
+      int exitCode =
           nodeRun == null
               ? BalticCommand.createCommandLine(arguments).execute(arguments)
-              : nodeRun.call());
+              : nodeRun.call();
+      // System.out swallows the exceptions of its writes.
+      if (System.out.checkError()) {
+        throw new IOException(
+            "cannot write to standard output; any change that the command has made remains");
+      }
+      System.exit(exitCode);
     } catch (IOException | InterruptedException | RuntimeException e) {
       System.exit(
           ExitCodes.reportFailure(e, new PrintWriter(System.err, true, StandardCharsets.UTF_8)));

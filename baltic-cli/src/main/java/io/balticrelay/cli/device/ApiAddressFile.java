@@ -27,6 +27,9 @@ final class ApiAddressFile {
    */
   private static final int FILE_BYTES = 64;
 
+  private static final int MIN_EPHEMERAL_PORT = 32_768;
+  private static final int MAX_PORT = 65_535;
+
   private ApiAddressFile() {}
 
   /** Publishes {@code address} until the returned channel is closed or the process ends. */
@@ -53,6 +56,14 @@ final class ApiAddressFile {
     } catch (NoSuchFileException e) {
       return null;
     }
+  }
+
+  /** Returns the last run's port, or 0 if that is one which operators assign. */
+  static int readEphemeralPort(Path dataDirectory) throws IOException {
+    String address = Files.readString(getPath(dataDirectory)).strip();
+    String digits = address.substring(address.lastIndexOf(':') + 1);
+    int port = digits.matches("[0-9]{5}") ? Integer.parseInt(digits) : 0;
+    return port >= MIN_EPHEMERAL_PORT && port <= MAX_PORT ? port : 0;
   }
 
   private static Path getPath(Path dataDirectory) {

@@ -1,5 +1,6 @@
 package io.balticrelay.cli.device;
 
+import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.cli.http.Json;
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.NodeConfiguration;
@@ -11,6 +12,7 @@ import io.balticrelay.node.identity.Enrollment;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,8 +50,8 @@ public final class DeviceCommand {
     contacts.checkContacts();
     checkDataDirectory(data.directory);
     DeviceIdentity identity =
-        Authority.loadKey(deployment.directory).enrollDevice(device.deviceClass, display.name);
-    identity.saveIdentity(data.directory);
+        Authority.loadKey(deployment.directory)
+            .enrollDevice(device.deviceClass, display.name, data.directory);
     contacts.writeContacts(data.directory);
     json.printResult(
         "enrolled member " + identity.getMemberId() + " in " + data.directory,
@@ -206,20 +208,37 @@ public final class DeviceCommand {
               + " A device that release 0.1.0 enrolled is in no roster: revoke it with --force");
     }
     ApiClient client = submission.findClient();
-    String revocation = Revocations.format(authority.revokeDevice(member));
+    String revocation = Revocations.format(authority.signRevocation(member));
+    Map<String, Object> fields =
+        Json.createObject("id", member, "revocation", revocation, "submitted", client != null);
+    // The roster is marked last, so that it lists no device as revoked whose revocation is lost.
     if (client == null) {
       System.err.println(
           "not in effect until a node receives it: use --data or POST /v1/revocations");
-    } else {
-      List<String> peers = client.getStatus().path("links").findValuesAsText("peer");
-      client.postText("/v1/revocations", revocation);
-      if (peers.stream().allMatch(member.toString()::equals)) {
-        throw submission.createIsolationFailure("revocation");
+      json.printResult(revocation, fields);
+      if (!System.out.checkError()) {
+        markRevoked(authority, member);
       }
+      return;
     }
-    json.printResult(
-        client == null ? revocation : "revoked member " + member,
-        Json.createObject("id", member, "revocation", revocation, "submitted", client != null));
+    List<String> peers = client.getStatus().path("links").findValuesAsText("peer");
+    client.postText("/v1/revocations", revocation);
+    markRevoked(authority, member);
+    if (peers.stream().allMatch(member.toString()::equals)) {
+      throw submission.createIsolationFailure("revocation");
+    }
+    json.printResult("revoked member " + member, fields);
+  }
+
+  private static void markRevoked(Authority authority, MemberId member) throws IOException {
+    try {
+      authority.revokeDevice(member);
+    } catch (UncheckedIOException e) {
+      throw new IOException(
+          "the revocation is issued, but the roster does not show it: "
+              + ExitCodes.describeFailure(Objects.requireNonNull(e.getCause())),
+          e);
+    }
   }
 
   static final class DeploymentOption {

@@ -10,8 +10,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups the non-empty lines of a text into request bodies, without carriage returns and a leading
- * byte-order mark. It never waits for input while it holds a line.
+ * Groups the non-empty lines of a text into request bodies. It never waits for input while it holds
+ * a line. No line keeps a leading byte-order mark or a trailing carriage return: the API would
+ * strip those depending on the line's index in its request, and so on the timing of the input.
  */
 final class LineBatcher {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
@@ -60,10 +61,17 @@ final class LineBatcher {
     if (line == null) {
       return null;
     }
+    lineCount++;
+    int start = 0;
+    int end = line.length;
+    while (end > 0 && line[end - 1] == '\r') {
+      end--;
+    }
     int markLength = BYTE_ORDER_MARK.length;
-    boolean hasMark =
-        lineCount++ == 0 && Arrays.equals(Arrays.copyOf(line, markLength), BYTE_ORDER_MARK);
-    boolean hasReturn = line.length > 0 && line[line.length - 1] == '\r';
-    return Arrays.copyOfRange(line, hasMark ? markLength : 0, line.length - (hasReturn ? 1 : 0));
+    while (start + markLength <= end
+        && Arrays.equals(line, start, start + markLength, BYTE_ORDER_MARK, 0, markLength)) {
+      start += markLength;
+    }
+    return Arrays.copyOfRange(line, start, end);
   }
 }

@@ -39,6 +39,7 @@ import picocli.CommandLine.Option;
     })
 public final class NodeRunCommand implements Callable<Integer> {
   private static final int CLOSE_TIMEOUT_MILLIS = 10_000;
+  private static final String DEFAULT_HTTP_HOST = "127.0.0.1";
 
   @Mixin DataOption data = new DataOption();
 
@@ -57,8 +58,9 @@ public final class NodeRunCommand implements Callable<Integer> {
   @Option(
       names = "--http",
       paramLabel = "HOST:PORT",
-      description = "The address of the HTTP API. Default: a free port on loopback.")
-  String httpAddress = "127.0.0.1:0";
+      description =
+          "The address of the HTTP API. Default: loopback, on the last run's port if that is free.")
+  @Nullable String httpAddress;
 
   @Option(
       names = "--contact",
@@ -134,7 +136,7 @@ public final class NodeRunCommand implements Callable<Integer> {
           return false;
         }
       }
-      return !value.startsWith("-");
+      return !value.isEmpty() && !value.startsWith("-");
     } catch (IllegalArgumentException e) {
       return false;
     }
@@ -143,14 +145,13 @@ public final class NodeRunCommand implements Callable<Integer> {
   @Override
   @SuppressWarnings("try") // addressFile is held for its lock.
   public Integer call() throws IOException, InterruptedException {
-    InetSocketAddress apiAddress = Addresses.parse(httpAddress);
+    InetSocketAddress apiAddress = httpAddress == null ? null : Addresses.parse(httpAddress);
     CountDownLatch shutdownLatch = new CountDownLatch(1);
     Thread mainThread = Thread.currentThread();
     try (BalticNode node = startNode()) {
       // The status waits for the protocol's first dial, which the API's start-up must not delay.
       List<InetSocketAddress> udpAddresses = node.getStatus().join().addresses();
-      try (ApiServer server =
-              ApiServer.start(node, apiAddress, DeviceIdentity.readApiToken(data.directory));
+      try (ApiServer server = startServer(node, apiAddress);
           FileChannel addressFile =
               ApiAddressFile.publishAddress(data.directory, server.getAddress())) {
         Runtime.getRuntime()
@@ -170,6 +171,21 @@ public final class NodeRunCommand implements Callable<Integer> {
     // A requested stop is a success, whereas the JVM would exit with 128 plus the signal number.
     Runtime.getRuntime().halt(ExitCodes.SUCCESS);
     return ExitCodes.SUCCESS;
+  }
+
+  /** Prefers the last run's port, because a dashboard's unsent text belongs to its origin. */
+  private ApiServer startServer(BalticNode node, @Nullable InetSocketAddress address)
+      throws IOException {
+    String token = DeviceIdentity.readApiToken(data.directory);
+    if (address != null) {
+      return ApiServer.start(node, address, token);
+    }
+    try {
+      int port = ApiAddressFile.readEphemeralPort(data.directory);
+      return ApiServer.start(node, Addresses.parse(DEFAULT_HTTP_HOST + ":" + port), token);
+    } catch (IOException e) {
+      return ApiServer.start(node, Addresses.parse(DEFAULT_HTTP_HOST + ":0"), token);
+    }
   }
 
   BalticNode startNode() throws IOException {

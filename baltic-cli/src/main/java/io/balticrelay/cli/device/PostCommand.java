@@ -7,6 +7,8 @@ import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelNames;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -27,10 +29,13 @@ import picocli.CommandLine.Parameters;
       "",
       "Examples:",
       "  baltic post --data phone1 crew 'gate 4 is open'",
+      "  baltic post --data phone1 crew -- '-5 degrees at the gate'",
       "  baltic post --data phone1 crew --key photo-17 < photo.jpg",
       "  baltic post --data phone1 crew --lines < readings.txt"
     })
 public final class PostCommand implements Callable<Integer> {
+  /** Exceeds the node's limit on unsaved posts, so that this one rarely makes the command wait. */
+  private static final int MAX_AWAITED_BYTES = 64 << 20;
 
   @Mixin DataOption data = new DataOption();
   @Mixin JsonOption json = new JsonOption();
@@ -47,7 +52,7 @@ public final class PostCommand implements Callable<Integer> {
 
   @Option(
       names = "--lines",
-      description = "Post each non-empty line of standard input, and wait for the last.")
+      description = "Post each non-empty line of standard input, and wait for all.")
   boolean postsLines;
 
   @Option(
@@ -93,33 +98,64 @@ public final class PostCommand implements Callable<Integer> {
     return printOutcome(sendPost(client, "/messages?", payload, baseKey, awaitedState));
   }
 
-  /** Holders of the last message also hold its predecessors, so only the last is awaited. */
+  /**
+   * New posts are saved in order, so only the last batch is awaited. With {@code --key}, any line
+   * may repeat an earlier post, so every batch is.
+   */
   private int postLines(ApiClient client, String baseKey) throws IOException {
     LineBatcher batcher = new LineBatcher(System.in);
-    byte[] lastBatch = null;
-    String lastTarget = "";
+    Deque<Batch> awaitedBatches = new ArrayDeque<>();
+    long awaitedBytes = 0;
     long messageCount = 0;
-    for (byte[] batch = batcher.readBatch(); batch.length > 0; batch = batcher.readBatch()) {
-      lastBatch = batch;
-      lastTarget = "/lines?first_index=" + messageCount + "&";
-      StringBuilder output = new StringBuilder();
-      for (JsonNode id : sendPost(client, lastTarget, batch, baseKey, State.STORED).path("ids")) {
-        output
-            .append(
-                json.isEnabled
-                    ? "{\"id\":" + id + ",\"state\":\"stored\",\"holders\":[]}"
-                    : "stored " + id.asText())
-            .append('\n');
-        messageCount++;
+    for (byte[] body = batcher.readBatch(); body.length > 0; body = batcher.readBatch()) {
+      Batch batch = new Batch("/lines?first_index=" + messageCount + "&", body);
+      JsonNode ids = sendPost(client, batch.target(), body, baseKey, State.STORED).path("ids");
+      printStoredIds(ids);
+      messageCount += ids.size();
+      if (key == null || awaitedState == State.STORED) {
+        awaitedBatches.clear();
+        awaitedBytes = 0;
       }
-      System.out.print(output);
+      awaitedBatches.add(batch);
+      awaitedBytes += body.length;
+      while (awaitedBytes > MAX_AWAITED_BYTES) {
+        awaitedBytes -= awaitedBatches.element().body().length;
+        JsonNode reply = awaitBatch(client, awaitedBatches.remove(), baseKey);
+        if (!isSaved(reply)) {
+          System.err.println("baltic: no line after the first " + messageCount + " is posted");
+          return printOutcome(reply);
+        }
+      }
     }
-    if (lastBatch == null || awaitedState == State.STORED) {
-      return ExitCodes.SUCCESS;
+    while (awaitedState == State.SAVED && !awaitedBatches.isEmpty()) {
+      JsonNode reply = awaitBatch(client, awaitedBatches.remove(), baseKey);
+      if (!isSaved(reply) || awaitedBatches.isEmpty()) {
+        return printOutcome(reply);
+      }
     }
-    return printOutcome(
-        ((ObjectNode) sendPost(client, lastTarget, lastBatch, baseKey, State.SAVED))
-            .without("ids"));
+    return ExitCodes.SUCCESS;
+  }
+
+  private void printStoredIds(JsonNode ids) {
+    StringBuilder output = new StringBuilder();
+    for (JsonNode id : ids) {
+      output
+          .append(
+              json.isEnabled
+                  ? "{\"id\":" + id + ",\"state\":\"stored\",\"holders\":[]}"
+                  : "stored " + id.asText())
+          .append('\n');
+    }
+    System.out.print(output);
+  }
+
+  private JsonNode awaitBatch(ApiClient client, Batch batch, String baseKey) throws IOException {
+    return ((ObjectNode) sendPost(client, batch.target(), batch.body(), baseKey, State.SAVED))
+        .without("ids");
+  }
+
+  private static boolean isSaved(JsonNode reply) {
+    return reply.path("state").asText().equals("saved");
   }
 
   /** Posts are saved in order, so the wait continues while earlier ones become saved. */
@@ -136,7 +172,7 @@ public final class PostCommand implements Callable<Integer> {
     long savedCount = state == State.SAVED ? getSavedCount(client) : 0;
     while (true) {
       JsonNode reply = client.postPayload(target, body, postKey, Math.max(0, timeoutMillis));
-      if (state == State.STORED || reply.path("state").asText().equals("saved")) {
+      if (state == State.STORED || isSaved(reply)) {
         return reply;
       }
       long previousCount = savedCount;
@@ -165,6 +201,9 @@ public final class PostCommand implements Callable<Integer> {
     }
     return ExitCodes.SUCCESS;
   }
+
+  @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
+  private record Batch(String target, byte[] body) {}
 
   enum State {
     SAVED,

@@ -6,6 +6,9 @@ import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.PostStatus;
 import io.balticrelay.node.StoredPost;
+import io.balticrelay.protocol.identity.MemberId;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
@@ -130,16 +133,34 @@ final class PostRoutes {
   /** The timeout never shortens the wait for stored, because 202 promises durability. */
   private static CompletableFuture<PostStatus> awaitPost(
       Exchange exchange, PostReceipt receipt, long timeoutMillis) {
-    Future<?> timer =
-        exchange
-            .getConnection()
-            .eventLoop()
-            .schedule(() -> receipt.saved().cancel(false), timeoutMillis, TimeUnit.MILLISECONDS);
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     return receipt
         .stored()
-        .thenCompose(stored -> receipt.saved().exceptionally(failure -> List.of()))
-        .whenComplete((holders, failure) -> timer.cancel(false))
+        .thenCompose(stored -> awaitHolders(exchange, receipt.saved(), deadlineNanos))
         .thenApply(holders -> new PostStatus(receipt.id(), holders));
+  }
+
+  /** Returns no holders after the deadline, or once the client has gone. */
+  private static CompletableFuture<List<MemberId>> awaitHolders(
+      Exchange exchange, CompletableFuture<List<MemberId>> saved, long deadlineNanos) {
+    long remainingNanos = deadlineNanos - System.nanoTime();
+    if (remainingNanos <= 0) {
+      saved.cancel(false); // Has no effect on the repeat of a saved post.
+      return saved.exceptionally(failure -> List.of());
+    }
+    Channel connection = exchange.getConnection();
+    Future<?> timer =
+        connection
+            .eventLoop()
+            .schedule(() -> saved.cancel(false), remainingNanos, TimeUnit.NANOSECONDS);
+    ChannelFutureListener closeListener = closed -> saved.cancel(false);
+    connection.closeFuture().addListener(closeListener);
+    return saved.handle(
+        (holders, failure) -> {
+          timer.cancel(false);
+          connection.closeFuture().removeListener(closeListener);
+          return failure == null ? holders : List.of();
+        });
   }
 
   private void getPostStatus(Exchange exchange, List<String> pathParameters) {

@@ -53,6 +53,13 @@ class LineBatcherTest {
         .withMessageStartingWith("line 2");
   }
 
+  @Test
+  void leavesNothingThatTheApiStripsFromSomeLinesOfARequest() throws IOException {
+    assertThat(createBatcher("\uFEFFmonday\r\r\n\uFEFFtuesday\r\n").readBatch())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo("monday\ntuesday");
+  }
+
   private static LineBatcher createBatcher(String text) {
     return new LineBatcher(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
   }

@@ -78,6 +78,27 @@ public final class Authority {
     return certifyKey(generateSecret(), deviceClass, name);
   }
 
+  /**
+   * Enrolls a device and stores its identity in {@code dataDirectory}. After a failure, the roster
+   * does not list it.
+   *
+   * @throws IllegalArgumentException if {@code dataDirectory} has an identity already
+   */
+  public DeviceIdentity enrollDevice(
+      DeviceClass deviceClass, @Nullable String name, Path dataDirectory) throws IOException {
+    new SecretDirectory(DeviceIdentity.getDirectory(dataDirectory)).checkUnused();
+    DeviceIdentity identity = enrollDevice(deviceClass, name);
+    try {
+      identity.saveIdentity(dataDirectory);
+    } catch (IOException | RuntimeException e) {
+      if (roster != null) {
+        roster.removeDevice(identity.getMemberId());
+      }
+      throw e;
+    }
+    return identity;
+  }
+
   /** Returns the roster, ordered by id. It lacks the devices that release 0.1.0 enrolled. */
   public List<EnrolledDevice> listDevices() throws IOException {
     return roster == null ? List.of() : roster.listDevices();
@@ -104,6 +125,11 @@ public final class Authority {
     if (roster != null) {
       roster.markRevoked(member);
     }
+    return signRevocation(member);
+  }
+
+  /** Like {@link #revokeDevice}, but leaves the roster as it is. */
+  public Revocation signRevocation(MemberId member) {
     return new Revocation(member, signer.signMessage(Statements.encodeRevocation(member)));
   }
 

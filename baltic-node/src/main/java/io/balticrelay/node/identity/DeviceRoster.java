@@ -30,21 +30,41 @@ final class DeviceRoster {
   }
 
   /**
-   * Adds or updates a device. An id has only 64 bits, so a known id needs its recorded key.
+   * Adds a device. An id has only 64 bits, so a known id needs its recorded key. It also needs its
+   * recorded class and name, which the device may have installed.
    *
-   * @throws IllegalStateException if the id is revoked, or may be another device's
+   * @throws IllegalStateException if the id is revoked, may be another device's, or has another
+   *     entry
    */
   void addDevice(MemberId id, byte[] publicKey, DeviceClass deviceClass, @Nullable String name) {
     String key = SecretDirectory.formatHex(publicKey);
     String refusal = "; delete the device's data directory, and make a new request";
     if (isRevoked(id)) {
       throw new IllegalStateException("member " + id + " is revoked" + refusal);
-    } else if (hasDevice(id) && !key.equals(findKey(id))) {
+    } else if (hasDevice(id) && !key.equals(findLine(id + KEY_SUFFIX))) {
       throw new IllegalStateException(
           "member " + id + " is in the roster with another or an unrecorded key" + refusal);
     }
+    String entry = deviceClass.name() + (name == null ? "" : " " + name);
+    String recordedEntry = findLine(id.toString());
+    if (recordedEntry != null && !recordedEntry.isEmpty() && !recordedEntry.equals(entry)) {
+      throw new IllegalStateException(
+          "member "
+              + id
+              + " was approved with the class and name '"
+              + recordedEntry
+              + "', got '"
+              + entry
+              + "'; repeat those, or revoke it and enroll the device again");
+    }
     writeFile(id + KEY_SUFFIX, key + "\n");
-    writeFile(id.toString(), deviceClass.name() + (name == null ? "" : " " + name) + "\n");
+    writeFile(id.toString(), entry + "\n");
+  }
+
+  /** Undoes the {@link #addDevice} of a key that no device has received. */
+  void removeDevice(MemberId id) throws IOException {
+    Files.deleteIfExists(directory.resolve(id.toString()));
+    Files.deleteIfExists(directory.resolve(id + KEY_SUFFIX));
   }
 
   void markRevoked(MemberId id) {
@@ -59,9 +79,9 @@ final class DeviceRoster {
     return Files.exists(directory.resolve(id + REVOKED_SUFFIX));
   }
 
-  private @Nullable String findKey(MemberId id) {
+  private @Nullable String findLine(String fileName) {
     try {
-      return new SecretDirectory(directory).readLine(id + KEY_SUFFIX);
+      return new SecretDirectory(directory).readLine(fileName);
     } catch (NoSuchFileException e) {
       return null;
     } catch (IOException e) {

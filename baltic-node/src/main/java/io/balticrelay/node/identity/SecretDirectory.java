@@ -7,12 +7,19 @@ import java.math.BigInteger;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A directory of one-line text files that only its owner can read. */
@@ -26,30 +33,76 @@ final class SecretDirectory {
   }
 
   /**
-   * Creates the directory with all its files, atomically and durably.
+   * Creates the directory with all its files, durably, or else leaves none of them. An existing
+   * directory may be a mount point or a link to another volume, so no file is written outside it.
    *
    * @throws IllegalArgumentException if the directory exists and is not empty
    */
   void createFiles(Map<String, String> linesByFileName) throws IOException {
-    if (Files.exists(directory) && !isEmptyDirectory()) {
-      throw new IllegalArgumentException(
-          directory + " exists and is not an empty directory; its contents were not changed");
-    }
-    Path parent = Files.createDirectories(directory.getParent());
+    checkUnused();
+    boolean exists = Files.isDirectory(directory);
+    Path parent = exists ? directory : Files.createDirectories(directory.getParent());
     // On POSIX file systems, a temporary directory has the mode 0700.
     Path staging = Files.createTempDirectory(parent, ".baltic-");
-    for (Map.Entry<String, String> entry : linesByFileName.entrySet()) {
-      Path file =
-          Files.write(
-              staging.resolve(entry.getKey()),
-              (entry.getValue() + "\n").getBytes(StandardCharsets.UTF_8));
-      setPermissions(file, "rw-------");
-      syncPath(file, StandardOpenOption.WRITE);
+    Deque<Path> createdPaths = new ArrayDeque<>(List.of(staging));
+    try {
+      for (Map.Entry<String, String> entry : linesByFileName.entrySet()) {
+        Path file = staging.resolve(entry.getKey());
+        createdPaths.push(file);
+        Files.write(file, (entry.getValue() + "\n").getBytes(StandardCharsets.UTF_8));
+        setPermissions(file, "rw-------");
+        syncPath(file, StandardOpenOption.WRITE);
+      }
+      if (exists) {
+        moveFiles(staging, linesByFileName.keySet(), createdPaths);
+      } else {
+        syncDirectory(staging);
+        Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
+        createdPaths.push(directory);
+        linesByFileName.keySet().forEach(name -> createdPaths.push(directory.resolve(name)));
+      }
+      syncDirectory(parent);
+    } catch (IOException | RuntimeException e) {
+      for (Path path : createdPaths) {
+        try {
+          Files.deleteIfExists(path);
+        } catch (IOException deletionFailure) {
+          e.addSuppressed(deletionFailure);
+        }
+      }
+      throw e;
     }
-    syncDirectory(staging);
-    Files.deleteIfExists(directory);
-    Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(parent);
+  }
+
+  /** Moves the key last, because its presence marks the directory as complete. */
+  private void moveFiles(Path staging, Set<String> fileNames, Deque<Path> createdPaths)
+      throws IOException {
+    // Of two concurrent calls, at least one sees the other's files.
+    if (countEntries() > 1) {
+      throw createInUseException();
+    }
+    setPermissions(directory, "rwx------");
+    List<String> names = new ArrayList<>(fileNames);
+    names.sort(Comparator.comparing(name -> name.endsWith(".key")));
+    for (String name : names) {
+      syncDirectory(directory);
+      createdPaths.push(Files.move(staging.resolve(name), directory.resolve(name)));
+    }
+    Files.delete(staging);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the directory is absent or empty. */
+  void checkUnused() throws IOException {
+    // A link to a volume that is not mounted is not an absent directory.
+    if (Files.exists(directory, LinkOption.NOFOLLOW_LINKS)
+        && (!Files.isDirectory(directory) || countEntries() > 0)) {
+      throw createInUseException();
+    }
+  }
+
+  private IllegalArgumentException createInUseException() {
+    return new IllegalArgumentException(
+        directory + " exists and is not an empty directory; its contents were not changed");
   }
 
   /** Writes one file atomically and durably, and creates the directory if necessary. */
@@ -103,12 +156,9 @@ final class SecretDirectory {
     }
   }
 
-  private boolean isEmptyDirectory() throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return false;
-    }
+  private long countEntries() throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
-      return !entries.findAny().isPresent();
+      return entries.count();
     }
   }
 

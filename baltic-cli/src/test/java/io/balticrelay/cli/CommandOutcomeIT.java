@@ -1,0 +1,215 @@
+package io.balticrelay.cli;
+
+import static io.balticrelay.cli.ProcessFleet.CHANNEL;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.balticrelay.cli.ProcessFleet.Node;
+import io.balticrelay.cli.ProcessFleet.Result;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A command exits with 0 only for a confirmed effect and written output. */
+class CommandOutcomeIT {
+  private static final File FULL_DEVICE = new File("/dev/full");
+
+  private final Set<String> testedCommands = new TreeSet<>();
+  private Path directory;
+  private ProcessFleet fleet;
+
+  @BeforeEach
+  void createFleet(@TempDir Path directory) throws Exception {
+    this.directory = directory;
+    fleet = new ProcessFleet(directory);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @Test
+  void noCommandSucceedsWithAFailingStandardOutput() throws Exception {
+    assumeTrue(FULL_DEVICE.exists());
+    Node contact = fleet.startCrew();
+    Node phone = fleet.startFollower("phone", contact);
+    phone.client().saveMessage(CHANNEL, "gate 4".getBytes(UTF_8));
+    String channel =
+        fleet.runSuccessfully("channel", "create", "hr", "--private", "--data", "phone");
+    String request =
+        fleet.runSuccessfully("device", "request", "--data", "new", "--class", "phone");
+    String approval =
+        fleet.runSuccessfully("device", "approve", "--deployment", "authority", request);
+    String member = " " + channel + " " + contact.id() + " --data phone";
+
+    assertOutputFailures(
+        "--version",
+        "--help",
+        "deployment create second",
+        "device enroll --deployment authority --data other --class phone",
+        "device request --data new --class phone",
+        "device approve --deployment authority " + request,
+        "device install --data new " + approval,
+        "device list --deployment authority",
+        "device revoke --deployment authority " + phone.id(),
+        "channel set-retention --deployment authority crew --days 30",
+        "channel create legal --private --data phone",
+        "channel add-member" + member,
+        "channel list --data phone",
+        "channel remove-member" + member,
+        "channel set-administrator --deployment authority" + member,
+        "post --data phone crew text",
+        "history --data phone crew",
+        "tail --data phone crew",
+        "status --data phone",
+        "doctor --data phone",
+        "dashboard --data phone",
+        "follow --data phone yard",
+        "unfollow --data phone yard",
+        "metered --data phone false",
+        "release --data phone",
+        "forget-backlog --data phone crew",
+        "invite create --data phone");
+    assertThat(fleet.runSuccessfully("device", "list", "--deployment", "authority"))
+        .doesNotContain("revoked");
+    fleet.startNode("guest");
+    String offer = fleet.runSuccessfully("invite", "create", "--data", "phone");
+    assertOutputFailures("invite accept --data guest " + offer);
+    fleet.startNode("visitor");
+    offer = fleet.runSuccessfully("invite", "create", "--data", "contact");
+    String answer = fleet.runSuccessfully("invite", "accept", "--data", "visitor", offer);
+    assertOutputFailures("invite complete --data contact " + answer, "disconnect --data phone");
+    fleet.runSuccessfully("post", "--data", "phone", "--wait", "stored", CHANNEL, "unsaved");
+    assertOutputFailures("posts --data phone", "connect --data phone");
+    assertThat(testedCommands).containsAll(listDeviceCommands());
+  }
+
+  /** Omits {@code node run}, which prints only to standard error, and the testbed. */
+  private static List<String> listDeviceCommands() {
+    List<String> names = new ArrayList<>();
+    for (Map.Entry<String, CommandLine> entry :
+        BalticCommand.createCommandLine().getSubcommands().entrySet()) {
+      Object command = entry.getValue().getCommand();
+      if (command.getClass().getPackageName().endsWith(".device")) {
+        Set<String> children = entry.getValue().getSubcommands().keySet();
+        children.forEach(child -> names.add(entry.getKey() + " " + child));
+        names.add(entry.getKey());
+      }
+    }
+    names.removeIf(name -> name.startsWith("node"));
+    return names;
+  }
+
+  private void assertOutputFailures(String... commandLines) throws Exception {
+    for (String commandLine : commandLines) {
+      List<String> words = List.of(commandLine.split(" "));
+      testedCommands.add(words.get(0));
+      testedCommands.add(String.join(" ", words.subList(0, Math.min(2, words.size()))));
+      List<String> command = new ArrayList<>(List.of(System.getProperty("baltic.launcher")));
+      command.addAll(words);
+      if (!commandLine.startsWith("--")) {
+        command.add("--json");
+      }
+      Path errorFile = directory.resolve("error");
+      Process process =
+          fleet.startProcess(
+              new ProcessBuilder(command)
+                  .directory(directory.toFile())
+                  .redirectOutput(FULL_DEVICE)
+                  .redirectError(errorFile.toFile()));
+      assertThat(process.waitFor(TestClient.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      String error = Files.readString(errorFile);
+      assertThat(process.exitValue()).as("%s: %s", commandLine, error).isEqualTo(1);
+      assertThat(error).as(commandLine).containsAnyOf("standard output", "No space left");
+    }
+  }
+
+  @Test
+  void aTextThatBeginsLikeAnOptionIsRefusedOrPosted() throws Exception {
+    Node node = fleet.startNode("phone", "--offline", "--follow", CHANNEL);
+
+    for (String text : List.of("-heavy rain", "-Valve 3 is closed")) {
+      assertThat(fleet.runCommand("post", "--data", "phone", CHANNEL, text).exitCode())
+          .isEqualTo(2);
+      fleet.runSuccessfully("post", "--data", "phone", "--wait", "stored", CHANNEL, "--", text);
+    }
+
+    assertThat(node.client().getStatus().at("/channels/crew/unsavedCount").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void linesAreNotSavedWithTheirLastRequest() throws Exception {
+    Node phone = fleet.startFollower("phone", fleet.startCrew());
+    String target = "/v1/channels/crew/lines?timeout_ms=60000&first_index=1024";
+    byte[] lastLine = "line 1024".getBytes(UTF_8);
+    assertThat(
+            phone
+                .client()
+                .sendRequest("POST", target, lastLine, "Idempotency-Key", "k")
+                .statusCode())
+        .isEqualTo(200);
+    phone.client().sendRequest("POST", "/v1/disconnect");
+    String lines =
+        IntStream.rangeClosed(0, 1024)
+            .mapToObj(index -> "line " + index + "\n")
+            .collect(Collectors.joining());
+
+    Result result =
+        fleet.runWithInput(
+            lines.getBytes(UTF_8),
+            "post",
+            "--data",
+            "phone",
+            CHANNEL,
+            "--lines",
+            "--key",
+            "k",
+            "--timeout-ms",
+            "1000");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).doesNotContain("saved");
+  }
+
+  @Test
+  void aFailedEnrollmentAddsNoDevice() throws Exception {
+    fleet.enrollDevice("phone");
+    Files.createFile(directory.resolve("file"));
+
+    for (String name : List.of("phone", "file/phone", "")) {
+      Result result =
+          fleet.runCommand(
+              "device", "enroll", "--deployment", "authority", "--data", name, "--class", "phone");
+      assertThat(result.exitCode()).isNotZero();
+    }
+
+    assertThat(fleet.runSuccessfully("device", "list", "--deployment", "authority"))
+        .hasLineCount(1);
+  }
+
+  @Test
+  void aRestartedNodeKeepsItsDefaultPort() throws Exception {
+    Node node = fleet.startNode("phone", "--offline");
+    String url = fleet.runSuccessfully("dashboard", "--data", "phone");
+
+    node.killProcess();
+    fleet.startNode("phone", "--offline");
+
+    assertThat(fleet.runSuccessfully("dashboard", "--data", "phone")).isEqualTo(url);
+  }
+}
