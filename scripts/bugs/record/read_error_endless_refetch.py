@@ -26,7 +26,7 @@ from netlab import CHANNEL, IS_CONTROL, Lab, LabNode, start_connected
 from record_support import require_promise, run_reduced_case
 
 BATCH_COUNT, BATCH_LINE_COUNT = 40, 20
-MAX_FAULT_COUNT = 80
+MAX_FAULT_COUNT = 200
 FAULT_DURATION_S = 0.3
 
 
