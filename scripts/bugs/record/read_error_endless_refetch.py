@@ -6,7 +6,7 @@ Trigger: ordinary fault
 Promise: C1, S21, M13
 Got: 60 s after the last failed read the follower was `behind`, lacked a saved post that four linked members held, and
 fetched tens of thousands of duplicates a second. Found under load (run_load.py, seed 9006, --faults read_error,open_error,open_error,kill).
-The timing decides, so the script repeats the fault up to MAX_FAULT_COUNT times.
+Commit 381ca3c2 passes. The timing decides, so the script repeats the fault up to MAX_FAULT_COUNT times.
 Cause: ChannelIndex.addToVector reads the hash of a head below a lost message, as after each repaired range. If that read
 fails, it omits the head, and relies on the segment's check to set a lower one. If the check can read the message, nothing
 sets a head again. Channel.getFeedEnd is then 0, so MissingFeed requests the feed from sequence 1; FeedMatcher.planAppend

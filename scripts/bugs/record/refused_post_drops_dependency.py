@@ -23,7 +23,7 @@ from record_support import require_promise, run_reduced_case
 
 
 def run_refused_post_drops_dependency(lab: Lab) -> str:
-    """--control omits the failing syncs, so that the offline posts are stored."""
+    """--control omits the failing syncs, so that the posts of the outage are stored."""
     author = lab.add_private_node("author", channels=("plans", "jobs", "chat"))
     reader = lab.add_private_node("reader", channels=("plans", "jobs"))
     contact = lab.add_contact("contact", device_class="phone", channels=("jobs",))
