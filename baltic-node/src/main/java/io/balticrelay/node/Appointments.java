@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.reconciliation.Statement;
 
@@ -33,11 +34,11 @@ public final class Appointments {
               + administrator);
     }
     String kind = ChannelRoster.APPOINTMENT_KIND;
-    long version = Math.max(roster.version() + 1, System.currentTimeMillis());
+    ChannelId id = ChannelNames.toChannelId(channel);
+    long version =
+        authority.reserveVersion(id, Math.max(roster.version() + 1, System.currentTimeMillis()));
     ByteString body = ChannelRoster.encodeRoster(roster);
-    byte[] subject =
-        Statement.encodeSubject(
-            ChannelNames.toChannelId(channel), kind, administrator.value(), version, body);
+    byte[] subject = Statement.encodeSubject(id, kind, administrator.value(), version, body);
     ByteString signature =
         ByteString.copyFrom(authority.signStatement(Statement.SIGNATURE_KIND, subject));
     return StatementText.formatStatement(

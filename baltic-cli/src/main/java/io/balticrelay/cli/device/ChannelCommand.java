@@ -101,10 +101,8 @@ public final class ChannelCommand {
    * hasCredential}.
    */
   private static void checkEnrollment(
-      Authority authority, MemberId member, boolean hasCredential, String legacyAdvice)
-      throws IOException {
-    if (authority.listDevices().stream()
-        .anyMatch(device -> device.id().equals(member) && device.isRevoked())) {
+      Authority authority, MemberId member, boolean hasCredential, String legacyAdvice) {
+    if (authority.isRevoked(member)) {
       throw new IllegalArgumentException("member " + member + " is revoked");
     } else if (!hasCredential && !authority.hasDevice(member)) {
       throw new IllegalArgumentException(

@@ -5,6 +5,7 @@ import io.balticrelay.cli.http.Json;
 import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.ChannelId;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -46,16 +47,21 @@ final class SetRetentionCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String name =
-        isExactName ? ChannelNames.checkExactName(channel) : ChannelNames.normalizeName(channel);
-    String path = ApiClient.getChannelPath(name);
     Authority authority = Authority.loadKey(deployment.directory);
     ApiClient client = submission.findClient();
+    // As in the node's own calls, a followed channel with exactly this name comes first.
+    boolean isExact =
+        isExactName || (client != null && client.getStatus().path("channels").has(channel));
+    String name =
+        isExact ? ChannelNames.checkExactName(channel) : ChannelNames.normalizeName(channel);
+    String path = ApiClient.getChannelPath(name);
     long currentVersion =
         client == null
             ? 0
             : client.sendRequest("GET", path + "/floor").path("retentionVersion").asLong();
-    long version = Math.max(currentVersion + 1, System.currentTimeMillis());
+    long version =
+        authority.reserveVersion(
+            ChannelId.fromName(name), Math.max(currentVersion + 1, System.currentTimeMillis()));
     String policy = RetentionPolicies.signPolicy(authority, name, dayCount, version);
     if (client != null) {
       client.postText(path + "/retention", policy);

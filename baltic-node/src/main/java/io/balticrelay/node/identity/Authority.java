@@ -1,6 +1,7 @@
 package io.balticrelay.node.identity;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
@@ -27,8 +28,11 @@ public final class Authority {
   /** Null for a test deployment, which has no directory. */
   private final @Nullable DeviceRoster roster;
 
-  private Authority(byte[] privateKey, @Nullable DeviceRoster roster) {
-    this.roster = roster;
+  private final @Nullable SignedVersions versions;
+
+  private Authority(byte[] privateKey, @Nullable Path directory) {
+    this.roster = directory == null ? null : new DeviceRoster(directory);
+    this.versions = directory == null ? null : new SignedVersions(directory);
     this.privateKey = privateKey;
     this.publicKey = PortableProvider.derivePublicKey(privateKey);
     this.signer = Crypto.getProvider().createSigner(privateKey);
@@ -43,14 +47,13 @@ public final class Authority {
     byte[] privateKey = generateSecret();
     new SecretDirectory(directory)
         .createFiles(Map.of(KEY_FILE, SecretDirectory.formatHex(privateKey)));
-    return new Authority(privateKey, new DeviceRoster(directory));
+    return new Authority(privateKey, directory);
   }
 
   public static Authority loadKey(Path directory) throws IOException {
     SecretDirectory files = new SecretDirectory(directory);
     files.requireFile(KEY_FILE, "create a deployment with `baltic deployment create`");
-    return new Authority(
-        files.readHex(KEY_FILE, CryptoProvider.KEY_BYTES), new DeviceRoster(directory));
+    return new Authority(files.readHex(KEY_FILE, CryptoProvider.KEY_BYTES), directory);
   }
 
   /** Returns whether {@code directory} holds an authority's private key. */
@@ -107,6 +110,19 @@ public final class Authority {
   /** Returns whether {@code member} is in the roster. */
   public boolean hasDevice(MemberId member) {
     return roster != null && roster.hasDevice(member);
+  }
+
+  /** Returns whether the roster marks {@code member} as revoked, also if it lacks that device. */
+  public boolean isRevoked(MemberId member) {
+    return roster != null && roster.isRevoked(member);
+  }
+
+  /**
+   * Returns the version for a new statement about {@code channel}: at least {@code minVersion}, and
+   * above each that this authority's directory has recorded.
+   */
+  public long reserveVersion(ChannelId channel, long minVersion) {
+    return versions == null ? minVersion : versions.reserveVersion(channel, minVersion);
   }
 
   /** Returns the device whose key depends only on this authority and on {@code deviceIndex}. */

@@ -75,7 +75,7 @@ final class DeviceRoster {
     return Files.exists(directory.resolve(id.toString()));
   }
 
-  private boolean isRevoked(MemberId id) {
+  boolean isRevoked(MemberId id) {
     return Files.exists(directory.resolve(id + REVOKED_SUFFIX));
   }
 
