@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One device's member of a deployment: it follows channels, posts to them, and keeps their history
@@ -132,9 +133,26 @@ public final class BalticNode implements AutoCloseable {
     return futures.publishResult(engine.posts.getPostStatus(resolveId(channel), id));
   }
 
-  /** Returns the own posts that are not yet saved, by channel, and within each oldest first. */
+  /**
+   * Returns the own posts that are not yet saved, by channel, and within each oldest first. After a
+   * revocation or a restore that can be a whole feed; above 160 MiB it fails with {@link
+   * Reason#OVERLOADED}.
+   */
   public CompletableFuture<List<StoredPost>> getStoredPosts() {
     return futures.publishResult(engine.posts.getStoredPosts());
+  }
+
+  /**
+   * Returns a page of {@link #getStoredPosts()}, which ends with the post that exceeds {@code
+   * maxBytes}. Each post counts its payload and 512 bytes.
+   *
+   * @param afterChannel the channel of the previous page's last post, or the empty string
+   * @param afterId the id of that post, or null for the first page
+   */
+  public CompletableFuture<StoredPostPage> getStoredPosts(
+      String afterChannel, @Nullable MessageId afterId, int maxBytes) {
+    return futures.publishResult(
+        new StoredPostReader(engine, maxBytes).readPage(afterChannel, afterId));
   }
 
   /** Returns {@link PostReceipt#saved} of an own post, which may precede a restart. */

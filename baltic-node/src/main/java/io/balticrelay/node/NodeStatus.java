@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import io.balticrelay.protocol.discovery.NetworkProblem;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * @param duplicateIdentityReporter a peer that has recently seen this identity in two processes
  * @param networkProblems what is known to impair the connections; {@code docs/networks.md} lists
  *     the causes
+ * @param unfollowedUnsavedCounts the positive numbers of unsaved own posts in the channels that are
+ *     no longer followed
+ * @param uncountedChannels the channels whose logs are yet to be opened, so that their numbers of
+ *     unsaved own posts may be too low
  */
 public record NodeStatus(
     MemberId id,
@@ -38,7 +43,9 @@ public record NodeStatus(
     boolean isMetered,
     boolean isRevoked,
     @Nullable MemberId duplicateIdentityReporter,
-    List<NetworkProblem> networkProblems) {
+    List<NetworkProblem> networkProblems,
+    Map<ChannelId, Long> unfollowedUnsavedCounts,
+    List<ChannelId> uncountedChannels) {
   /** The constructor of release 0.1.0. */
   public NodeStatus(
       MemberId id,
@@ -66,6 +73,8 @@ public record NodeStatus(
         false,
         false,
         null,
+        List.of(),
+        Map.of(),
         List.of());
   }
 }

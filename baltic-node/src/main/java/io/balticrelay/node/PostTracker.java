@@ -5,18 +5,15 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore.SyncCallback;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.store.DiskStore;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -203,6 +200,7 @@ final class PostTracker {
   /** Syncs first, because the post may be in the outbox and not yet be durable. */
   CompletableFuture<PostStatus> getPostStatus(ChannelId channel, MessageId id) {
     return calls.submitCall(
+        task -> messaging.prepareHolders(channel, id.postId(), task),
         promise -> {
           PostStatus status = new PostStatus(id, getHolders(channel, id));
           if (status.isSaved()) {
@@ -213,33 +211,21 @@ final class PostTracker {
         });
   }
 
-  /** Returns the unsaved posts, by channel name, and within each channel oldest first. */
+  /** Returns all unsaved posts, or fails if they exceed the largest page. */
   CompletableFuture<List<StoredPost>> getStoredPosts() {
-    return calls.submitCall(
-        promise -> {
-          List<StoredPost> posts = new ArrayList<>();
-          messaging.getUnsavedPosts().forEach(unsaved -> posts.add(describePost(unsaved)));
-          posts.sort(Comparator.comparing(StoredPost::channel));
-          store.syncWrites(createCompletion(promise, posts));
-        });
-  }
-
-  private StoredPost describePost(UnsavedPost unsaved) {
-    String name = followedChannels.findName(unsaved.channel());
-    MessageHeader header = unsaved.post().header();
-    ByteBuffer payload = unsaved.post().payload();
-    if (engine.privateChannels.isPrivate(unsaved.channel())) {
-      payload =
-          name == null
-              ? null
-              : engine.privateChannels.openPost(name, self, unsaved.post(), 0).payload();
-    }
-    return new StoredPost(
-        name == null ? unsaved.channel().toString() : name,
-        new MessageId(self, unsaved.post().id()),
-        header == null ? null : header.timestampMillis(),
-        unsaved.holderCount(),
-        (payload == null ? ByteBuffer.allocate(0) : payload).asReadOnlyBuffer());
+    return new StoredPostReader(engine, StoredPostReader.MAX_PAGE_BYTES)
+        .readPage("", null)
+        .thenApply(
+            page -> {
+              if (page.hasMore()) {
+                throw new BalticException(
+                    Reason.OVERLOADED,
+                    "the unsaved posts exceed "
+                        + StoredPostReader.MAX_PAGE_BYTES
+                        + " bytes; read them in pages");
+              }
+              return page.posts();
+            });
   }
 
   private static <T> SyncCallback createCompletion(ProtocolCalls.Promise<T> promise, T result) {
@@ -254,6 +240,7 @@ final class PostTracker {
 
   CompletableFuture<List<MemberId>> awaitSaved(ChannelId channel, MessageId id) {
     return calls.submitCall(
+        task -> messaging.prepareHolders(channel, id.postId(), task),
         promise -> {
           List<MemberId> holders = getHolders(channel, id);
           if (holders.isEmpty()) {
@@ -272,10 +259,15 @@ final class PostTracker {
         });
   }
 
-  /** Waits for the replacement of a revoked holder, which no event reports for each post. */
+  /** Waits for new holders of a post outside the outbox, which no event reports for each post. */
   private void pollHolders(
       ChannelId channel, MessageId id, List<ProtocolCalls.Promise<List<MemberId>>> promises) {
-    List<MemberId> holders = messaging.getHolders(channel, id.postId());
+    List<MemberId> holders = null;
+    try {
+      holders = messaging.getHolders(channel, id.postId());
+    } catch (StoreException e) {
+      engine.storeMonitor.recordFailure(e);
+    }
     if (holders != null && !holders.isEmpty()) {
       completeWaiters(channel, id.postId(), holders);
     } else if (!promises.isEmpty()) {
@@ -343,7 +335,7 @@ final class PostTracker {
       Long keyHash = requests.get(index).keyHash();
       if (keyHash != null && !lookupEnd.isDone() && scheduler.isProtocolThread()) {
         // A listener cannot wait for its own thread.
-        boolean hasLegacyId = messaging.getHolders(channel, keyHash) != null;
+        boolean hasLegacyId = store.getOutbox().containsPost(channel, keyHash);
         return new MessageId(self, hasLegacyId ? keyHash : postIds[index]);
       }
       if (keyHash != null) {
@@ -444,7 +436,7 @@ final class PostTracker {
               promise.setResult(null);
             }
           });
-      return messaging.getHolders(channel, postIds[index]) != null;
+      return store.getOutbox().containsPost(channel, postIds[index]);
     }
   }
 }

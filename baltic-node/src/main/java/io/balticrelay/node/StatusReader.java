@@ -20,10 +20,14 @@ final class StatusReader {
     engine.subscriptions.refreshHeldCounts();
     Membership membership = engine.protocol.getMembership();
     Map<String, ChannelProgress> channels = new LinkedHashMap<>();
-    engine
-        .followedChannels
-        .getAll()
-        .forEach((name, channel) -> channels.put(name, readProgress(engine, name, channel)));
+    Map<ChannelId, Long> unsavedCounts = engine.protocol.getMessaging().getUnsavedCounts();
+    for (Map.Entry<String, ChannelId> channel : engine.followedChannels.getAll().entrySet()) {
+      long unsavedCount = unsavedCounts.getOrDefault(channel.getValue(), 0L);
+      unsavedCounts.remove(channel.getValue());
+      channels.put(
+          channel.getKey(),
+          readProgress(engine, channel.getKey(), channel.getValue(), unsavedCount));
+    }
     Map<String, Long> counters = engine.protocol.getCounters();
     List<NetworkProblem> problems = engine.contactResolver.getProblems();
     problems.addAll(membership.getNetworkProblems());
@@ -42,7 +46,9 @@ final class StatusReader {
         engine.isMetered(),
         membership.isRevoked(engine.identity.getMemberId()),
         membership.getDuplicateIdentityReporter(),
-        Collections.unmodifiableList(problems));
+        Collections.unmodifiableList(problems),
+        Collections.unmodifiableMap(unsavedCounts),
+        List.copyOf(engine.protocol.getMessaging().checkClosedLogs()));
   }
 
   private static @Nullable String describeRebuild(NodeEngine engine) {
@@ -54,7 +60,8 @@ final class StatusReader {
     return null;
   }
 
-  private static ChannelProgress readProgress(NodeEngine engine, String name, ChannelId channel) {
+  private static ChannelProgress readProgress(
+      NodeEngine engine, String name, ChannelId channel, long unsavedCount) {
     Messaging.ChannelStatus status = engine.protocol.getMessaging().getChannelStatus(channel);
     ChannelReader reader = engine.store.getReader(channel);
     boolean isRebuilding = engine.store.isRebuilding(channel);
@@ -63,7 +70,7 @@ final class StatusReader {
         isRebuilding ? 0 : reader.getFloorOffset(),
         status.missingCount(),
         engine.deviceStream.getHeldCount(channel),
-        engine.store.countPendingPosts(channel),
+        unsavedCount,
         engine.posts.getSavedCount(channel),
         status.syncState(),
         status.confirmedAgeMillis() < 0 ? null : status.confirmedAgeMillis(),

@@ -54,16 +54,39 @@ final class StatusChecks {
                 channel.getKey() + ": the device stream holds back " + heldCount + " messages",
                 "They wait for their authors' earlier messages. If those are lost, run 'baltic release'."));
       }
-      long unsavedCount = channel.getValue().path("unsavedCount").asLong();
-      if (unsavedCount > 0) {
-        findings.add(
+      checkUnsaved(channel.getKey(), channel.getValue().path("unsavedCount").asLong())
+          .ifPresent(findings::add);
+    }
+    status
+        .path("unfollowedUnsavedCounts")
+        .forEachEntry(
+            (id, count) ->
+                checkUnsaved(id + " (not followed)", count.asLong()).ifPresent(findings::add));
+    checkUncounted(status).ifPresent(findings::add);
+    return findings;
+  }
+
+  private static Optional<Finding> checkUnsaved(String channel, long unsavedCount) {
+    return unsavedCount == 0
+        ? Optional.empty()
+        : Optional.of(
             Finding.createWarning(
                 "unsaved",
-                channel.getKey() + ": " + unsavedCount + " own posts are not yet saved",
+                channel + ": " + unsavedCount + " own posts are not yet saved",
                 "Stay online until they are, before you erase or retire this device."));
-      }
-    }
-    return findings;
+  }
+
+  static Optional<Finding> checkUncounted(JsonNode status) {
+    int channelCount = status.path("uncountedChannels").size();
+    return channelCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            Finding.createWarning(
+                "unsaved",
+                "the logs of "
+                    + channelCount
+                    + " channels are not open, and may have unsaved posts",
+                "Retry in a few seconds. If this lasts, see the storage checks."));
   }
 
   private static Finding checkLinks(JsonNode status) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -117,18 +118,29 @@ public final class StatusCommand implements Callable<Integer> {
         "STATE",
         "PRIORITY",
         "CHANNEL");
+    Map<String, String> unsavedCounts = new LinkedHashMap<>();
+    status
+        .path("unfollowedUnsavedCounts")
+        .forEachEntry((id, count) -> unsavedCounts.put(id, count.asText()));
+    status.path("uncountedChannels").forEach(id -> unsavedCounts.put(id.asText(), "?"));
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
       JsonNode progress = channel.getValue();
+      boolean isUncounted = unsavedCounts.remove(progress.path("id").asText()) != null;
       System.out.printf(
           channelFormat,
           progress.path("messageCount"),
           progress.path("missingCount"),
           progress.path("heldCount"),
-          progress.path("unsavedCount"),
+          isUncounted ? "?" : progress.path("unsavedCount"),
           progress.path("syncState").asText(),
           progress.path("priority").asText(),
           channel.getKey());
     }
+    unsavedCounts.forEach(
+        (id, count) ->
+            System.out.printf(
+                channelFormat, "-", "-", "-", count, "-", "-", id + " (not followed)"));
+    StatusChecks.checkUncounted(status).ifPresent(finding -> System.out.println(finding.message()));
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
       StatusChecks.checkAccess(channel.getKey(), channel.getValue())
           .ifPresent(finding -> System.out.println(finding.message()));

@@ -74,6 +74,11 @@ final class Metrics {
     addChannelGauge("channel_missing_messages", ChannelProgress::missingCount);
     addChannelGauge("channel_held_messages", ChannelProgress::heldCount);
     addChannelGauge("channel_unsaved_posts", ChannelProgress::unsavedCount);
+    status
+        .unfollowedUnsavedCounts()
+        .forEach(
+            (id, count) -> addSample("channel_unsaved_posts{channel_id=\"" + id + "\"}", count));
+    addGauge("uncounted_channels", status.uncountedChannels().size());
     addChannelGauge("channel_caught_up", channel -> channel.isCaughtUp() ? 1 : 0);
     addChannelGauge("channel_behind", channel -> channel.syncState() == SyncState.BEHIND ? 1 : 0);
     addChannelGauge(

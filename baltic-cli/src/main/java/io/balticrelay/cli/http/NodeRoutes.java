@@ -128,6 +128,10 @@ final class NodeRoutes {
               channelNames.put(id, name);
               channels.put(name, describeChannel(id, progress));
             });
+    Map<String, Long> unfollowedCounts = new LinkedHashMap<>();
+    status
+        .unfollowedUnsavedCounts()
+        .forEach((id, count) -> unfollowedCounts.put(id.toString(), count));
     return Json.createObject(
         "id",
         status.id(),
@@ -159,6 +163,10 @@ final class NodeRoutes {
         describeStorage(status.storage()),
         "channels",
         channels,
+        "unfollowedUnsavedCounts",
+        unfollowedCounts,
+        "uncountedChannels",
+        status.uncountedChannels(),
         "counters",
         status.counters());
   }

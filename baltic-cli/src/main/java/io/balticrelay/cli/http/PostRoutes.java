@@ -6,6 +6,7 @@ import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.PostStatus;
 import io.balticrelay.node.StoredPost;
+import io.balticrelay.node.StoredPostPage;
 import io.balticrelay.protocol.identity.MemberId;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -31,9 +32,6 @@ final class PostRoutes {
 
   /** Leaves room for a slash and an index. */
   private static final int MAX_LINES_KEY_LENGTH = BalticNode.MAX_KEY_LENGTH - 20;
-
-  /** Limits the post count of a page with small payloads. */
-  private static final int POST_OVERHEAD_BYTES = 256;
 
   private final BalticNode node;
   private final ReadBudget budget;
@@ -179,16 +177,13 @@ final class PostRoutes {
     budget.sendPage(
         exchange,
         maxBytes ->
-            node.getStoredPosts()
-                .thenApply(
-                    posts ->
-                        encodePage(after == null ? posts : selectAfter(posts, after), maxBytes)));
+            (after == null
+                    ? node.getStoredPosts("", null, maxBytes)
+                    : readPageAfter(after, maxBytes))
+                .thenApply(PostRoutes::encodePage));
   }
 
-  /**
-   * If the post at {@code position} has been saved meanwhile, so have its channel's earlier ones.
-   */
-  private static List<StoredPost> selectAfter(List<StoredPost> posts, String position) {
+  private CompletableFuture<StoredPostPage> readPageAfter(String position, int maxBytes) {
     String[] parts = position.split("\\.", -1);
     if (parts.length != 2) {
       throw new IllegalArgumentException(
@@ -196,14 +191,7 @@ final class PostRoutes {
     }
     MessageId id = MessageId.parse(parts[0]);
     String channel = new String(Base64.getUrlDecoder().decode(parts[1]), StandardCharsets.UTF_8);
-    int start = 0;
-    for (int index = 0; index < posts.size(); index++) {
-      int order = posts.get(index).channel().compareTo(channel);
-      if (order < 0 || (order == 0 && posts.get(index).id().equals(id))) {
-        start = index + 1;
-      }
-    }
-    return posts.subList(start, posts.size());
+    return node.getStoredPosts(channel, id, maxBytes);
   }
 
   private static String formatPosition(StoredPost post) {
@@ -211,11 +199,9 @@ final class PostRoutes {
     return post.id() + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(channel);
   }
 
-  private static FullHttpResponse encodePage(List<StoredPost> posts, int maxBytes) {
+  private static FullHttpResponse encodePage(StoredPostPage page) {
     List<Map<String, Object>> items = new ArrayList<>();
-    for (long byteCount = 0; items.size() < posts.size() && byteCount <= maxBytes; ) {
-      StoredPost post = posts.get(items.size());
-      byteCount += post.payload().remaining() + POST_OVERHEAD_BYTES;
+    for (StoredPost post : page.posts()) {
       items.add(
           Json.createObject(
               "channel", post.channel(),
@@ -225,7 +211,7 @@ final class PostRoutes {
               "timestamp", post.timestampMillis(),
               "payload", post.copyPayload()));
     }
-    String next = items.size() < posts.size() ? formatPosition(posts.get(items.size() - 1)) : null;
+    String next = page.hasMore() ? formatPosition(page.posts().get(items.size() - 1)) : null;
     return Responses.createJson(
         HttpResponseStatus.OK, Json.createObject("posts", items, "next", next));
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DoctorChecksTest {
   @ParameterizedTest
@@ -69,6 +70,14 @@ class DoctorChecksTest {
   @Test
   void warnsAboutUnsavedPosts() {
     String status = "{\"channels\":{\"crew\":{\"caughtUp\":true,\"unsavedCount\":2}}}";
+    assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status))))
+        .endsWith("unsaved WARNING");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{\"unfollowedUnsavedCounts\":{\"1f\":2}}", "{\"uncountedChannels\":[\"1f\"]}"})
+  void warnsAboutUnsavedPostsOutsideFollowedChannels(String status) {
     assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status))))
         .endsWith("unsaved WARNING");
   }

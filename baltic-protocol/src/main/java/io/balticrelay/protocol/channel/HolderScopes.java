@@ -2,7 +2,9 @@ package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.Overlay;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,11 +44,39 @@ public final class HolderScopes {
       return channel.getId().deriveScope(scopeIndex);
     }
 
-    /** A follower with {@code since} joins the level of all messages until it is current. */
+    /**
+     * A follower with {@code since} joins the level of all messages until it is current, and for as
+     * long as it starts earliest among peers with different values.
+     */
     boolean admitsDevice(Channel channel) {
       long startMillis = channel.getHistoryStartMillis();
       return startMillis <= maxStartMillis
-          || (startMillis != Channel.NO_HISTORY && !channel.isCaughtUp());
+          || (startMillis != Channel.NO_HISTORY
+              && (!channel.isCaughtUp() || hasEarliestSince(channel)));
+    }
+
+    private static boolean hasEarliestSince(Channel channel) {
+      long startMillis = channel.getHistoryStartMillis();
+      return channel.countPeers(peer -> peer.getHistoryStartMillis() < startMillis) == 0
+          && channel.countPeers(
+                  peer ->
+                      peer.getHistoryStartMillis() > startMillis
+                          && peer.getHistoryStartMillis() != Channel.NO_HISTORY)
+              > 0;
+    }
+
+    /** Such a peer has searched only for its own history. It leaves the scope within a second. */
+    boolean hasLaterMember(Channel channel) {
+      long limitMillis = Math.max(maxStartMillis, channel.getHistoryStartMillis());
+      return channel.countPeers(
+              peer ->
+                  peer.isCaughtUp()
+                      && peer.getHistoryStartMillis() > limitMillis
+                      && peer.getLink()
+                          .getNeighbor()
+                          .getDescriptor()
+                          .carriesChannel(getScope(channel)))
+          > 0;
     }
 
     boolean isScopeNeeded(Channel channel) {
@@ -70,13 +100,24 @@ public final class HolderScopes {
     }
   }
 
+  /** Returns {@code channel} and the scopes of its levels, in each of which a root may search. */
+  public static List<ChannelId> listScopes(ChannelId channel) {
+    List<ChannelId> scopes = new ArrayList<>(List.of(channel));
+    for (Level level : Level.values()) {
+      scopes.add(channel.deriveScope(level.scopeIndex));
+    }
+    return scopes;
+  }
+
   /** Returns whether the membership expects no further link to a holder of {@code channel}. */
   public static boolean isSearchComplete(Channel channel) {
     Overlay overlay = channel.getContext().getOverlay();
     for (Level level : Level.values()) {
       ChannelId scope = level.getScope(channel);
       if (level.isScopeNeeded(channel)
-          && !(overlay.getDescriptor().carriesChannel(scope) && overlay.isSettled(scope))) {
+          && (!overlay.getDescriptor().carriesChannel(scope)
+              || !overlay.isSettled(scope)
+              || level.hasLaterMember(channel))) {
         return false;
       }
     }

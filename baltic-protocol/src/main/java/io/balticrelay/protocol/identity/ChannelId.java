@@ -29,6 +29,12 @@ public record ChannelId(long value) implements Comparable<ChannelId> {
     return Long.numberOfLeadingZeros(value) >= SCOPE_PREFIX_BIT_COUNT;
   }
 
+  /** Returns an id that a channel shares with its derived scopes 0 and 1, and that is no scope. */
+  public ChannelId getScopeGroup() {
+    long scope = isDerivedScope() ? value : deriveScope(0).value;
+    return new ChannelId(scope | Long.MIN_VALUE | 1);
+  }
+
   public void writeTo(WireWriter writer) {
     writer.writeLong(value);
   }

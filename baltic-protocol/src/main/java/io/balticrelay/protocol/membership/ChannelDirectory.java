@@ -207,13 +207,21 @@ final class ChannelDirectory {
       channels.forEach(
           channel ->
               archiversByChannel
-                  .computeIfAbsent(channel, unused -> new LinkedHashSet<>(2))
+                  .computeIfAbsent(getArchiveKey(channel), unused -> new LinkedHashSet<>(2))
                   .add(member));
     }
     archivesByMember.put(
         member,
         new Archive(archive.id(), channels, route, self.getTimeMillis() + ENTRY_LIFETIME_MILLIS));
     return true;
+  }
+
+  /**
+   * A channel's archive also answers the searches of its holder scopes, since the channel's own
+   * roots may be paused, or follow with {@code since}.
+   */
+  private static ChannelId getArchiveKey(ChannelId channel) {
+    return channel.isDerivedScope() ? channel : channel.getScopeGroup();
   }
 
   private void removeArchive(MemberId member) {
@@ -223,9 +231,9 @@ final class ChannelDirectory {
     }
     archivedChannelCount -= archive.channels().size();
     for (ChannelId channel : archive.channels()) {
-      Set<MemberId> archivers = archiversByChannel.get(channel);
+      Set<MemberId> archivers = archiversByChannel.get(getArchiveKey(channel));
       if (archivers != null && archivers.remove(member) && archivers.isEmpty()) {
-        archiversByChannel.remove(channel);
+        archiversByChannel.remove(getArchiveKey(channel));
       }
     }
   }
@@ -233,7 +241,10 @@ final class ChannelDirectory {
   private List<SearchReply.Entry> findArchives(Search.Query query, MemberId origin) {
     Set<Long> visitedIds = new HashSet<>(query.visitedArchiveIds());
     List<SearchReply.Entry> entries = new ArrayList<>();
-    for (MemberId member : archiversByChannel.getOrDefault(query.channel(), Set.of())) {
+    Set<MemberId> archivers =
+        new LinkedHashSet<>(archiversByChannel.getOrDefault(query.channel(), Set.of()));
+    archivers.addAll(archiversByChannel.getOrDefault(query.channel().getScopeGroup(), Set.of()));
+    for (MemberId member : archivers) {
       Archive archive = Objects.requireNonNull(archivesByMember.get(member));
       if (!visitedIds.contains(archive.id())
           && !member.equals(origin)

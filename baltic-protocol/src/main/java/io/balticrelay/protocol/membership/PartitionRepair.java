@@ -99,7 +99,7 @@ final class PartitionRepair {
   /** The discovery of one carried channel. */
   private static final class Discovery {
     final List<Registration> registrations = List.of(new Registration(), new Registration());
-    final Set<Long> visitedArchiveIds = new LinkedHashSet<>();
+    final Map<Long, MemberId> visitedArchives = new LinkedHashMap<>();
     final Map<MemberId, Integer> failureCounts = new HashMap<>();
     long startMillis;
     boolean hadLink;
@@ -174,6 +174,22 @@ final class PartitionRepair {
     }
   }
 
+  void forgetArchiveVisits(ChannelId scope, @Nullable MemberId holder) {
+    Discovery discovery = discoveries.get(scope);
+    if (discovery != null
+        && discovery
+            .visitedArchives
+            .values()
+            .removeIf(member -> holder == null || member.equals(holder))) {
+      if (holder == null) {
+        discovery.restart(self.getTimeMillis());
+      } else {
+        // One holder's links must not keep the discovery incomplete.
+        discovery.registrations.forEach(Registration::restart);
+      }
+    }
+  }
+
   private void renewArchive(List<ChannelId> channels) {
     archive =
         new Search.Archive(
@@ -198,7 +214,10 @@ final class PartitionRepair {
   /** Returns true also for a scope that is no carried channel. */
   boolean isDiscoveryComplete(ChannelId scope) {
     Discovery discovery = discoveries.get(scope);
-    return discovery == null || discovery.isComplete;
+    // The next search restarts a discovery whose links are lost, and with them their claims.
+    return discovery == null
+        || (discovery.isComplete
+            && !(scope.isDerivedScope() && discovery.hadLink && !activeView.hasAliveLink(scope)));
   }
 
   /** Records that nobody else is left to find in {@code channel}. */
@@ -458,7 +477,7 @@ final class PartitionRepair {
                 new Search.Query(
                     channel,
                     discovery.hadLink ? election.getRoot(channel) : self.getId(),
-                    new ArrayList<>(discovery.visitedArchiveIds)));
+                    new ArrayList<>(discovery.visitedArchives.keySet())));
       }
       if (maxAttemptCount > 0) {
         nextRetryMillis = nowMillis + RETRY_BACKOFF.initialMillis();
@@ -574,11 +593,11 @@ final class PartitionRepair {
       if (!link.isAnnounced) {
         return Outcome.PENDING;
       }
-      if (!entry.isArchive() || !discovery.visitedArchiveIds.add(entry.archiveId())) {
+      if (!entry.isArchive() || discovery.visitedArchives.put(entry.archiveId(), member) != null) {
         return Outcome.LINKED;
       }
-      if (discovery.visitedArchiveIds.size() > Search.Query.MAX_VISITED_COUNT) {
-        discovery.visitedArchiveIds.remove(discovery.visitedArchiveIds.iterator().next());
+      if (discovery.visitedArchives.size() > Search.Query.MAX_VISITED_COUNT) {
+        discovery.visitedArchives.remove(discovery.visitedArchives.keySet().iterator().next());
       }
       return Outcome.VISITED;
     }

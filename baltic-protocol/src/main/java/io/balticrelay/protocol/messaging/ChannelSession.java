@@ -308,7 +308,9 @@ final class ChannelSession
 
   @Override
   public boolean hasWithheldOffers() {
-    return digestExchange.isCatchingUp() || floors.hasWithheldOffers();
+    return digestExchange.isCatchingUp()
+        || floors.hasWithheldOffers()
+        || replication.isAwaitingArchive();
   }
 
   @Override
@@ -379,6 +381,11 @@ final class ChannelSession
   @Override
   public void startComparison(ChannelPeer peer) {
     antiEntropy.startComparison(peer);
+  }
+
+  @Override
+  public void restartComparisons() {
+    catchUp.restartComparisons();
   }
 
   @Override

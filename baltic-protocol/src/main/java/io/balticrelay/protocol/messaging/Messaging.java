@@ -14,6 +14,8 @@ import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The application's control of channels and posts. Use it on the protocol thread only. */
@@ -59,14 +61,41 @@ public interface Messaging {
   /** Returns the statements of {@code channel}. They spread only while the channel is carried. */
   StatementSet getStatements(ChannelId channel);
 
-  /** Returns the holders of an own post (empty until it is saved), or null if it is unknown. */
+  /**
+   * Returns the holders of an own post (empty until it is saved), or null if it is unknown. It may
+   * block to open a log, unless a task of {@link #prepareHolders} calls it.
+   *
+   * @throws StoreException if a read fails
+   */
   @Nullable List<MemberId> getHolders(ChannelId channel, long postId);
+
+  /** Runs {@code task}, at once or later, when {@link #getHolders} need not wait for a log. */
+  void prepareHolders(ChannelId channel, long postId, Runnable task);
 
   /** Returns the channels whose logs the next post reads, for the device's order across them. */
   List<ChannelId> getUnrecordedChannels();
 
-  /** Returns the own posts that are not yet saved, by channel, and within each oldest first. */
-  List<UnsavedPost> getUnsavedPosts();
+  /** Returns a new map with the positive numbers of own posts that are not saved. */
+  Map<ChannelId, Long> getUnsavedCounts();
+
+  /**
+   * Returns the closed logs that may have unsaved own posts which {@link #getUnsavedCounts} omits,
+   * and starts to open them.
+   */
+  List<ChannelId> checkClosedLogs();
+
+  /** Opens one of {@link #checkClosedLogs}, and runs {@code onChecked} even if that fails. */
+  void checkClosedLog(ChannelId channel, Runnable onChecked);
+
+  /**
+   * Passes the unsaved own posts of {@code channel} to {@code consumer}, oldest first, until it
+   * returns false. Of a closed or unreadable log it passes only the posts in the outbox.
+   *
+   * @param afterPostId the post after which to start, if it is still unsaved
+   * @return false if {@code consumer} has returned false
+   */
+  boolean readUnsavedPosts(
+      ChannelId channel, @Nullable Long afterPostId, Predicate<UnsavedPost> consumer);
 
   /**
    * Returns -1 unless {@code author} has declared {@code dependency} lost. Otherwise it counts as

@@ -19,6 +19,7 @@ import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Ports;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.FetchScheduler;
 import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
@@ -41,6 +42,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A device's data plane: broadcast, catch-up and saving for each channel that it carries. */
@@ -152,7 +154,30 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
 
   @Override
   public @Nullable List<MemberId> getHolders(ChannelId channel, long postId) {
+    if (needsArchive(channel, postId)) {
+      table.requireArchive(channel);
+    }
     return shared.publisher().getHolders(channel, postId);
+  }
+
+  @Override
+  public void prepareHolders(ChannelId channel, long postId, Runnable task) {
+    boolean needsArchive;
+    try {
+      needsArchive = needsArchive(channel, postId);
+    } catch (StoreException e) {
+      // The task repeats the read, and reports its failure.
+      needsArchive = true;
+    }
+    if (needsArchive) {
+      context.getStore().prepareLog(channel, task);
+    } else {
+      task.run();
+    }
+  }
+
+  private boolean needsArchive(ChannelId channel, long postId) {
+    return table.isClosedArchive(channel) && shared.publisher().needsLog(channel, postId);
   }
 
   @Override
@@ -161,8 +186,24 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
-  public List<UnsavedPost> getUnsavedPosts() {
-    return shared.publisher().getUnsavedPosts();
+  public Map<ChannelId, Long> getUnsavedCounts() {
+    return shared.publisher().getUnsavedCounts();
+  }
+
+  @Override
+  public List<ChannelId> checkClosedLogs() {
+    return table.checkArchives();
+  }
+
+  @Override
+  public void checkClosedLog(ChannelId channel, Runnable onChecked) {
+    table.checkArchive(channel, onChecked);
+  }
+
+  @Override
+  public boolean readUnsavedPosts(
+      ChannelId channel, @Nullable Long afterPostId, Predicate<UnsavedPost> consumer) {
+    return shared.publisher().readUnsavedPosts(channel, afterPostId, consumer);
   }
 
   @Override

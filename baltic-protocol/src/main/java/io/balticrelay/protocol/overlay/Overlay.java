@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.UplinkStatus;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /** What messaging needs from the membership. */
 public interface Overlay {
@@ -65,6 +66,13 @@ public interface Overlay {
    * carriers opens one short-lived link to it.
    */
   void setArchivedChannels(Collection<ChannelId> channels);
+
+  /**
+   * Forgets that this member has linked to archives of {@code scope}, so that it does so again.
+   *
+   * @param holder the only member whose archive is meant, or null for all
+   */
+  void forgetArchiveVisits(ChannelId scope, @Nullable MemberId holder);
 
   /**
    * Raises the link target of {@code channel} to {@code linkCount} for the next few seconds. The

@@ -21,6 +21,11 @@ public interface Outbox {
 
   boolean isPending(ChannelId channel, long postId);
 
+  /** Returns whether the post is pending, or {@link #getHolders} has its holders. */
+  default boolean containsPost(ChannelId channel, long postId) {
+    return isPending(channel, postId) || !getHolders(channel, postId).isEmpty();
+  }
+
   /** Records the holders of a post, which is then no longer pending. */
   void markSaved(ChannelId channel, long postId, List<MemberId> holders);
 

@@ -2,40 +2,64 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.HolderScopes;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a carried channel with the neighbors that hold a log of it without carrying it. Each is
- * a peer until this log has everything that it has, and again after damage.
+ * a peer until this log has everything that it has and is owed. That visit is repeated if it was
+ * interrupted, after damage, when more history is owed, and when the archive needs a new statement.
  */
 final class ArchiveClient {
   /** A holder ignores a request if it cannot open the log, or has pruned all of it. */
   private static final Backoff REQUEST_BACKOFF = new Backoff(1_000, 20_000);
 
+  /** How long archives stay peers after a statement that they need, to receive it. */
+  private static final int STATEMENT_LINGER_MILLIS = 30_000;
+
+  /** The longest time for which an archive that does not answer delays {@code current}. */
+  private static final int COMPARISON_TIMEOUT_MILLIS = 10_000;
+
   private final Channel channel;
+  private final NodeContext context;
   private final ChannelReplication.Host host;
   private final Set<Link> archives = new LinkedHashSet<>();
 
   /** The archives that may have messages which the log lacks. */
   private final Set<Link> openArchives = new LinkedHashSet<>();
 
+  /** The archives whose visit was complete at the last maintenance, even if they remain peers. */
+  private final Set<Link> visitedArchives = new HashSet<>();
+
   private final Set<ChannelPeer> recomparedPeers = new HashSet<>();
 
   private final Map<Link, Attempt> attempts = new HashMap<>();
+
+  private long historyStartMillis;
+  private long lingerEndMillis = Long.MIN_VALUE;
+  private long comparisonDeadlineMillis = Long.MIN_VALUE;
 
   private record Attempt(int count, long retryMillis) {}
 
   ArchiveClient(Channel channel, ChannelReplication.Host host) {
     this.channel = channel;
+    this.context = channel.getContext();
     this.host = host;
+    this.historyStartMillis = channel.getHistoryStartMillis();
+    host.getStatements().addListener(this::onStatement);
   }
 
   /** Returns whether the neighbor only serves the channel, and stores no new message of it. */
@@ -54,18 +78,72 @@ final class ArchiveClient {
     return false;
   }
 
+  /** Returns whether the history has been extended, and a linked archive is yet to be compared. */
+  boolean isAwaitingArchive() {
+    return context.getTimeMillis() < comparisonDeadlineMillis && hasUncomparedArchive();
+  }
+
   void onAdvertisement(Link link) {
     archives.add(link);
     openArchives.add(link);
+    visitedArchives.remove(link);
     requestArchive(link);
   }
 
-  void onLogDamaged() {
-    openArchives.addAll(archives);
-    openArchives.forEach(this::requestArchive);
+  /** Visits all archives again if the device now fetches history that it has excluded. */
+  void checkHistoryStart() {
+    long previousMillis = historyStartMillis;
+    historyStartMillis = channel.getHistoryStartMillis();
+    if (historyStartMillis < previousMillis) {
+      revisitAllArchives();
+    }
   }
 
+  /** An archive prunes by its last policy, and serves a private channel by its last roster. */
+  private void onStatement(Statement statement) {
+    boolean isPolicy = RetentionPolicy.fromStatement(statement) != null;
+    if (isPolicy || context.getPrivacyPolicy().isPrivate(channel.getId())) {
+      lingerEndMillis = context.getTimeMillis() + STATEMENT_LINGER_MILLIS;
+      revisitLinkedArchives();
+    }
+    if (isPolicy) {
+      forgetVisits(null);
+    }
+  }
+
+  /**
+   * Reports that the log may lack messages which it has had, or was not owed, at earlier visits.
+   */
+  void revisitAllArchives() {
+    revisitLinkedArchives();
+    forgetVisits(null);
+    if (!archives.isEmpty()) {
+      comparisonDeadlineMillis = context.getTimeMillis() + COMPARISON_TIMEOUT_MILLIS;
+    }
+  }
+
+  private void revisitLinkedArchives() {
+    visitedArchives.clear();
+    openArchives.addAll(archives);
+    for (Link link : openArchives) {
+      if (channel.findPeer(link) == null) {
+        requestArchive(link);
+      }
+    }
+  }
+
+  private void forgetVisits(@Nullable MemberId holder) {
+    for (ChannelId scope : HolderScopes.listScopes(channel.getId())) {
+      context.getOverlay().forgetArchiveVisits(scope, holder);
+    }
+  }
+
+  /** The membership counts a link as a visit. A carrier may be an archive of a holder scope. */
   void removeLink(Link link) {
+    boolean isCarrier = link.getNeighbor().getDescriptor().carriesChannel(channel.getId());
+    if (!visitedArchives.remove(link) && !(isCarrier && channel.isCaughtUp())) {
+      forgetVisits(link.getId());
+    }
     attempts.remove(link);
     archives.remove(link);
     openArchives.remove(link);
@@ -82,22 +160,27 @@ final class ArchiveClient {
       }
       attempts.remove(link);
       if (!channel.isCaughtUp() || !peer.isCompared() || host.hasOffers(peer)) {
-        channel.getContext().getOverlay().retainLink(link.getNeighbor());
+        visitedArchives.remove(link);
+        context.getOverlay().retainLink(link.getNeighbor());
       } else if (recomparedPeers.add(peer)) {
         // Only a comparison that this end starts alone reveals a shorter branch of a forked feed.
         peer.setCompared(false);
         host.startComparison(peer);
-      } else if (channel.countPeers(ChannelPeer::isCompared) > 1) {
-        openArchives.remove(link);
-        if (isArchive(link)) {
-          host.leavePeer(peer);
+        context.getOverlay().retainLink(link.getNeighbor());
+      } else {
+        visitedArchives.add(link);
+        if (channel.countPeers(ChannelPeer::isCompared) > 1
+            && context.getTimeMillis() >= lingerEndMillis) {
+          openArchives.remove(link);
+          if (isArchive(link)) {
+            host.leavePeer(peer);
+          }
         }
       }
     }
   }
 
   private void requestArchive(Link link) {
-    NodeContext context = channel.getContext();
     Attempt last = attempts.getOrDefault(link, new Attempt(0, 0));
     if (context.getTimeMillis() >= last.retryMillis() && !link.isLiveLaneFull()) {
       int delayMillis = REQUEST_BACKOFF.getDelayMillis(last.count() + 1, context.getRandom());

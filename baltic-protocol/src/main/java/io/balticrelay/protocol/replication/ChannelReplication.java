@@ -7,10 +7,12 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.List;
+import java.util.Set;
 
 /** The replication of one open channel: own posts, acknowledgements, replicas and archives. */
 public final class ChannelReplication {
   private final Channel channel;
+  private final Host host;
   private final Publisher publisher;
   private final ArchiveClient archives;
   private final FeedWriter writer;
@@ -42,6 +44,9 @@ public final class ChannelReplication {
 
     void startComparison(ChannelPeer peer);
 
+    /** Voids the comparisons with all peers. */
+    void restartComparisons();
+
     /** Returns whether the log lacks messages of {@code author} that retention has not ended. */
     boolean isHistoryExcluded(MemberId author);
 
@@ -57,6 +62,7 @@ public final class ChannelReplication {
 
   public ChannelReplication(Channel channel, Host host, Publisher publisher) {
     this.channel = channel;
+    this.host = host;
     this.publisher = publisher;
     archives = new ArchiveClient(channel, host);
     writer = new FeedWriter(channel, host, publisher, archives);
@@ -68,13 +74,35 @@ public final class ChannelReplication {
 
   /** Returns whether the device's role gives it a reason to keep the channel open. */
   boolean isNeeded() {
-    return writer.hasPendingPosts()
+    return hasUnsavedPosts()
         || switch (channel.getRole()) {
           case FOLLOWER -> true;
           case REPLICA -> !placement.isReplicaRedundant();
           case FORMER_FOLLOWER -> false;
           case ARCHIVE -> !channel.getPeers().isEmpty();
         };
+  }
+
+  void setRole(Channel.Role role) {
+    boolean wasArchive = channel.getRole() == Channel.Role.ARCHIVE;
+    channel.setRole(role);
+    if (wasArchive && role != Channel.Role.ARCHIVE) {
+      // An archive fetches nothing, and may have discarded what its peers offered.
+      host.restartComparisons();
+    }
+  }
+
+  /** Returns whether the history has been extended, and a linked archive is yet to be compared. */
+  public boolean isAwaitingArchive() {
+    return archives.isAwaitingArchive();
+  }
+
+  boolean hasUnsavedPosts() {
+    return writer.hasUnsavedPosts();
+  }
+
+  Set<MemberId> getHeadHolders() {
+    return writer.getSaves().getCoverage().getHeadHolders();
   }
 
   public Releases getReleases() {
@@ -118,11 +146,12 @@ public final class ChannelReplication {
 
   /** Reports that a comparison or a fetch has advanced, which may release waiting posts. */
   public void onProgress() {
+    archives.checkHistoryStart();
     writer.sequencePosts();
   }
 
   public void onLogDamaged() {
-    archives.onLogDamaged();
+    archives.revisitAllArchives();
     writer.onLogDamaged();
   }
 

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.HolderScopes;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
@@ -38,6 +39,9 @@ public final class ChannelTable implements LogPruner.Host {
   private static final Quota LAPTOP_QUOTA = new Quota(64, 4L << 30);
   private static final Quota PHONE_QUOTA = new Quota(16, 256L << 20);
 
+  /** The delay before the next attempt to open an archive whose own messages are unchecked. */
+  private static final int CHECK_RETRY_MILLIS = 10_000;
+
   private final NodeContext context;
   private final Sessions sessions;
   private final StoredValue storedReplicas;
@@ -58,6 +62,11 @@ public final class ChannelTable implements LogPruner.Host {
   /** The stored roles whose logs have failed to open. Each maintenance tries again. */
   private final Map<ChannelId, Channel.Role> unrestoredRoles = new TreeMap<>();
 
+  /** The earliest time of the next check of each archive that is being opened, or has failed to. */
+  private final Map<ChannelId, Long> nextCheckMillis = new HashMap<>();
+
+  private final ArchiveHolders archiveHolders;
+  private final Alarm checkAlarm;
   private boolean isRestored;
 
   /** Creates and destroys the rest of an open channel. */
@@ -83,6 +92,8 @@ public final class ChannelTable implements LogPruner.Host {
     this.context = context;
     this.sessions = sessions;
     this.storedReplicas = new StoredValue(context, "carried-channels", this::writeReplicas);
+    this.archiveHolders = new ArchiveHolders(context);
+    this.checkAlarm = context.createAlarm(this::checkNextArchive);
   }
 
   /** Resumes the replicas and the channels with unsaved posts, and archives every other log. */
@@ -193,7 +204,7 @@ public final class ChannelTable implements LogPruner.Host {
   /** Runs {@code handler} at once or, if {@code frame} is for an archive, once its log is open. */
   private void runRequest(Link link, ChannelFrame frame, Runnable handler) {
     ChannelId id = frame.channel();
-    if (isOpen(id) || !archivedBytes.containsKey(id)) {
+    if (!isClosedArchive(id)) {
       handler.run();
       return;
     }
@@ -218,6 +229,85 @@ public final class ChannelTable implements LogPruner.Host {
     if (!openChannels.containsKey(id)) {
       trySetRole(id, Channel.Role.ARCHIVE);
     }
+  }
+
+  /**
+   * Opens the log of {@code id}, if it is archived, until the next maintenance.
+   *
+   * @throws StoreException if the log cannot be opened
+   */
+  public void requireArchive(ChannelId id) {
+    if (isClosedArchive(id)) {
+      setRole(id, Channel.Role.ARCHIVE);
+    }
+  }
+
+  public boolean isClosedArchive(ChannelId id) {
+    return !isOpen(id) && archivedBytes.containsKey(id);
+  }
+
+  /** Returns the closed logs that may have unsaved own messages, and starts to open them. */
+  public List<ChannelId> checkArchives() {
+    List<ChannelId> ids = findUncheckedArchives();
+    if (!ids.isEmpty()) {
+      checkAlarm.scheduleWithin(0);
+    }
+    return ids;
+  }
+
+  private List<ChannelId> findUncheckedArchives() {
+    List<ChannelId> ids = new ArrayList<>(archivedBytes.keySet());
+    ids.removeIf(id -> isOpen(id) || archiveHolders.isSaved(id));
+    return ids;
+  }
+
+  /** Each opening starts the next, so that few logs are open at once. */
+  private void checkNextArchive() {
+    for (ChannelId id : findUncheckedArchives()) {
+      if (context.getTimeMillis() >= nextCheckMillis.getOrDefault(id, Long.MIN_VALUE)) {
+        nextCheckMillis.put(id, Long.MAX_VALUE);
+        checkArchive(id, () -> checkAlarm.scheduleWithin(0));
+        return;
+      }
+    }
+  }
+
+  /** Opens the log, carries it if it has unsaved own messages, and then runs {@code onChecked}. */
+  public void checkArchive(ChannelId id, Runnable onChecked) {
+    context
+        .getStore()
+        .prepareLog(
+            id,
+            () -> {
+              if (context.tryStoreOperation(() -> checkPreparedArchive(id))) {
+                nextCheckMillis.remove(id);
+              } else {
+                nextCheckMillis.put(id, context.getTimeMillis() + CHECK_RETRY_MILLIS);
+              }
+              onChecked.run();
+            });
+  }
+
+  private void checkPreparedArchive(ChannelId id) {
+    if (isClosedArchive(id)) {
+      setRole(id, Channel.Role.ARCHIVE);
+      if (updateRole(Objects.requireNonNull(openChannels.get(id)))) {
+        publishChannels();
+      }
+    }
+  }
+
+  /** Carries or closes {@code channel} as it needs. Returns whether that has changed anything. */
+  private boolean updateRole(ChannelReplication channel) {
+    ChannelId id = channel.getChannel().getId();
+    if (!channel.isNeeded()) {
+      closeChannel(channel);
+      return true;
+    } else if (!isCarried(id) && channel.hasUnsavedPosts() && canCarry(id)) {
+      setRole(id, Channel.Role.FORMER_FOLLOWER);
+      return true;
+    }
+    return false;
   }
 
   public void onRecruit(Link link, RecruitFrame recruit) {
@@ -273,10 +363,7 @@ public final class ChannelTable implements LogPruner.Host {
     for (ChannelReplication channel : new ArrayList<>(openChannels.values())) {
       channel.getChannel().setOverQuota(isOverQuota);
       channel.runMaintenance();
-      if (!channel.isNeeded()) {
-        closeChannel(channel);
-        isChanged = true;
-      }
+      isChanged |= updateRole(channel);
     }
     List<Channel> carried = new ArrayList<>();
     for (ChannelReplication channel : openChannels.values()) {
@@ -289,6 +376,8 @@ public final class ChannelTable implements LogPruner.Host {
       publishChannels();
     }
     storedReplicas.flush();
+    archiveHolders.flush();
+    checkNextArchive();
   }
 
   private void closeChannel(ChannelReplication channel) {
@@ -296,6 +385,7 @@ public final class ChannelTable implements LogPruner.Host {
     if (isCarried(id)) {
       context.incrementCounter(Counter.REPLICAS_RETIRED);
     }
+    archiveHolders.recordHolders(id, channel.getHeadHolders());
     sessions.closeSession(id);
     channel.close();
     openChannels.remove(id);
@@ -309,6 +399,7 @@ public final class ChannelTable implements LogPruner.Host {
     context.getStore().closeLog(id);
     if (isEmpty) {
       archivedBytes.remove(id);
+      archiveHolders.removeChannel(id);
     } else {
       addArchive(id);
     }
@@ -344,10 +435,11 @@ public final class ChannelTable implements LogPruner.Host {
     if (channel == null) {
       openChannels.put(id, sessions.openSession(id, role));
     } else {
-      channel.getChannel().setRole(role);
+      channel.setRole(role);
     }
     if (role != Channel.Role.ARCHIVE) {
       archivedBytes.remove(id);
+      archiveHolders.removeChannel(id);
     }
     recruiters.remove(id);
     storedReplicas.markDirty();

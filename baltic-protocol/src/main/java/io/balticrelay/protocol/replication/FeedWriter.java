@@ -99,6 +99,7 @@ final class FeedWriter {
       recoveredCount += mayBeInLog(post) ? 1 : 0;
     }
     raiseWatermark();
+    context.tryStoreOperation(() -> saves.getCoverage().recoverHolders(recoveredCount));
   }
 
   /** A read of a damaged record fails until the store has checked it and reported the loss. */
@@ -155,6 +156,16 @@ final class FeedWriter {
 
   boolean hasPendingPosts() {
     return !drafts.isEmpty() || saves.getPostCount() > 0;
+  }
+
+  /** Returns whether an own post in the outbox, or an own message in the log, lacks holders. */
+  boolean hasUnsavedPosts() {
+    return hasPendingPosts() || !saves.findUnsavedEnds().isEmpty();
+  }
+
+  long countUnsavedPosts() {
+    long loggedCount = saves.getCoverage().countUnsavedMessages();
+    return drafts.size() + Math.max(saves.getPostCount(), loggedCount - recoveredCount);
   }
 
   boolean isBelowWatermark() {
@@ -406,7 +417,10 @@ final class FeedWriter {
   /** Called once a second. */
   void runMaintenance() {
     watermark.flush();
-    saves.replaceRevokedHolders();
+    // A recovered draft may be a head, which its own batch is about to save.
+    if (recoveredCount == 0) {
+      saves.saveUnsavedEnds();
+    }
   }
 
   void close() {

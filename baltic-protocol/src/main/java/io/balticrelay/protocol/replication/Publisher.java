@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
@@ -14,12 +15,14 @@ import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +62,7 @@ public final class Publisher {
    */
   public void addPost(ChannelId channel, Post post, MessageStore.SyncCallback onStored) {
     try {
-      if (getHolders(channel, post.id()) == null) {
+      if (!context.getStore().getOutbox().containsPost(channel, post.id())) {
         addDraft(channel, post);
       }
       context.getStore().syncWrites(channel, onStored);
@@ -122,42 +125,92 @@ public final class Publisher {
     return writer != null && writer.hasPendingPosts();
   }
 
+  /** Returns whether {@link #getHolders} needs an open channel, because the outbox cannot tell. */
+  public boolean needsLog(ChannelId channel, long postId) {
+    Outbox outbox = context.getStore().getOutbox();
+    return !outbox.isPending(channel, postId)
+        && selectHolders(outbox.getHolders(channel, postId)).isEmpty();
+  }
+
   /**
-   * Returns the holders of an own post: none until it is saved, and null if it is unknown. A
-   * revoked holder is replaced by a holder of the last saved message, and the post is not saved
-   * while there is no replacement.
+   * Returns the holders of an own post: none until it is saved, and null if it is unknown. Holders
+   * of its successors replace revoked or forgotten ones, and the post is not saved while there is
+   * no replacement.
    */
   public @Nullable List<MemberId> getHolders(ChannelId channel, long postId) {
     Outbox outbox = context.getStore().getOutbox();
-    List<MemberId> recorded = outbox.getHolders(channel, postId);
-    if (recorded.isEmpty()) {
-      return outbox.isPending(channel, postId) ? recorded : null;
+    if (outbox.isPending(channel, postId)) {
+      return List.of();
     }
-    Set<MemberId> candidates = new LinkedHashSet<>(recorded);
+    Set<MemberId> candidates = new LinkedHashSet<>(outbox.getHolders(channel, postId));
+    List<MemberId> holders = selectHolders(candidates);
     FeedWriter writer = writers.get(channel);
-    if (writer != null) {
-      candidates.addAll(writer.getSaves().getLatestHolders());
+    if (!holders.isEmpty() || writer == null) {
+      return candidates.isEmpty() ? null : holders;
     }
-    candidates.removeIf(context.getOverlay()::isRevoked);
-    List<MemberId> holders = new ArrayList<>(candidates);
-    if (holders.size() < HOLDER_COUNT && writer != null) {
+    FeedPosition position = writer.getChannel().getLog().findOwnPost(postId);
+    if (position == null && candidates.isEmpty()) {
+      return null;
+    }
+    candidates.addAll(writer.getSaves().getCoverage().findHolders(position));
+    holders = selectHolders(candidates);
+    if (holders.isEmpty()) {
       writer.getSaves().requestHolders();
     }
+    return holders;
+  }
+
+  /** Returns the first three unrevoked {@code candidates}, or none if there are fewer. */
+  private List<MemberId> selectHolders(Collection<MemberId> candidates) {
+    List<MemberId> holders = new ArrayList<>(candidates);
+    holders.removeIf(context.getOverlay()::isRevoked);
     return holders.size() < HOLDER_COUNT ? List.of() : holders.subList(0, HOLDER_COUNT);
   }
 
-  /** Returns the posts in the outbox, by channel, and within each channel oldest first. */
-  public List<UnsavedPost> getUnsavedPosts() {
-    List<UnsavedPost> posts = new ArrayList<>();
+  /** Returns the positive numbers of unsaved own posts. Of a closed log it counts the outbox. */
+  public Map<ChannelId, Long> getUnsavedCounts() {
+    Map<ChannelId, Long> counts = new TreeMap<>();
+    writers.forEach((channel, writer) -> counts.put(channel, writer.countUnsavedPosts()));
     Outbox outbox = context.getStore().getOutbox();
     for (ChannelId channel : outbox.getPendingChannels()) {
-      FeedWriter writer = writers.get(channel);
-      Map<Long, Integer> counts = writer == null ? Map.of() : writer.getSaves().getHolderCounts();
-      for (Post post : outbox.getPendingPosts(channel)) {
-        posts.add(new UnsavedPost(channel, post, counts.getOrDefault(post.id(), 0)));
-      }
+      counts.computeIfAbsent(channel, unused -> (long) outbox.getPendingPosts(channel).size());
     }
-    return posts;
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
+  /** Implements {@code Messaging.readUnsavedPosts}. Of a closed log it reads only the outbox. */
+  public boolean readUnsavedPosts(
+      ChannelId channel, @Nullable Long afterPostId, Predicate<UnsavedPost> consumer) {
+    List<Post> pending = context.getStore().getOutbox().getPendingPosts(channel);
+    int startIndex = 0;
+    for (int index = 0; afterPostId != null && index < pending.size(); index++) {
+      startIndex = pending.get(index).id() == afterPostId ? index + 1 : startIndex;
+    }
+    FeedWriter writer = writers.get(channel);
+    if (writer != null
+        && startIndex == 0
+        && !writer
+            .getSaves()
+            .getCoverage()
+            .readUnsavedPosts(
+                afterPostId,
+                post ->
+                    consumer.test(new UnsavedPost(channel, post, countHolders(writer, post))))) {
+      return false;
+    }
+    Map<Long, Integer> counts = writer == null ? Map.of() : writer.getSaves().getHolderCounts();
+    return pending.subList(startIndex, pending.size()).stream()
+        .allMatch(
+            post ->
+                consumer.test(new UnsavedPost(channel, post, counts.getOrDefault(post.id(), 0))));
+  }
+
+  private int countHolders(FeedWriter writer, Post logged) {
+    FeedPosition position = writer.getChannel().getLog().findOwnPost(logged.id());
+    Set<MemberId> holders = writer.getSaves().getCoverage().findHolders(position);
+    holders.removeIf(context.getOverlay()::isRevoked);
+    return holders.size();
   }
 
   /** Called once a second. */

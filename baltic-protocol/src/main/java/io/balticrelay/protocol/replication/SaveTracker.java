@@ -53,6 +53,7 @@ final class SaveTracker {
   private final NodeContext context;
   private final StatementSet statements;
   private final Watermark watermark;
+  private final SaveCoverage coverage;
   private final BiConsumer<Long, List<MemberId>> savedListener;
   private final Runnable batchListener;
   private final Alarm retryAlarm;
@@ -101,6 +102,7 @@ final class SaveTracker {
     this.context = channel.getContext();
     this.statements = statements;
     this.watermark = watermark;
+    this.coverage = new SaveCoverage(channel, watermark);
     this.savedListener = savedListener;
     this.batchListener = batchListener;
     this.retryAlarm = context.createAlarm(this::retryBatches);
@@ -119,9 +121,8 @@ final class SaveTracker {
     return counts;
   }
 
-  /** Returns members that hold every saved own message. */
-  List<MemberId> getLatestHolders() {
-    return watermark.getHolders();
+  SaveCoverage getCoverage() {
+    return coverage;
   }
 
   /** Returns how long batches have been waiting without any being saved, or -1 if none waits. */
@@ -169,6 +170,8 @@ final class SaveTracker {
     long hedgeMillis = nowMillis + roundTripMillis + HEDGE_MARGIN_MILLIS;
     postsByEnd.forEach(
         (end, posts) -> {
+          // A batch without posts may have the same end, and an earlier index.
+          batches.remove(end);
           batches.put(end, new Batch(posts, nowMillis, hedgeMillis));
           postCount += posts.size();
         });
@@ -176,33 +179,31 @@ final class SaveTracker {
     retryAlarm.scheduleWithin(hedgeMillis - nowMillis);
   }
 
-  /** Reports that a saved post lacks holders, which {@link #getLatestHolders} cannot replace. */
+  /** Reports that a client asks for a post that lacks holders, and that may be pruned. */
   void requestHolders() {
     areHoldersRequested = true;
   }
 
-  /** Saves the last saved message again if one of its holders, or a needed one, is revoked. */
-  void replaceRevokedHolders() {
-    if (!batches.isEmpty()) {
-      return;
+  /** Returns the unsaved heads or, if a client needs the holders of a pruned feed, its floor. */
+  List<FeedPosition> findUnsavedEnds() {
+    FeedFloor floor = areHoldersRequested ? channel.findHighestFloor(context.getSelf()) : null;
+    if (floor != null && channel.getLog().getHeads(context.getSelf()).isEmpty()) {
+      return coverage.isEndSaved(floor.getPosition()) ? List.of() : List.of(floor.getPosition());
     }
-    FeedPosition position = watermark.getPosition();
-    if (areHoldersRequested && watermark.isPositionStale()) {
-      channel.getLog().getHeads(context.getSelf()).forEach(this::saveAgain);
-      FeedFloor floor = channel.findHighestFloor(context.getSelf());
-      if (batches.isEmpty() && floor != null) {
-        saveAgain(floor.getPosition());
-      }
-    } else if (position != null
-        && watermark.getHolders().stream().anyMatch(context.getOverlay()::isRevoked)
-        && (channel.getLog().contains(position)
-            || (areHoldersRequested && channel.getLog().isBelowFloor(position)))) {
-      saveAgain(position);
-    }
+    return coverage.findUnsavedHeads();
   }
 
-  private void saveAgain(FeedPosition position) {
-    addBatches(Map.of(position, List.of()), selectHolders(), true);
+  /** Keeps a batch without posts for exactly those unsaved ends that have no other batch. */
+  void saveUnsavedEnds() {
+    List<FeedPosition> ends = findUnsavedEnds();
+    batches
+        .entrySet()
+        .removeIf(batch -> batch.getValue().posts.isEmpty() && !ends.contains(batch.getKey()));
+    for (FeedPosition end : ends) {
+      if (!batches.containsKey(end)) {
+        addBatches(Map.of(end, List.of()), selectHolders(), true);
+      }
+    }
   }
 
   private void retryBatches() {

@@ -4,10 +4,17 @@ import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * within a second of a save, so that a later process notices if the log lacks some of it.
  */
 final class Watermark {
+  /** The limit on the records of messages other than heads. They only narrow the unsaved suffix. */
+  private static final int MAX_RECORD_COUNT = 16;
+
   private final Channel channel;
   private final StoredValue storedValue;
   private long length;
@@ -22,10 +32,8 @@ final class Watermark {
   /** The last saved post. Its branch need not be the longest. */
   private @Nullable FeedPosition position;
 
-  private List<MemberId> holders = List.of();
-
-  /** Whether this process has set {@link #position}. */
-  private boolean hasSaved;
+  /** The holders of recently saved messages and of each branch's head, oldest record first. */
+  private final Map<FeedPosition, List<MemberId>> holdersByEnd = new LinkedHashMap<>();
 
   Watermark(Channel channel) {
     this.channel = channel;
@@ -49,14 +57,9 @@ final class Watermark {
     return position;
   }
 
-  /** Returns whether later own messages were saved, as before a crash or a restore. */
-  boolean isPositionStale() {
-    return !hasSaved && length > (position == null ? 0 : position.sequence());
-  }
-
-  /** Returns members that hold every saved own message, or none if they are unknown. */
-  List<MemberId> getHolders() {
-    return isPositionStale() ? List.of() : holders;
+  /** Returns the members that have acknowledged a message, and so hold its predecessors too. */
+  Map<FeedPosition, List<MemberId>> getHolders() {
+    return holdersByEnd;
   }
 
   void raiseLength(long sequence) {
@@ -67,15 +70,36 @@ final class Watermark {
     }
   }
 
-  void recordSaved(FeedPosition savedPosition, List<MemberId> savedHolders) {
+  void recordSaved(FeedPosition end, List<MemberId> holders) {
+    ChannelLog log = channel.getLog();
+    List<FeedPosition> heads = log.getHeads(end.author());
+    // A position that the log has lost must keep delaying new posts.
     if (position == null
-        || savedPosition.sequence() >= position.sequence()
-        || channel.getLog().getHeads(savedPosition.author()).size() > 1) {
-      position = savedPosition;
-      holders = savedHolders;
-      hasSaved = true;
-      raiseLength(savedPosition.sequence());
-      storedValue.markDirty();
+        || ((end.sequence() >= position.sequence() || heads.size() > 1)
+            && (log.contains(position) || log.isBelowFloor(position)))) {
+      position = end;
+    }
+    holdersByEnd.remove(end);
+    removeRedundantRecords(end, holders, heads);
+    holdersByEnd.put(end, holders);
+    raiseLength(end.sequence());
+    storedValue.markDirty();
+  }
+
+  /** Removes each record whose holders have all acknowledged later messages. */
+  private void removeRedundantRecords(
+      FeedPosition newEnd, List<MemberId> newHolders, List<FeedPosition> heads) {
+    Set<MemberId> laterHolders = new HashSet<>(newHolders);
+    List<FeedPosition> ends = new ArrayList<>(holdersByEnd.keySet());
+    Collections.reverse(ends);
+    int recordCount = 1;
+    for (FeedPosition end : ends) {
+      boolean isInformative =
+          laterHolders.addAll(holdersByEnd.getOrDefault(end, List.of()))
+              || end.sequence() > newEnd.sequence();
+      if (!heads.contains(end) && (!isInformative || ++recordCount > MAX_RECORD_COUNT)) {
+        holdersByEnd.remove(end);
+      }
     }
   }
 
@@ -86,12 +110,21 @@ final class Watermark {
   private void readFields(WireReader reader) {
     length = reader.readVarint();
     position = reader.readOptional(FeedPosition::readFrom);
-    holders = reader.readList(Publisher.HOLDER_COUNT, MemberId::readFrom);
+    List<MemberId> holders = reader.readList(Publisher.HOLDER_COUNT, MemberId::readFrom);
+    if (position != null && !holders.isEmpty()) {
+      holdersByEnd.put(position, holders);
+    }
   }
 
+  /** The last entry sets {@link #position}. */
   private void writeTo(WireWriter writer) {
+    holdersByEnd.forEach((end, holders) -> writeEntry(writer, end, holders));
+    writeEntry(writer, position, List.of());
+  }
+
+  private void writeEntry(WireWriter writer, @Nullable FeedPosition end, List<MemberId> holders) {
     writer.writeVarint(length);
-    writer.writeOptional(position, FeedPosition::writeTo);
+    writer.writeOptional(end, FeedPosition::writeTo);
     writer.writeList(holders, MemberId::writeTo);
   }
 }

@@ -13,6 +13,7 @@ import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.UplinkStatus;
+import io.balticrelay.protocol.replication.UnsavedPost;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -139,6 +140,15 @@ final class FakeDevice implements Overlay {
     return service.getHolders(FakeFleet.CHANNEL, postId);
   }
 
+  List<UnsavedPost> getUnsavedPosts() {
+    List<UnsavedPost> posts = new ArrayList<>();
+    service
+        .getUnsavedCounts()
+        .keySet()
+        .forEach(channel -> service.readUnsavedPosts(channel, null, posts::add));
+    return posts;
+  }
+
   Messaging.ChannelStatus getStatus() {
     return service.getChannelStatus(FakeFleet.CHANNEL);
   }
@@ -164,6 +174,9 @@ final class FakeDevice implements Overlay {
   public void setArchivedChannels(Collection<ChannelId> archived) {
     archivedChannels = List.copyOf(archived);
   }
+
+  @Override
+  public void forgetArchiveVisits(ChannelId scope, MemberId holder) {}
 
   @Override
   public boolean isRevoked(MemberId member) {

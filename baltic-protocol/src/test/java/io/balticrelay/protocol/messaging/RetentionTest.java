@@ -192,7 +192,7 @@ class RetentionTest extends RetentionFleet {
       assertThat(laptops)
           .allMatch(
               laptop ->
-                  laptop.getStatus().isCaughtUp() && laptop.service.getUnsavedPosts().isEmpty());
+                  laptop.getStatus().isCaughtUp() && laptop.service.getUnsavedCounts().isEmpty());
       if (week % 3 == 0) {
         author.service.unfollowChannel(CHANNEL);
       }

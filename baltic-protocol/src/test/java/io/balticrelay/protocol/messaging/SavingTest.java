@@ -105,13 +105,11 @@ class SavingTest {
   void listsUnsavedPostsWithHolderCounts() {
     fleet.linkToAll(author, fleet.addMesh(2));
     long postId = author.postMessage();
-    assertThat(author.service.getUnsavedPosts())
-        .singleElement()
-        .matches(post -> post.holderCount() == 0);
+    assertThat(author.getUnsavedPosts()).singleElement().matches(post -> post.holderCount() == 0);
 
     fleet.advanceTime(3_000);
 
-    assertThat(author.service.getUnsavedPosts())
+    assertThat(author.getUnsavedPosts())
         .singleElement()
         .matches(unsaved -> unsaved.holderCount() == 2 && unsaved.post().id() == postId);
   }
@@ -196,7 +194,7 @@ class SavingTest {
     }
     fleet.advanceTime(500);
 
-    assertThat(author.service.getUnsavedPosts()).isEmpty();
+    assertThat(author.getUnsavedPosts()).isEmpty();
     assertThat(
             author.links.stream()
                 .flatMap(link -> link.sentFrames.stream())

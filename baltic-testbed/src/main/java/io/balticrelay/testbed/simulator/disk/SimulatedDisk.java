@@ -2,11 +2,13 @@ package io.balticrelay.testbed.simulator.disk;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.port.ChannelLog;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,10 +46,15 @@ public final class SimulatedDisk {
   }
 
   /**
-   * Stores the first {@code messageCount} messages of a channel's history, as already delivered.
+   * Stores the first {@code messageCount} messages of a channel's history, as already delivered and
+   * saved.
    */
   public void preloadHistory(ChannelId channel, int messageCount) {
-    openLog(channel).preloadHistory(messageCount);
+    SimulatedLog log = openLog(channel);
+    log.preloadHistory(messageCount);
+    for (FeedPosition head : log.getHeads(owner)) {
+      outbox.preloadSavedPost(channel, Objects.requireNonNull(log.readPost(head)).id());
+    }
   }
 
   /** Loses a random suffix of each file's unsynced writes, as a power failure would. */

@@ -14,6 +14,10 @@ import java.util.function.Consumer;
 
 /** The outbox as an append-only list of records, with an index of its current state. */
 final class SimulatedOutbox implements Outbox {
+  /** A workload does not say who has acknowledged its history. These ids are no device's. */
+  private static final List<MemberId> HISTORY_HOLDERS =
+      List.of(new MemberId(-1), new MemberId(-2), new MemberId(-3));
+
   private final WriteCache writeCache;
   private final List<Consumer<SimulatedOutbox>> records = new ArrayList<>();
   private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
@@ -28,6 +32,12 @@ final class SimulatedOutbox implements Outbox {
   /** Copies the records of {@code source} into this empty outbox. */
   void copyFrom(SimulatedOutbox source) {
     records.addAll(source.records);
+    rebuildIndex();
+  }
+
+  /** Records durably that a post of the workload's history was saved before the run. */
+  void preloadSavedPost(ChannelId channel, long postId) {
+    records.add(outbox -> outbox.holdersByPost.put(new PostKey(channel, postId), HISTORY_HOLDERS));
     rebuildIndex();
   }
 

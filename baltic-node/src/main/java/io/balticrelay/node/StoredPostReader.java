@@ -1,0 +1,136 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.replication.UnsavedPost;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one page of the unsaved own posts, by channel name, and within each oldest first. */
+final class StoredPostReader {
+  /** Exceeds what a full outbox counts for in a page. */
+  static final int MAX_PAGE_BYTES = 160 << 20;
+
+  /** What each post counts for beyond its payload. */
+  private static final int POST_OVERHEAD_BYTES = 512;
+
+  private final NodeEngine engine;
+  private final Messaging messaging;
+  private final MemberId self;
+  private final int maxBytes;
+  private final List<StoredPost> posts = new ArrayList<>();
+  private final Set<ChannelId> listedChannels = new LinkedHashSet<>();
+  private long byteCount;
+
+  /** The page ends with the post that exceeds {@code maxBytes}. */
+  StoredPostReader(NodeEngine engine, int maxBytes) {
+    this.engine = engine;
+    this.messaging = engine.protocol.getMessaging();
+    this.self = engine.identity.getMemberId();
+    this.maxBytes = Math.min(maxBytes, MAX_PAGE_BYTES);
+  }
+
+  /** Starts after {@code afterId} in {@code afterChannel}, or at the first post if that is null. */
+  CompletableFuture<StoredPostPage> readPage(String afterChannel, @Nullable MessageId afterId) {
+    return engine.calls.submitCall(
+        this::checkArchives,
+        promise -> {
+          boolean hasMore = !readPosts(afterChannel, afterId);
+          syncChannels(listedChannels.iterator(), promise, new StoredPostPage(posts, hasMore));
+        });
+  }
+
+  /** The log of a followed channel is closed only during a rebuild or a failure, which can last. */
+  private void checkArchives(Runnable task) {
+    List<ChannelId> channels = new ArrayList<>(messaging.checkClosedLogs());
+    channels.removeIf(channel -> engine.followedChannels.findName(channel) != null);
+    checkArchives(channels.iterator(), task);
+  }
+
+  private void checkArchives(Iterator<ChannelId> channels, Runnable task) {
+    if (channels.hasNext()) {
+      messaging.checkClosedLog(
+          channels.next(), () -> engine.scheduler.execute(() -> checkArchives(channels, task)));
+    } else {
+      task.run();
+    }
+  }
+
+  /** Returns false if the page is full before the list ends. */
+  private boolean readPosts(String afterChannel, @Nullable MessageId afterId) {
+    NavigableMap<String, ChannelId> channels = new TreeMap<>();
+    messaging.getUnsavedCounts().keySet().forEach(id -> channels.put(formatChannel(id), id));
+    for (Map.Entry<String, ChannelId> channel : channels.tailMap(afterChannel, true).entrySet()) {
+      Long afterPostId =
+          afterId != null && channel.getKey().equals(afterChannel) ? afterId.postId() : null;
+      if (!messaging.readUnsavedPosts(channel.getValue(), afterPostId, this::addPost)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private String formatChannel(ChannelId channel) {
+    String name = engine.followedChannels.findName(channel);
+    return name == null ? channel.toString() : name;
+  }
+
+  private boolean addPost(UnsavedPost unsaved) {
+    if (!posts.isEmpty() && byteCount > maxBytes) {
+      return false;
+    }
+    byteCount += unsaved.post().payload().remaining() + POST_OVERHEAD_BYTES;
+    posts.add(describePost(unsaved));
+    listedChannels.add(unsaved.channel());
+    return true;
+  }
+
+  private StoredPost describePost(UnsavedPost unsaved) {
+    String name = engine.followedChannels.findName(unsaved.channel());
+    MessageHeader header = unsaved.post().header();
+    ByteBuffer payload = unsaved.post().payload();
+    if (engine.privateChannels.isPrivate(unsaved.channel())) {
+      payload =
+          name == null
+              ? null
+              : engine.privateChannels.openPost(name, self, unsaved.post(), 0).payload();
+    }
+    return new StoredPost(
+        formatChannel(unsaved.channel()),
+        new MessageId(self, unsaved.post().id()),
+        header == null ? null : header.timestampMillis(),
+        unsaved.holderCount(),
+        (payload == null ? ByteBuffer.allocate(0) : payload).asReadOnlyBuffer());
+  }
+
+  /** A listed post may not be durable yet. The files of other channels do not matter. */
+  private void syncChannels(
+      Iterator<ChannelId> channels,
+      ProtocolCalls.Promise<StoredPostPage> promise,
+      StoredPostPage page) {
+    if (!channels.hasNext()) {
+      promise.setResult(page);
+      return;
+    }
+    engine.store.syncWrites(
+        channels.next(),
+        failure -> {
+          if (failure == null) {
+            syncChannels(channels, promise, page);
+          } else {
+            promise.setFailure(failure);
+          }
+        });
+  }
+}
