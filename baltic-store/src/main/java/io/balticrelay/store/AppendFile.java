@@ -99,7 +99,7 @@ final class AppendFile implements Closeable {
       if (!Objects.equals(fileKey, attributes.fileKey()) || attributes.size() < targetSize) {
         throw new NoSuchFileException(path.toString(), null, "another program has replaced it");
       }
-      context.lock().recordIntactFile();
+      context.lock().recordSync();
       for (Path directory = Disk.getParent(path);
           !areDirectoriesSynced;
           directory = Disk.getParent(directory)) {

@@ -19,10 +19,12 @@ final class ChannelStates implements Closeable {
   private final StoreContext context;
   private final Predicate<ChannelId> isLogOpen;
   private final Map<ChannelId, StateMap> loadedStates = new HashMap<>();
+  private final UnreadableStates unreadableStates;
 
   ChannelStates(StoreContext context, Predicate<ChannelId> isLogOpen) {
     this.context = context;
     this.isLogOpen = isLogOpen;
+    unreadableStates = new UnreadableStates(context);
   }
 
   /** Returns a view that stays valid across evictions. */
@@ -50,6 +52,11 @@ final class ChannelStates implements Closeable {
     };
   }
 
+  /** Called once a second. */
+  void runMaintenance() {
+    unreadableStates.advanceTick();
+  }
+
   int getLoadedCount() {
     return loadedStates.size();
   }
@@ -64,7 +71,7 @@ final class ChannelStates implements Closeable {
     if (state == null) {
       evictUnusedStates();
       try {
-        state = StateMap.openChannelState(context, channel);
+        state = unreadableStates.openState(channel, isLogOpen.test(channel));
       } catch (IOException e) {
         throw context.reportFailure(
             "read the state of channel " + channel, context.getDirectory(), e);

@@ -47,7 +47,24 @@ final class CheckpointWriter {
       directory.deleteIndexFilesBefore(changes.floor.position(), context.files());
     }
     try {
-      int feedStart = base.feedRuns().findMergeStart(changes.feedRows.size(), FEED_SIZE_RATIO);
+      return writeFiles(changes, true);
+    } catch (IOException e) {
+      if (isCancelled || !Disk.isDiskFull(directory.getPath(), e) || !hasPruned) {
+        throw e;
+      }
+      context.reserve().releaseAfter(e);
+      return writeFiles(changes, false);
+    }
+  }
+
+  /** A merge of runs needs the space of a second copy of them. */
+  private Checkpoint writeFiles(Changes changes, boolean mayMerge) throws IOException {
+    Checkpoint base = changes.base;
+    try {
+      int feedStart =
+          mayMerge
+              ? base.feedRuns().findMergeStart(changes.feedRows.size(), FEED_SIZE_RATIO)
+              : base.feedRuns().runs().size();
       RowCursor feedRows =
           base.feedRuns()
               .mergeRows(
@@ -55,8 +72,9 @@ final class CheckpointWriter {
                   List.of(RowCursor.iterateRows(changes.feedRows)),
                   FeedTable.KEY_LENGTH);
       RunList feedRuns = base.feedRuns().replaceSuffix(feedStart, writeRun(feedRows, row -> row));
-      Checkpoint checkpoint = addMessageRun(changes, feedRuns);
-      if (hasPruned || floors.isStale(changes.floor.position())) {
+      Checkpoint checkpoint = addMessageRun(changes, feedRuns, mayMerge);
+      if (changes.floor.position() > base.floor().position()
+          || floors.isStale(changes.floor.position())) {
         floors.writeCopies(changes.floor, feedRuns);
       }
       checkpoint.writeFile(context, directory.getPath().resolve(Checkpoint.FILE_NAME));
@@ -77,22 +95,26 @@ final class CheckpointWriter {
       Set<Path> usedPaths = new HashSet<>();
       current.listRuns().forEach(run -> usedPaths.add(run.getPath()));
       directory.deleteSegmentsBefore(current.floor().position(), context.files());
-      if (floors.mayNeedRuns()) {
-        return;
-      }
+
       Checkpoint written =
           Checkpoint.readFile(context, directory.getPath().resolve(Checkpoint.FILE_NAME));
       if (written != null) {
         written.listRuns().forEach(run -> usedPaths.add(run.getPath()));
       }
-      for (String name : Disk.listFileNames(directory.getPath())) {
-        if (name.contains(RunList.SUFFIX)
-            && !usedPaths.contains(directory.getPath().resolve(name))) {
-          context.files().deleteFile(directory.getPath().resolve(name));
-        }
-      }
+      deleteRuns(context, directory.getPath(), floors, usedPaths);
     } catch (IOException expected) {
       // The next checkpoint retries.
+    }
+  }
+
+  /** Deletes the runs in {@code directory} other than {@code usedPaths}. */
+  static void deleteRuns(
+      StoreContext context, Path directory, FloorFiles floors, Set<Path> usedPaths)
+      throws IOException {
+    for (String name : floors.mayNeedRuns() ? List.<String>of() : Disk.listFileNames(directory)) {
+      if (name.contains(RunList.SUFFIX) && !usedPaths.contains(directory.resolve(name))) {
+        context.files().deleteFile(directory.resolve(name));
+      }
     }
   }
 
@@ -104,7 +126,8 @@ final class CheckpointWriter {
     }
   }
 
-  private Checkpoint addMessageRun(Changes changes, RunList feedRuns) throws IOException {
+  private Checkpoint addMessageRun(Changes changes, RunList feedRuns, boolean mayMerge)
+      throws IOException {
     long floorPosition = changes.floor.position();
     List<SortedRun> keptRuns = new ArrayList<>(changes.base.messageRuns().runs());
     List<LogPrefix> runEnds = new ArrayList<>(changes.base.runEnds());
@@ -119,7 +142,7 @@ final class CheckpointWriter {
       newRowCount += memtable.getRowCount();
     }
     RunList runs = new RunList(keptRuns);
-    int start = runs.findMergeStart(newRowCount, MESSAGE_SIZE_RATIO);
+    int start = mayMerge ? runs.findMergeStart(newRowCount, MESSAGE_SIZE_RATIO) : keptRuns.size();
     SortedRun merged =
         writeRun(
             runs.mergeRows(start, newRows, Integer.MAX_VALUE),

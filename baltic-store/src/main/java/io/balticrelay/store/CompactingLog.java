@@ -93,7 +93,11 @@ final class CompactingLog implements Syncable, Closeable {
         isRewriteRequested = true;
       }
       try {
-        appendBlocks(block);
+        if (state.mayUseReserve()) {
+          context.reserve().writeWithReserve(() -> appendBlocks(block));
+        } else {
+          appendBlocks(block);
+        }
       } catch (IOException e) {
         throw context.reportFailure("write " + path.getFileName(), getDirectory(), e);
       }
@@ -347,6 +351,11 @@ final class CompactingLog implements Syncable, Closeable {
 
     /** Reports that the file has become the last snapshot, and the updates after it. */
     default void onRewritten() {}
+
+    /** Returns whether an update on a full disk may release the {@link SpaceReserve}. */
+    default boolean mayUseReserve() {
+      return false;
+    }
 
     /** Returns at least the size of a snapshot. */
     long getLiveBytes();

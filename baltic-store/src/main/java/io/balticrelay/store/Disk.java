@@ -161,16 +161,26 @@ class Disk {
     ((Buffer) target).flip();
   }
 
-  /** Describes a failed {@code operation} on a file in {@code directory}. */
-  static StoreException createFailure(String operation, Path directory, IOException cause) {
+  /** Returns the free space that this process may use, or the maximum if that is unknown. */
+  long readUsableBytes(Path directory) {
+    File location = directory.toFile();
+    return location.getTotalSpace() == 0 ? Long.MAX_VALUE : location.getUsableSpace();
+  }
+
+  /** Returns whether a full disk explains {@code cause}, a failure in {@code directory}. */
+  static boolean isDiskFull(Path directory, IOException cause) {
     // The message is localized, so the free space is checked too.
     String reason = String.valueOf(cause.getMessage());
     File location = directory.toFile();
-    boolean isDiskFull =
-        reason.contains("No space left")
-            || reason.contains("quota exceeded")
-            || reason.contains("File too large")
-            || (location.exists() && location.getUsableSpace() < MIN_FREE_BYTES);
+    return reason.contains("No space left")
+        || reason.contains("quota exceeded")
+        || reason.contains("File too large")
+        || (location.exists() && location.getUsableSpace() < MIN_FREE_BYTES);
+  }
+
+  /** Describes a failed {@code operation} on a file in {@code directory}. */
+  static StoreException createFailure(String operation, Path directory, IOException cause) {
+    boolean isDiskFull = isDiskFull(directory, cause);
     return new StoreException(
         "cannot "
             + operation

@@ -307,6 +307,11 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public boolean isPruning() {
+    return log.isPruning();
+  }
+
+  @Override
   public byte[] getRetentionProof() {
     return log.getRetentionProof();
   }

@@ -77,6 +77,11 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
               + MAX_PENDING_BYTES
               + " bytes");
     }
+    try {
+      context.reserve().requireReserve();
+    } catch (IOException e) {
+      throw context.reportFailure("write " + FILE_NAME, context.getDirectory(), e);
+    }
     replacePost(channel, post);
   }
 

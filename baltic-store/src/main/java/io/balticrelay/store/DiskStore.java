@@ -42,6 +42,9 @@ public final class DiskStore implements MessageStore, Closeable {
   /** The logs that close after their next sync. */
   private final Set<ChannelId> releasedLogs = new HashSet<>();
 
+  /** The released logs whose pruning a close would cancel. */
+  private final Set<ChannelId> pruningLogs = new HashSet<>();
+
   private final LogLoader loader;
   private final LogVerifier verifier;
   private volatile boolean isClosed;
@@ -67,6 +70,7 @@ public final class DiskStore implements MessageStore, Closeable {
             disk,
             lock,
             new FileCache(disk, lock),
+            new SpaceReserve(disk, lock, limits.getReserveBytes()),
             new PageCache(),
             new RecentRecords(),
             self,
@@ -152,17 +156,14 @@ public final class DiskStore implements MessageStore, Closeable {
 
   /**
    * Returns the application's view of {@code channel}, and opens its log if necessary, but waits
-   * for no rebuild. Any thread may call it.
-   *
-   * @throws StoreException if the log cannot be opened
+   * for no rebuild. While the log cannot be opened, each of the reader's methods tries again and
+   * throws. Any thread may call it.
    */
   public ChannelReader getReader(ChannelId channel) {
     try {
       loader.getLog(channel);
-    } catch (StoreException e) {
-      if (!ChannelReader.isIndexDamage(e)) {
-        throw e;
-      }
+    } catch (StoreException expected) {
+      // It is reported, and concerns only the users of this channel.
     }
     return new ChannelReader(context, () -> loader.getLog(channel));
   }
@@ -173,6 +174,11 @@ public final class DiskStore implements MessageStore, Closeable {
    */
   public boolean isRebuilding(ChannelId channel) {
     return loader.isRebuilding(channel);
+  }
+
+  /** Returns whether the log of {@code channel} is open. Any thread may call it. */
+  public boolean isLogOpen(ChannelId channel) {
+    return logs.containsKey(channel);
   }
 
   /**
@@ -187,6 +193,14 @@ public final class DiskStore implements MessageStore, Closeable {
   public void runMaintenance() {
     logs.values().forEach(DiskChannelLog::runMaintenance);
     verifier.runMaintenance();
+    context.lock().runMaintenance();
+    channelStates.runMaintenance();
+    for (ChannelId channel : new ArrayList<>(pruningLogs)) {
+      pruningLogs.remove(channel);
+      if (releasedLogs.remove(channel)) {
+        closeLog(channel);
+      }
+    }
   }
 
   /** Sets the receiver, on any thread, of each failed read, write or sync. */
@@ -217,7 +231,9 @@ public final class DiskStore implements MessageStore, Closeable {
           channel,
           failure -> {
             DiskChannelLog log = logs.get(channel);
-            if (releasedLogs.remove(channel) && log != null && !log.hasUnsyncedWrites()) {
+            if (log != null && log.isPruning() && releasedLogs.contains(channel)) {
+              pruningLogs.add(channel);
+            } else if (releasedLogs.remove(channel) && log != null && !log.hasUnsyncedWrites()) {
               log.close();
               logs.remove(channel);
               closedLogBytes.remove(channel);
@@ -252,7 +268,7 @@ public final class DiskStore implements MessageStore, Closeable {
     DiskChannelLog log = logs.get(channel);
     return log != null
         ? log.getAppendPosition() - log.getFloorPosition()
-        : closedLogBytes.computeIfAbsent(channel, this::measureSegments);
+        : measureClosedLog(channel);
   }
 
   /** Returns a recent measurement. Any thread may call it; it may block on the disk. */
@@ -305,6 +321,11 @@ public final class DiskStore implements MessageStore, Closeable {
   @Override
   public void syncWrites(ChannelId channel, SyncCallback callback) {
     context.committer().requestSync(channel, callback);
+  }
+
+  @Override
+  public void syncDeviceWrites(SyncCallback callback) {
+    context.committer().requestFilteredSync(channel -> false, callback);
   }
 
   /**
@@ -372,13 +393,20 @@ public final class DiskStore implements MessageStore, Closeable {
     listener.onProgress(totalBytes, totalBytes);
   }
 
-  private long measureSegments(ChannelId channel) {
-    Path directory = SegmentDirectory.getChannelPath(context.getDirectory(), channel);
-    try {
-      return new SegmentDirectory(directory, 0).measureSegments();
-    } catch (IOException e) {
-      throw context.reportFailure("list the files", directory, e);
+  /** A log whose files cannot be measured counts as one byte, so that it is still served. */
+  private long measureClosedLog(ChannelId channel) {
+    Long logBytes = closedLogBytes.get(channel);
+    if (logBytes == null) {
+      Path directory = SegmentDirectory.getChannelPath(context.getDirectory(), channel);
+      try {
+        logBytes = new SegmentDirectory(directory, 0).measureSegments();
+      } catch (IOException e) {
+        context.reportFailure("list the files", directory, e);
+        return 1;
+      }
+      closedLogBytes.put(channel, logBytes);
     }
+    return logBytes;
   }
 
   private List<String> listFileNames(Path directory) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,22 @@ final class GroupCommitter {
     modifiedFiles.add(file);
   }
 
+  /** Withdraws {@link #markModified}. */
+  void discardFile(Syncable file) {
+    modifiedFiles.remove(file);
+  }
+
   /** With a {@code channel}, the callback gets no failure of another channel's files. */
   void requestSync(@Nullable ChannelId channel, SyncCallback callback) {
-    requests.add(new Request(channel, callback));
+    requestFilteredSync(other -> channel == null || channel.equals(other), callback);
+  }
+
+  /**
+   * The callback gets the failures of the device's files, and of the channels that pass {@code
+   * isCovered}.
+   */
+  void requestFilteredSync(Predicate<ChannelId> isCovered, SyncCallback callback) {
+    requests.add(new Request(isCovered, callback));
     startRoundIfIdle();
   }
 
@@ -91,12 +105,8 @@ final class GroupCommitter {
     modifiedFiles.clear();
     Supplier<Runnable> round =
         () -> {
-          long intactFileCount = lock.getIntactFileCount();
-          for (FileSync sync : syncs) {
-            intactFileCount = lock.getIntactFileCount();
-            sync.syncFile();
-          }
-          StoreException storeLoss = checkStore(intactFileCount);
+          syncs.forEach(FileSync::syncFile);
+          StoreException storeLoss = checkStore();
           return () -> finishRound(syncs, requestCount, storeLoss);
         };
     if (syncs.isEmpty()) {
@@ -109,9 +119,9 @@ final class GroupCommitter {
   /**
    * A round without writes needs this too, since an acknowledgement of older messages follows it.
    */
-  private @Nullable StoreException checkStore(long previousIntactFileCount) {
+  private @Nullable StoreException checkStore() {
     try {
-      lock.requireIntactStoreSince(previousIntactFileCount);
+      lock.requireIntactStore();
       return null;
     } catch (IOException e) {
       return Disk.createFailure("sync", lock.getDirectory(), e);
@@ -130,7 +140,8 @@ final class GroupCommitter {
         }
         sync.commit.finishCommit(isDurable);
       }
-      StoreException anyFailure = storeLoss != null ? storeLoss : findFailure(failedSyncs, null);
+      StoreException anyFailure =
+          storeLoss != null ? storeLoss : findFailure(failedSyncs, channel -> true);
       if (anyFailure != null) {
         failureListener.accept(anyFailure);
       }
@@ -138,7 +149,7 @@ final class GroupCommitter {
       for (Request request : anyFailure == null ? List.<Request>of() : requests) {
         if (request.failure == null) {
           request.failure =
-              storeLoss != null ? storeLoss : findFailure(failedSyncs, request.channel);
+              storeLoss != null ? storeLoss : findFailure(failedSyncs, request.isCovered);
         }
       }
       for (int index = 0; index < requestCount; index++) {
@@ -152,11 +163,10 @@ final class GroupCommitter {
   }
 
   private static @Nullable StoreException findFailure(
-      List<FileSync> failedSyncs, @Nullable ChannelId channel) {
+      List<FileSync> failedSyncs, Predicate<ChannelId> isCovered) {
     for (FileSync sync : failedSyncs) {
-      if (channel == null
-          || sync.file.getChannel() == null
-          || channel.equals(sync.file.getChannel())) {
+      ChannelId channel = sync.file.getChannel();
+      if (channel == null || isCovered.test(channel)) {
         return sync.failure;
       }
     }
@@ -164,12 +174,12 @@ final class GroupCommitter {
   }
 
   private static final class Request {
-    final @Nullable ChannelId channel;
+    final Predicate<ChannelId> isCovered;
     final SyncCallback callback;
     @Nullable StoreException failure;
 
-    Request(@Nullable ChannelId channel, SyncCallback callback) {
-      this.channel = channel;
+    Request(Predicate<ChannelId> isCovered, SyncCallback callback) {
+      this.isCovered = isCovered;
       this.callback = callback;
     }
   }

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import java.io.IOException;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import org.jspecify.annotations.Nullable;
 
 /** Appends records to a log, and starts a new segment when the last one is full. */
@@ -65,8 +66,21 @@ final class LogWriter {
     return header;
   }
 
+  /** Starts a segment, and creates its file, so that a restart does not continue the old one. */
+  void sealSegment() {
+    startSegment();
+    try {
+      if (segment.getSize() == 0) {
+        context.lock().requireIntactStore();
+        Files.createFile(directory.getSegmentPath(segment.getEndPosition()));
+      }
+    } catch (IOException expected) {
+      // The first record creates it, or the next pruning seals the old segment again.
+    }
+  }
+
   /** Does nothing while the previous segment is unsynced, so at most two can have a torn tail. */
-  void startSegment() {
+  private void startSegment() {
     if (!segment.hasUnsyncedPredecessor() && !segment.hasSyncFailed()) {
       directory.addSegment(segment.getEndPosition());
       segment = segment.createSuccessor(context, directory);

@@ -23,6 +23,9 @@ final class OpenLog implements Closeable {
   /** The number of failed checkpoints whose rows stay in memory before appends fail too. */
   private static final int MAX_MEMTABLE_COUNT = 4;
 
+  /** A pruning proceeds in steps of this many segments, so that a restart loses little work. */
+  private static final int PRUNING_STEP_SEGMENT_COUNT = 4;
+
   private final ChannelId channel;
   private final StoreContext context;
   private final SegmentDirectory directory;
@@ -47,6 +50,10 @@ final class OpenLog implements Closeable {
   private boolean isCheckpointRequested;
   private boolean isCheckpointRunning;
   private boolean isPruning;
+
+  /** The position at which the pruning in progress ends, or 0. */
+  private long pruningEndPosition;
+
   private boolean hasReplacedCheckpoint;
   private @Nullable IOException checkpointFailure;
 
@@ -139,6 +146,8 @@ final class OpenLog implements Closeable {
     // If other files are unreadable too, the rebuild fails, and a later opening needs none.
     if (!isCheckpointUnreadable) {
       discardCheckpoint(context, checkpointPath);
+      // A full disk needs their space for the new ones.
+      CheckpointWriter.deleteRuns(context, path, floors, Set.of());
     }
     OpenLog log =
         new OpenLog(
@@ -250,6 +259,7 @@ final class OpenLog implements Closeable {
       requestCheckpoint();
       throw checkpointFailure;
     }
+    context.reserve().requireReserve();
     RecordHeader written = writer.appendRecord(header, range);
     ActiveSegment segment = writer.getSegment();
     updateIndex(() -> index.addRecord(written, segment.getEndPosition(), segment.getHeaderBytes()));
@@ -324,7 +334,7 @@ final class OpenLog implements Closeable {
     }
     ActiveSegment segment = writer.getSegment();
     if (segment.getSize() > 0 && position > segment.getEndPosition() - segment.getSize()) {
-      writer.startSegment();
+      writer.sealSegment();
       commitRequester.run();
     }
     long floorPosition = index.getView().getFloor().position();
@@ -339,6 +349,18 @@ final class OpenLog implements Closeable {
       }
       return;
     }
+    pruningEndPosition = target;
+    long stepPosition =
+        floorPosition + PRUNING_STEP_SEGMENT_COUNT * (long) context.limits().segmentBytes();
+    startPruningStep(Math.min(target, directory.findEndPosition(stepPosition)), end);
+  }
+
+  /** Implements {@link ChannelLog#isPruning}. */
+  boolean isPruning() {
+    return pruningEndPosition > 0 && !isClosed && !isRecoveryRequired;
+  }
+
+  private void startPruningStep(long target, LogPrefix end) {
     isPruning = true;
     context
         .committer()
@@ -356,6 +378,8 @@ final class OpenLog implements Closeable {
                 if (pruning != null && !isClosed) {
                   updateIndex(() -> index.applyPruning(pruning));
                   requestCheckpoint();
+                } else {
+                  pruningEndPosition = 0;
                 }
               };
             });
@@ -370,6 +394,7 @@ final class OpenLog implements Closeable {
       }
       // These copies are redundant, and larger than the tombstones, which a full disk then takes.
       directory.deleteIndexFilesBefore(position, context.files());
+      context.reserve().releaseAfter(e);
       tombstones.addMessages(records, position);
     }
   }
@@ -472,6 +497,12 @@ final class OpenLog implements Closeable {
       requestRecovery(failure);
     } else if (isCheckpointRequested) {
       commitRequester.run();
+    } else if (pruningEndPosition > 0 && !isPruning) {
+      long position = pruningEndPosition;
+      pruningEndPosition = 0;
+      if (failure == null) {
+        pruneBefore(position);
+      }
     }
   }
 

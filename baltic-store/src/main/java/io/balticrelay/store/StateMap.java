@@ -34,17 +34,29 @@ final class StateMap implements StateStore, CompactingLog.State, Closeable {
   private StateMap(
       StoreContext context,
       @Nullable ChannelId channel,
-      Path directory,
+      Path path,
       int copyCount,
       int minObsoleteBytes)
       throws IOException {
-    log =
-        new CompactingLog(
-            context, channel, directory.resolve(FILE_NAME), this, copyCount, minObsoleteBytes);
+    log = new CompactingLog(context, channel, path, this, copyCount, minObsoleteBytes);
   }
 
   static StateMap openDeviceState(StoreContext context) throws IOException {
-    return new StateMap(context, null, context.getDirectory(), 1, CompactingLog.MIN_OBSOLETE_BYTES);
+    return new StateMap(
+        context,
+        null,
+        context.getDirectory().resolve(FILE_NAME),
+        1,
+        CompactingLog.MIN_OBSOLETE_BYTES);
+  }
+
+  /** Reads a former state file of {@code channel}, which nothing writes any more. */
+  static Map<String, byte[]> readValues(StoreContext context, ChannelId channel, Path path)
+      throws IOException {
+    try (StateMap state = new StateMap(context, channel, path, 1, 0)) {
+      context.committer().discardFile(state.log);
+      return state.values;
+    }
   }
 
   /** Each update is written twice, so that one damaged block loses nothing. */
@@ -52,7 +64,7 @@ final class StateMap implements StateStore, CompactingLog.State, Closeable {
     return new StateMap(
         context,
         channel,
-        SegmentDirectory.getChannelPath(context.getDirectory(), channel),
+        SegmentDirectory.getChannelPath(context.getDirectory(), channel).resolve(FILE_NAME),
         2,
         MIN_OBSOLETE_CHANNEL_BYTES);
   }
@@ -104,6 +116,11 @@ final class StateMap implements StateStore, CompactingLog.State, Closeable {
     for (Map.Entry<String, byte[]> entry : values.entrySet()) {
       sink.addUpdate(encodeUpdate(entry.getKey(), entry.getValue()));
     }
+  }
+
+  @Override
+  public boolean mayUseReserve() {
+    return true;
   }
 
   @Override

@@ -13,6 +13,7 @@ record StoreContext(
     Disk disk,
     StoreLock lock,
     FileCache files,
+    SpaceReserve reserve,
     PageCache pages,
     RecentRecords recentRecords,
     MemberId self,

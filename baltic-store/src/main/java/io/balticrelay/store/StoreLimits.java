@@ -9,6 +9,11 @@ package io.balticrelay.store;
 record StoreLimits(int segmentBytes, int memtableBytes) {
   static final StoreLimits DEFAULT = new StoreLimits(32 << 20, 3 << 20);
 
+  /** Returns the size of the {@link SpaceReserve}. A checkpoint of one memtable is smaller. */
+  int getReserveBytes() {
+    return Math.min(segmentBytes, memtableBytes / 3);
+  }
+
   /** Returns the limit on all memtables of a store together. */
   long getTotalMemtableBytes() {
     return 3L * memtableBytes;

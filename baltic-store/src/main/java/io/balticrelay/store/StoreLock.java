@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Exclusive use of a store directory whose format version this code can read. */
@@ -39,7 +40,14 @@ final class StoreLock implements Closeable {
   private @Nullable Object lockFileKey;
   private volatile boolean isReleased;
   private volatile boolean isStoreLost;
-  private final AtomicLong intactFileCount = new AtomicLong();
+  private @Nullable ExternalLock externalLock;
+
+  /**
+   * The lock file's modification time. A copy from a backup has an earlier one. Guarded by this.
+   */
+  private @Nullable FileTime lockFileTime;
+
+  private volatile boolean hasSyncedSinceStamp;
   private boolean isMigrating;
 
   private StoreLock(Path directory) {
@@ -74,16 +82,19 @@ final class StoreLock implements Closeable {
   }
 
   /**
-   * Throws, now and at each later call, if the directory has been deleted or replaced. Open files
-   * would still take writes, which the next start would not find. Thread-safe.
+   * Throws, now and at each later call, if the directory has been deleted, replaced or overwritten.
+   * Open files would still take writes, which the next start would not find. Thread-safe.
    */
-  void requireIntactStore() throws IOException {
+  synchronized void requireIntactStore() throws IOException {
     if (isReleased) {
       throw new IOException("the store is closed");
     }
     try {
+      BasicFileAttributes attributes = Files.readAttributes(lockPath, BasicFileAttributes.class);
       // The lock file stays open, so no other file can get its identity.
-      if (!isStoreLost && Objects.equals(lockFileKey, Disk.readFileKey(lockPath))) {
+      if (!isStoreLost
+          && Objects.equals(lockFileKey, attributes.fileKey())
+          && (lockFileTime == null || lockFileTime.equals(attributes.lastModifiedTime()))) {
         return;
       }
     } catch (NoSuchFileException expected) {
@@ -93,20 +104,29 @@ final class StoreLock implements Closeable {
     throw new IOException(directory + " was deleted or replaced while in use; restart the node");
   }
 
-  /** Reports that an open file is still at its path, which shows that the directory is too. */
-  void recordIntactFile() {
-    intactFileCount.incrementAndGet();
+  /** Reports that a file has changed, so that every earlier copy of the store is outdated. */
+  void recordSync() {
+    hasSyncedSinceStamp = true;
   }
 
-  long getIntactFileCount() {
-    return intactFileCount.get();
-  }
-
-  /** Like {@link #requireIntactStore}, but trusts a file that was found intact after that count. */
-  void requireIntactStoreSince(long previousIntactFileCount) throws IOException {
-    if (isReleased || isStoreLost || intactFileCount.get() == previousIntactFileCount) {
-      requireIntactStore();
+  /** Called once a second. An idle store writes nothing. */
+  synchronized void runMaintenance() {
+    try {
+      if (hasSyncedSinceStamp || lockFileTime == null) {
+        hasSyncedSinceStamp = false;
+        requireIntactStore();
+        stampLockFile();
+      }
+    } catch (IOException expected) {
+      // Each sync repeats the check, and reports its failure.
     }
+  }
+
+  private synchronized void stampLockFile() throws IOException {
+    lockFileTime = null;
+    // Files.setLastModifiedTime would open and close the file, and so release its lock.
+    boolean unused = lockPath.toFile().setLastModified(System.currentTimeMillis());
+    lockFileTime = Files.getLastModifiedTime(lockPath);
   }
 
   boolean isMigrating() {
@@ -125,6 +145,9 @@ final class StoreLock implements Closeable {
     }
     isReleased = true;
     try {
+      if (externalLock != null) {
+        externalLock.close();
+      }
       if (lockFile != null) {
         lockFile.close();
       }
@@ -157,6 +180,8 @@ final class StoreLock implements Closeable {
       throw new IOException(directory + " is in use by another process");
     }
     lockFileKey = Disk.readFileKey(lockPath);
+    externalLock = ExternalLock.acquireLock(lockPath);
+    stampLockFile();
   }
 
   private void checkFormat(Disk disk) throws IOException {

@@ -186,9 +186,9 @@ class CompressionTest {
   private List<Path> listSegmentFiles(boolean isDeflated) throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path file : TestStore.listFiles(store.directory, "0.*segment")) {
-      if (isDeflated
-          == (Blocks.decodeBlockBytes(ByteBuffer.wrap(Files.readAllBytes(file)).getInt())
-              == Blocks.FRAME_BYTES + Long.BYTES)) {
+      int lengthWord =
+          ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(file), Integer.BYTES)).getInt();
+      if (isDeflated == (Blocks.decodeBlockBytes(lengthWord) == Blocks.FRAME_BYTES + Long.BYTES)) {
         files.add(file);
       }
     }

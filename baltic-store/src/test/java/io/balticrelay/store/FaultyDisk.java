@@ -20,6 +20,10 @@ final class FaultyDisk extends Disk {
   /** The bytes that can still be written. A write that exceeds them is partial, then fails. */
   long freeBytes = Long.MAX_VALUE;
 
+  /** The limit on the size of the files in the directory of {@link #fillVolume}. */
+  long capacityBytes = Long.MAX_VALUE;
+
+  private Path volume;
   boolean isSyncFailing;
   boolean isOpenFailing;
   Path unreadableFile;
@@ -55,6 +59,23 @@ final class FaultyDisk extends Disk {
   }
 
   @Override
+  long readUsableBytes(Path directory) {
+    return capacityBytes == Long.MAX_VALUE
+        ? capacityBytes
+        : Math.max(0, capacityBytes - measureVolume());
+  }
+
+  /** Makes the files below {@code directory} fill their disk. Deleting one frees its space. */
+  void fillVolume(Path directory) {
+    volume = directory;
+    capacityBytes = measureVolume();
+  }
+
+  long measureVolume() {
+    return DiskUsage.measureUsage(volume, 0).storeBytes();
+  }
+
+  @Override
   void moveFile(Path source, Path target) throws IOException {
     if (deniedMoveCount > 0) {
       deniedMoveCount--;
@@ -75,6 +96,7 @@ final class FaultyDisk extends Disk {
     @Override
     public int write(ByteBuffer source, long position) throws IOException {
       if (freeBytes == 0
+          || position + source.remaining() - file.size() > readUsableBytes(path)
           || (unwritableSuffix != null && path.toString().endsWith(unwritableSuffix))) {
         throw new IOException("No space left on device");
       }

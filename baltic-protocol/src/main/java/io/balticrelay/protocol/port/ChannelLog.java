@@ -165,6 +165,11 @@ public interface ChannelLog {
    */
   void pruneBefore(long position);
 
+  /** Returns whether {@link #pruneBefore} has yet to finish. */
+  default boolean isPruning() {
+    return false;
+  }
+
   /**
    * Keeps {@code proof}, an encoded retention policy, with the log's floors, so that it outlasts
    * the channel's state. It is durable before a later pruning deletes a message.

@@ -74,6 +74,11 @@ public interface MessageStore {
     syncWrites(callback);
   }
 
+  /** Like {@link #syncWrites(SyncCallback)}, but reports no failure of any channel's files. */
+  default void syncDeviceWrites(SyncCallback callback) {
+    syncWrites(callback);
+  }
+
   /**
    * Sets the receiver of the channels whose log has lost messages, through damage or a failed sync.
    * It runs on the protocol thread, never from within a call to the store. The log's vector has

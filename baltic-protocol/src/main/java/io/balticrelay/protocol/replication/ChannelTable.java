@@ -418,6 +418,13 @@ public final class ChannelTable implements LogPruner.Host {
   }
 
   @Override
+  public boolean hasUncomparedPeer(ChannelId id) {
+    ChannelReplication channel = openChannels.get(id);
+    return channel != null
+        && !channel.getChannel().getPeers().stream().allMatch(peer -> peer.isCompared());
+  }
+
+  @Override
   public void closeArchive(ChannelId id) {
     int previousCount = archivedBytes.size();
     archiveLog(id);

@@ -7,26 +7,37 @@ import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.RetentionSchema;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A request for a neighbor's wall clock, or its answer.
  *
- * @param stepMillis the last forward step of that clock which the sender has observed, or 0
- * @param stepEndMillis the wall time after that step
+ * @param steps forward steps of that clock which the sender has observed
  */
-public record ClockFrame(
-    boolean isRequest, long wallTimeMillis, long stepMillis, long stepEndMillis) implements Frame {
+public record ClockFrame(boolean isRequest, long wallTimeMillis, List<Step> steps)
+    implements Frame {
+  static final int MAX_STEP_COUNT = 64;
+
+  /** A forward step, and the wall time after it. */
+  public record Step(long sizeMillis, long endMillis) {}
+
   public ClockFrame(boolean isRequest, long wallTimeMillis) {
-    this(isRequest, wallTimeMillis, 0, 0);
+    this(isRequest, wallTimeMillis, List.of());
   }
 
   public static ClockFrame readFrom(WireReader reader) {
     RetentionSchema.Clock fields = reader.readProto(RetentionSchema.Clock.parser());
+    WireReader.requireCount("stepCount", fields.getStepsCount(), MAX_STEP_COUNT);
+    List<Step> steps = new ArrayList<>();
+    for (RetentionSchema.Clock.Step step : fields.getStepsList()) {
+      steps.add(
+          new Step(
+              MessageHeader.clampTimestamp(step.getSizeMillis()),
+              MessageHeader.clampTimestamp(step.getEndMillis())));
+    }
     return new ClockFrame(
-        fields.getIsRequest(),
-        MessageHeader.clampTimestamp(fields.getWallTimeMillis()),
-        MessageHeader.clampTimestamp(fields.getStepMillis()),
-        MessageHeader.clampTimestamp(fields.getStepEndMillis()));
+        fields.getIsRequest(), MessageHeader.clampTimestamp(fields.getWallTimeMillis()), steps);
   }
 
   @Override
@@ -41,12 +52,16 @@ public record ClockFrame(
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeProto(
+    RetentionSchema.Clock.Builder fields =
         RetentionSchema.Clock.newBuilder()
             .setIsRequest(isRequest)
-            .setWallTimeMillis(wallTimeMillis)
-            .setStepMillis(stepMillis)
-            .setStepEndMillis(stepEndMillis)
-            .build());
+            .setWallTimeMillis(wallTimeMillis);
+    for (Step step : steps) {
+      fields.addSteps(
+          RetentionSchema.Clock.Step.newBuilder()
+              .setSizeMillis(step.sizeMillis())
+              .setEndMillis(step.endMillis()));
+    }
+    writer.writeProto(fields.build());
   }
 }

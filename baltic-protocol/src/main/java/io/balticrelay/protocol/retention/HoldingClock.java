@@ -7,7 +7,6 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +23,7 @@ final class HoldingClock {
   /** A smaller change of the wall clock against the monotonic clock is drift. */
   private static final int MIN_STEP_MILLIS = 10_000;
 
+  static final int MIN_WITNESS_COUNT = 2;
   private static final int MAX_WITNESS_COUNT = 5;
 
   private final NodeContext context;
@@ -35,15 +35,13 @@ final class HoldingClock {
   /** Each answering neighbor's wall time, less this device's monotonic time. */
   private final List<Long> witnessOffsetsMillis = new ArrayList<>();
 
-  /** The forward steps that those neighbors have observed since the previous process ran. */
-  private final List<Long> witnessStepsMillis = new ArrayList<>();
+  /** The largest forward steps that each of them has observed since the previous process ran. */
+  private final List<List<Long>> witnessStepsMillis = new ArrayList<>();
 
   /** The wall time at which the previous process last stored its uptime, if {@link #hasOrigin}. */
   private final long previousWallTimeMillis;
 
-  // The last forward step that this process has observed, and the wall time after it.
-  private long lastStepMillis;
-  private long lastStepEndMillis;
+  private final ClockSteps steps;
 
   /** The wall time less the monotonic time, at the last check. */
   private long wallOffsetMillis;
@@ -85,7 +83,18 @@ final class HoldingClock {
     storedUptime.readEntries(reader -> uptimeOffsetMillis += reader.readVarint());
     storedConfirmation = new StoredValue(context, "confirmed-time", this::writeConfirmation);
     storedConfirmation.readEntries(this::readConfirmation);
+    steps = new ClockSteps(context);
     previousWallTimeMillis = originMillis + stoppedMillis + getUptimeMillis();
+  }
+
+  /** Returns whether the time before this process has been counted, or dismissed. */
+  boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  /** Returns the number of neighbors of the last {@link #askNeighbors}. */
+  int countAskedNeighbors() {
+    return askedLinks.size() + witnessOffsetsMillis.size();
   }
 
   /** Returns the current reading. It reads no disk and sends nothing. */
@@ -102,9 +111,9 @@ final class HoldingClock {
     long stepMillis = getWallTimeMillis() - context.getTimeMillis() - wallOffsetMillis;
     wallOffsetMillis += stepMillis;
     if (stepMillis >= MIN_STEP_MILLIS) {
-      lastStepMillis = stepMillis;
-      lastStepEndMillis = getWallTimeMillis();
+      steps.addStep(new ClockFrame.Step(stepMillis, getWallTimeMillis()));
     }
+    steps.flush();
     if (Math.abs(stepMillis) >= MIN_STEP_MILLIS && hasOrigin) {
       hasOrigin = false;
       storedConfirmation.markDirty();
@@ -129,13 +138,11 @@ final class HoldingClock {
     if (!frame.isRequest()) {
       if (askedLinks.remove(link)) {
         witnessOffsetsMillis.add(frame.wallTimeMillis() - context.getTimeMillis());
-        if (frame.stepMillis() > 0 && frame.stepEndMillis() > previousWallTimeMillis) {
-          witnessStepsMillis.add(frame.stepMillis());
-        }
+        witnessStepsMillis.add(ClockSteps.selectSizes(frame.steps(), previousWallTimeMillis));
       }
     } else if (!link.isLiveLaneFull()) {
       detectStep();
-      link.sendFrame(new ClockFrame(false, getWallTimeMillis(), lastStepMillis, lastStepEndMillis));
+      link.sendFrame(new ClockFrame(false, getWallTimeMillis(), steps.getSteps()));
     }
   }
 
@@ -171,7 +178,7 @@ final class HoldingClock {
     for (long offsetMillis : witnessOffsetsMillis) {
       agreeingCount += Math.abs(offsetMillis - wallOffsetMillis) <= TOLERANCE_MILLIS ? 1 : 0;
     }
-    return agreeingCount >= 2 && 2 * agreeingCount > witnessOffsetsMillis.size();
+    return agreeingCount >= MIN_WITNESS_COUNT && 2 * agreeingCount > witnessOffsetsMillis.size();
   }
 
   /**
@@ -179,11 +186,15 @@ final class HoldingClock {
    * server. Their agreement with this clock then proves nothing. Suspensions differ in size.
    */
   private boolean isSharedStepWitnessed() {
-    Collections.sort(witnessStepsMillis);
-    for (int index = 1; index < witnessStepsMillis.size(); index++) {
-      if (witnessStepsMillis.get(index) - witnessStepsMillis.get(index - 1) < MIN_STEP_MILLIS) {
-        return true;
+    List<Long> otherStepsMillis = new ArrayList<>();
+    for (List<Long> stepsMillis : witnessStepsMillis) {
+      for (long stepMillis : stepsMillis) {
+        if (otherStepsMillis.stream()
+            .anyMatch(other -> Math.abs(other - stepMillis) < MIN_STEP_MILLIS)) {
+          return true;
+        }
       }
+      otherStepsMillis.addAll(stepsMillis);
     }
     return false;
   }

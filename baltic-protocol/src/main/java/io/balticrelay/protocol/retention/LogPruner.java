@@ -26,17 +26,24 @@ public final class LogPruner {
   /** The wait for the neighbors' clocks. */
   private static final int ANSWER_TICK_COUNT = 2;
 
-  /** The time that the store gets to prune an archive in the background. */
+  /** The time that the store gets to write what a run has changed in an archive. */
   private static final int CLOSE_DELAY_MILLIS = 5_000;
 
   /** An offline process has no tick, and must notice a step of its clock and damage too. */
   private static final int CHECK_INTERVAL_MILLIS = 1_000;
+
+  /** The first delay before neighbors that have not confirmed the clock are asked again. */
+  private static final int MIN_CONFIRMATION_DELAY_MILLIS = 30_000;
+
+  /** A peer that never ends its comparison delays a pruning by this many runs. */
+  private static final int MAX_DEFERRAL_COUNT = 8;
 
   private final NodeContext context;
   private final MessageStore store;
   private final Host host;
   private final HoldingClock clock;
   private final Map<ChannelId, HoldingTimes> timesByChannel = new HashMap<>();
+  private final Map<ChannelId, Integer> deferralCounts = new HashMap<>();
   private int remainingTickCount = START_DELAY_TICK_COUNT;
   private long lastRunMillis;
 
@@ -45,10 +52,16 @@ public final class LogPruner {
 
   private long lastRunWallTimeMillis;
 
+  /** The time from the last run to the next, if the clock is unconfirmed and has witnesses. */
+  private long confirmationDelayMillis;
+
   /** What the pruner needs from the table of channels. */
   public interface Host {
     /** Returns whether the protocol has the log of {@code channel} open. */
     boolean isOpen(ChannelId channel);
+
+    /** Returns whether a peer may have a statement of {@code channel} that is not compared yet. */
+    boolean hasUncomparedPeer(ChannelId channel);
 
     /** Closes a log that only the pruner has opened. */
     void closeArchive(ChannelId channel);
@@ -103,8 +116,16 @@ public final class LogPruner {
     clock.detectStep();
     if (context.getTimeMillis() - lastRunMillis >= CLOSE_DELAY_MILLIS) {
       openArchives.removeIf(host::isOpen);
-      openArchives.forEach(channel -> context.tryStoreOperation(() -> host.closeArchive(channel)));
-      openArchives.clear();
+      for (ChannelId channel : new ArrayList<>(openArchives)) {
+        if (!context.tryStoreOperation(() -> closeArchiveIfPruned(channel))) {
+          openArchives.remove(channel);
+        }
+      }
+    }
+    if (!clock.isConfirmed()
+        && context.getLinks().size() >= HoldingClock.MIN_WITNESS_COUNT
+        && context.getTimeMillis() - lastRunMillis >= confirmationDelayMillis) {
+      requestRun();
     }
     if (context.getTimeMillis() - lastRunMillis >= INTERVAL_MILLIS
         || Math.abs(context.getWallTimeMillis() - lastRunWallTimeMillis) >= INTERVAL_MILLIS) {
@@ -119,10 +140,24 @@ public final class LogPruner {
     } else if (remainingTickCount == 0) {
       lastRunMillis = context.getTimeMillis();
       lastRunWallTimeMillis = context.getWallTimeMillis();
+      boolean wasWitnessed = clock.countAskedNeighbors() >= HoldingClock.MIN_WITNESS_COUNT;
+      confirmationDelayMillis =
+          wasWitnessed
+              ? Math.min(
+                  INTERVAL_MILLIS,
+                  Math.max(MIN_CONFIRMATION_DELAY_MILLIS, 2 * confirmationDelayMillis))
+              : confirmationDelayMillis;
       clock.confirmTime();
       store.listLogs().forEach(channel -> context.tryStoreOperation(() -> pruneLog(channel)));
       timesByChannel.keySet().removeIf(channel -> !host.isOpen(channel));
       closeUnusedLogs();
+    }
+  }
+
+  private void closeArchiveIfPruned(ChannelId channel) {
+    if (!store.openLog(channel).isPruning()) {
+      openArchives.remove(channel);
+      host.closeArchive(channel);
     }
   }
 
@@ -147,6 +182,17 @@ public final class LogPruner {
     }
   }
 
+  /** Leaves the channel to the next run while a peer may have a newer policy. */
+  private boolean deferPruning(ChannelId channel) {
+    if (host.hasUncomparedPeer(channel)
+        && deferralCounts.merge(channel, 1, Integer::sum) <= MAX_DEFERRAL_COUNT) {
+      requestRun();
+      return true;
+    }
+    deferralCounts.remove(channel);
+    return false;
+  }
+
   private long getPeriodMillis(ChannelId channel) {
     RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
     return policy == null ? 0 : policy.getPeriodMillis();
@@ -163,7 +209,7 @@ public final class LogPruner {
     }
     times.recordPosition(log.getAppendPosition());
     long expiredPosition = periodMillis == 0 ? 0 : times.findPositionHeldFor(periodMillis);
-    if (expiredPosition > 0) {
+    if (expiredPosition > 0 && !deferPruning(channel)) {
       log.pruneBefore(expiredPosition);
     }
     Runnable write = times.prepareWrite();
