@@ -19,6 +19,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +62,29 @@ final class EnrollmentTest {
                 Enrollment.getMemberId(request), DeviceClass.PHONE, "Gate 4", false));
     assertThat(authority.hasDevice(enrolled)).isTrue();
     assertThat(authority.hasDevice(new MemberId(1))).isFalse();
+  }
+
+  @Test
+  void laterAppointmentWinsThroughAStaleRoster(@TempDir Path directory) throws IOException {
+    Authority.createKey(directory.resolve("authority"));
+    long futureVersion = System.currentTimeMillis() + TimeUnit.DAYS.toMillis(1);
+
+    long firstVersion = signAppointment(directory.resolve("authority"), futureVersion);
+
+    assertThat(signAppointment(directory.resolve("authority"), 1)).isGreaterThan(firstVersion);
+  }
+
+  /** Returns the version of an appointment from a roster with {@code rosterVersion}. */
+  private static long signAppointment(Path authorityDirectory, long rosterVersion)
+      throws IOException {
+    MemberId member = new MemberId(1);
+    ChannelMembers roster =
+        new ChannelMembers(
+            member, List.of(member), List.of(), rosterVersion, 0, List.of(), Map.of());
+    String text =
+        Appointments.signAppointment(
+            Authority.loadKey(authorityDirectory), CHANNEL, member, roster);
+    return StatementText.parseStatement("appointment", text).version();
   }
 
   @Test
