@@ -6,3 +6,6 @@ Found by the operator tester, a model, on c5910364. `set-administrator --force` 
 
 **Fix.** It asks the roster for the mark, as `add-member --deployment` now does too. **Cost.** None.
 **Test.** `AuthorityCommandsIT.refusesToAppointARevokedDeviceThatTheRosterLacks`.
+
+The node also refuses an appointment of a device that it knows to be revoked, which covers the library and the HTTP API
+(`RosterChangeTest#appointmentOfARevokedDeviceIsRefused`).

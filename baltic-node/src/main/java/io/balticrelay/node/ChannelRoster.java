@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -99,12 +100,10 @@ final class ChannelRoster {
     term = latest == null ? 0 : latest.version();
 
     List<Statement> changes = source.getStatements(MEMBER_KIND);
+    changes.removeIf(change -> !termsByAdministrator.containsKey(change.getSignerId()));
     long latestVersion = term;
     for (Statement change : changes) {
-      Long signerTerm = termsByAdministrator.get(change.getSignerId());
-      if (signerTerm == null) {
-        continue;
-      }
+      long signerTerm = Objects.requireNonNull(termsByAdministrator.get(change.getSignerId()));
       statements.add(change);
       MemberId member = new MemberId(change.key());
       Entry entry = new Entry(signerTerm, change.version(), change.body().equals(ADDITION));
@@ -181,7 +180,7 @@ final class ChannelRoster {
     return version;
   }
 
-  /** Like {@link #getVersion}, but also counts the changes that have no effect. */
+  /** Like {@link #getVersion}, but also counts administrators' versions that are too high. */
   long getHighestSignedVersion() {
     return highestSignedVersion;
   }
@@ -211,6 +210,12 @@ final class ChannelRoster {
   boolean isMember(@Nullable MemberId member) {
     Entry entry = member == null ? null : entries.get(member);
     return entry != null && entry.isMember;
+  }
+
+  /** Returns whether {@code member} is listed and revoked. */
+  boolean isRevoked(MemberId member) {
+    Entry entry = entries.get(member);
+    return entry != null && entry.version == KeyEpoch.Scope.REVOKED && !entry.isMember;
   }
 
   List<MemberId> getMembers() {

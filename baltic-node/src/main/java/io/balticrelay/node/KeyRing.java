@@ -156,15 +156,19 @@ final class KeyRing {
     return roster;
   }
 
-  /** Returns what must survive the loss of the store: the roster, public keys and epochs. */
-  List<Statement> getDurableStatements() {
-    List<Statement> statements = new ArrayList<>(roster.getStatements());
-    for (KeyEpoch epoch : epochs.values()) {
-      if (roster.isListed(epoch.creator()) || epoch.creator().equals(self)) {
-        statements.add(epoch.statement());
-      }
-    }
-    return statements;
+  boolean hasEpoch(ByteString epochId) {
+    return epochs.containsKey(epochId);
+  }
+
+  /** Returns whether a key is missing that a member or a removed creator can still grant. */
+  boolean mayReceiveKey() {
+    return !awaitedIds.isEmpty()
+        || epochs.values().stream()
+            .anyMatch(
+                epoch ->
+                    !keys.containsKey(epoch.id())
+                        && roster.isListed(epoch.creator())
+                        && !roster.isRevoked(epoch.creator()));
   }
 
   List<KeyEpoch> getHeads() {

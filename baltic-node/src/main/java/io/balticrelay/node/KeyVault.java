@@ -6,7 +6,6 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +36,8 @@ final class KeyVault {
   private final IdentityHashMap<Statement, Optional<KeyEpoch>> parsedEpochs =
       new IdentityHashMap<>();
   private final Map<ByteString, ByteString> keys = new HashMap<>();
+  private final Map<ByteString, ByteString> sealedKeys =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
   /** The parents whose links in an epoch have proved true, for each epoch without a false one. */
   private final Map<ByteString, List<ByteString>> linkedParentIds = new HashMap<>();
@@ -57,14 +58,26 @@ final class KeyVault {
     storageKey = ByteString.copyFrom(crypto.deriveSecret("storage key"));
     for (String stateKey : state.listKeys(STATE_KEY_PREFIX)) {
       byte[] envelope = state.readValue(stateKey);
-      ByteString id =
-          envelope == null ? null : ChannelCrypto.findEpochId(ByteBuffer.wrap(envelope));
-      ByteString key =
-          id == null ? null : crypto.openKey(storageKey, ByteString.copyFrom(envelope));
-      if (id != null && key != null) {
-        keys.put(id, key);
+      if (envelope != null) {
+        addSealedKey(ByteString.copyFrom(envelope));
       }
     }
+  }
+
+  /** Takes an element of {@link #getSealedKeys}. Returns whether its key is authentic and new. */
+  boolean addSealedKey(ByteString envelope) {
+    ByteString id = ChannelCrypto.findEpochId(envelope.asReadOnlyByteBuffer());
+    ByteString key = id == null ? null : crypto.openKey(storageKey, envelope);
+    if (id == null || key == null) {
+      return false;
+    }
+    sealedKeys.put(id, envelope);
+    return keys.put(id, key) == null;
+  }
+
+  /** Returns the keys that grants have delivered, each encrypted for this device. */
+  List<ByteString> getSealedKeys() {
+    return new ArrayList<>(sealedKeys.values());
   }
 
   /** Returns the present epochs, grants and keys. */
@@ -101,6 +114,8 @@ final class KeyVault {
             && roster.isListed(epoch.creator())
             && !keys.containsKey(epoch.id())
             && addKey(epoch, wrapper.unwrapKey(epoch.id(), grant.wrappedKey()))) {
+          ByteString key = Objects.requireNonNull(keys.get(epoch.id()));
+          sealedKeys.put(epoch.id(), crypto.sealKey(storageKey, epoch.id(), key));
           unstoredIds.add(epoch.id());
           followLinks(epoch, epochs);
         }
@@ -151,7 +166,7 @@ final class KeyVault {
       ByteString id = unstoredIds.getFirst();
       state.writeValue(
           STATE_KEY_PREFIX + Identifiers.formatHex(id.asReadOnlyByteBuffer().getLong()),
-          crypto.sealKey(storageKey, id, Objects.requireNonNull(keys.get(id))).toByteArray());
+          Objects.requireNonNull(sealedKeys.get(id)).toByteArray());
       unstoredIds.removeFirst();
     }
   }

@@ -329,6 +329,7 @@ final class NodeEngine {
     // The first join names all channels, except those whose index is being rebuilt.
     followedChannels.getNames().keySet().forEach(store::getReader);
     followedChannels.getAll().keySet().forEach(this::applyChannel);
+    privateChannels.startChannels();
     setMetered(settings.isMetered);
     if (!settings.isOffline) {
       protocol.getMembership().connect();

@@ -5,15 +5,18 @@ import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging.ChannelStatus;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.ReplicateRequest;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The roster and the keys of a private channel that this device follows or has unsaved posts in;
- * see docs/private-channels.md. Confined to the protocol thread, apart from {@link #getReader}.
+ * The roster and the keys of a private channel that this device follows or has followed; see
+ * docs/private-channels.md. Confined to the protocol thread, apart from {@link #getReader}.
  */
 final class PrivateChannel {
   /** Members other than an epoch's creator wait 1 to 5 times this long, so that few grant twice. */
@@ -43,7 +46,7 @@ final class PrivateChannel {
   private final ChannelId id;
   private final MemberId self;
   private final StatementSet statements;
-  private final RosterFiles rosterFiles;
+  private final StatementCopy copy;
   private final ChannelCrypto crypto;
   private final KeyVault vault;
   private final KeyPublisher publisher;
@@ -64,13 +67,13 @@ final class PrivateChannel {
   private @Nullable String loggedFailure;
   private @Nullable Digest sealedDigest;
 
-  PrivateChannel(NodeEngine engine, String name, StatementSet statements, RosterFiles rosterFiles) {
+  PrivateChannel(NodeEngine engine, String name, StatementCopy copy) {
     this.engine = engine;
     this.name = name;
     this.id = ChannelId.fromName(name);
     this.self = engine.identity.getMemberId();
-    this.statements = statements;
-    this.rosterFiles = rosterFiles;
+    this.statements = copy.getStatements();
+    this.copy = copy;
     crypto = new ChannelCrypto(engine.identity, name);
     KeyWrapper wrapper = new KeyWrapper(crypto.deriveSecret("hpke key"));
     vault = new KeyVault(self, statements, engine.store.getChannelState(id), crypto, wrapper);
@@ -78,11 +81,11 @@ final class PrivateChannel {
     ownChanges = new OwnRosterChanges(engine.store.getChannelState(id));
     keyRing = vault.createKeyRing(readRoster(engine, name, statements));
     reader = new PrivateReader(engine, id, crypto, this::getKeyRing);
-    updateAlarm = new Alarm(engine.scheduler, () -> runIfFollowed(this::applyChanges));
-    grantAlarm = new Alarm(engine.scheduler, () -> runIfFollowed(this::grantAllHeads));
+    updateAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::applyChanges));
+    grantAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::grantAllHeads));
     statements.addListener(
         statement -> {
-          if (statement.kind().startsWith(StatementSet.PRIVATE_KIND_PREFIX)) {
+          if (StatementCopy.isPrivate(statement)) {
             invalidateState();
           }
         });
@@ -123,8 +126,8 @@ final class PrivateChannel {
     engine.subscriptions.onChannelChanged(id);
   }
 
-  private void runIfFollowed(Runnable task) {
-    if (engine.followedChannels.findName(id) != null) {
+  private void runIfOpen(Runnable task) {
+    if (copy.isOpen()) {
       tryTask(task);
     }
   }
@@ -153,6 +156,11 @@ final class PrivateChannel {
       ownChanges.deleteStoredRemovals();
     } else if (ownChanges.hasStoredRemovals()) {
       updateAlarm.scheduleWithin(RETRY_DELAY_MILLIS);
+    }
+    if (engine.followedChannels.findName(id) == null) {
+      // Peers leave an archive as soon as they have compared it.
+      grantAllHeads();
+      return;
     }
     grantAlarm.scheduleWithin(
         (long) GRANT_DELAY_MILLIS + engine.random.nextInt(4 * GRANT_DELAY_MILLIS));
@@ -192,31 +200,18 @@ final class PrivateChannel {
     }
     if (!hasLoadedRosterFile) {
       // A lost or restored store must not make this device forget a removal or a key.
-      rosterFiles.getStatements(name).forEach(statements::keepStatement);
+      for (ByteString sealedKey : copy.restoreStatements().sealedKeys()) {
+        isKeyRingStale |= vault.addSealedKey(sealedKey);
+      }
       hasLoadedRosterFile = true;
     }
     publisher.publishPublicKey();
     refreshKeyRing();
     repeatReplacedChanges();
-    if (rosterFiles.setStatements(name, keyRing.getDurableStatements())) {
-      engine.runtime.getDiskExecutor().execute(this::writeRosterFile);
-    }
+    copy.updateFile(vault.getSealedKeys());
     boolean areKeysStored = tryTask(vault::storeKeys);
     publishGrants(KeyRing::getOwnHeads);
     hasUnpublishedChanges = !areKeysStored;
-  }
-
-  /** Runs on a disk thread. */
-  private void writeRosterFile() {
-    try {
-      rosterFiles.writeFile(name);
-    } catch (StoreException e) {
-      engine.storeMonitor.recordFailure(e);
-      engine.scheduler.execute(
-          () -> engine.scheduler.schedule(RETRY_DELAY_MILLIS, this::invalidateState));
-    } catch (BalticException e) {
-      LoggerFactory.getLogger(BalticNode.class).debug("the node has written its rosters", e);
-    }
   }
 
   ChannelAccess getAccess() {
@@ -296,21 +291,29 @@ final class PrivateChannel {
   }
 
   void applyAppointment(Statement appointment) {
-    if (!appointment.kind().equals(ChannelRoster.APPOINTMENT_KIND)
+    MemberId appointee = new MemberId(appointment.key());
+    if (engine.revocations.isRevoked(appointee)) {
+      throw new IllegalArgumentException("member " + appointee + " is revoked");
+    } else if (!appointment.kind().equals(ChannelRoster.APPOINTMENT_KIND)
         || appointment.signer() != null
         || statements.addStatement(appointment) == StatementSet.AddResult.FORGED) {
       throw new IllegalArgumentException(
           "the deployment's authority has not signed this appointment for this channel");
     }
     publishChanges();
-    if (keyRing.getRoster().getAdministrator().value() != appointment.key()) {
+    if (!keyRing.getRoster().getAdministrator().equals(appointee)) {
       throw new IllegalArgumentException("the channel has a later appointment");
     }
   }
 
   /** Encrypts {@code post} for this device alone, until {@link #encryptDraft}. */
   Post sealDraft(Post post) {
-    checkMembership();
+    // A retry of an accepted post stays valid after a removal.
+    if (engine.protocol.getMessaging().getHolders(id, post.id()) == null
+        && engine.store.openLog(id).findOwnPost(post.id()) == null) {
+      // A backup that has the draft then has the epoch, even if its segments are copied later.
+      prepareEpoch();
+    }
     return crypto.sealDraft(post);
   }
 
@@ -365,14 +368,11 @@ final class PrivateChannel {
 
   /** Implements {@link PrivacyPolicy#findRequiredStatements}. */
   @Nullable List<Long> findRequiredStatements() {
-    if (requiredStatements == null && tryTask(this::grantAllHeads)) {
-      Set<ByteString> epochIds = new LinkedHashSet<>();
-      for (Post post : engine.store.getOutbox().getPendingPosts(id)) {
-        ByteString epochId = ChannelCrypto.findEpochId(post.payload());
-        if (epochId != null) {
-          epochIds.add(epochId);
-        }
-      }
+    Set<ByteString> epochIds = new LinkedHashSet<>();
+    if (requiredStatements == null
+        && tryTask(this::grantAllHeads)
+        && tryTask(() -> epochIds.addAll(readUnsavedEpochIds()))
+        && epochIds.stream().allMatch(keyRing::hasEpoch)) {
       KeyEpoch current = keyRing.findCurrentEpoch();
       if (current != null) {
         epochIds.add(current.id());
@@ -393,11 +393,36 @@ final class PrivateChannel {
     return requiredStatements;
   }
 
+  /** After a restore the log may have a draft under another epoch than the outbox. */
+  private List<ByteString> readUnsavedEpochIds() {
+    List<ByteString> epochIds = new ArrayList<>();
+    ChannelLog log = engine.store.openLog(id);
+    for (Post pending : engine.store.getOutbox().getPendingPosts(id)) {
+      FeedPosition position = log.findOwnPost(pending.id());
+      Post logged = position == null ? null : log.readPost(position);
+      Post post = logged != null && logged.hasSameContent(pending) ? logged : pending;
+      ByteString epochId = ChannelCrypto.findEpochId(post.payload());
+      if (epochId != null && !ChannelCrypto.isDraft(post)) {
+        epochIds.add(epochId);
+      }
+    }
+    return epochIds;
+  }
+
+  /** Implements {@link PrivacyPolicy#hasKeyRecipient}. */
+  boolean hasKeyRecipient() {
+    refreshKeyRing();
+    ChannelRoster roster = keyRing.getRoster();
+    List<MemberId> others = roster.getMembers();
+    others.remove(self);
+    return others.isEmpty() || !Collections.disjoint(others, roster.getPublicKeys().keySet());
+  }
+
   /** Only its statement lets this device derive and grant an own key again. */
   private boolean survivesStoreLoss(Statement statement) {
     return !statement.kind().equals(KeyEpoch.KIND)
         || !self.equals(statement.getSignerId())
-        || rosterFiles.isDurable(name, statement);
+        || copy.isDurable(statement);
   }
 
   /** Returns the digest to attach in place of {@code digest}. */

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 
 /**
  * The names of private channels: {@code private:}, the creator's id, 128 secret bits, a colon and a
@@ -16,6 +17,10 @@ final class PrivateChannelNames {
   private static final String PREFIX = "private:";
   private static final int ID_DIGIT_COUNT = 16;
   private static final int LABEL_INDEX = PREFIX.length() + 3 * ID_DIGIT_COUNT + 1;
+
+  /** The digits of a private name, which may follow a mistyped prefix. */
+  private static final Pattern DIGITS =
+      Pattern.compile("(?<!\\p{XDigit})\\p{XDigit}{" + 3 * ID_DIGIT_COUNT + "}:");
 
   private PrivateChannelNames() {}
 
@@ -52,9 +57,19 @@ final class PrivateChannelNames {
     return name.charAt(LABEL_INDEX - 1) == ':';
   }
 
+  /** Returns whether {@code name} is open, but has the prefix or the digits of a private name. */
+  static boolean isMistyped(String name) {
+    return !isPrivate(name)
+        && (hasPrefix(name) || (name.length() > 3 * ID_DIGIT_COUNT && DIGITS.matcher(name).find()));
+  }
+
+  private static boolean hasPrefix(String name) {
+    return name.regionMatches(true, 0, PREFIX, 0, PREFIX.length());
+  }
+
   /** Refuses a mistyped private name, which would otherwise name an open channel. */
   static void checkPrefix(String name) {
-    if (name.regionMatches(true, 0, PREFIX, 0, PREFIX.length()) && !isPrivate(name)) {
+    if (hasPrefix(name) && !isPrivate(name)) {
       throw new IllegalArgumentException(
           "the prefix '"
               + PREFIX

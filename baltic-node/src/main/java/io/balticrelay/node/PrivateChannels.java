@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.store.StoredMessage;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   private static final int MAX_CACHED_ALIAS_COUNT = 16_384;
+  private static final int RETRY_DELAY_MILLIS = 5_000;
 
   /** Fully constructed before the first channel is attached. */
   private final NodeEngine engine;
@@ -38,6 +41,12 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
 
   /** Replaced when it is full, and when a name is added. */
   private volatile Map<Alias, ChannelId> resolvedAliases = new ConcurrentHashMap<>();
+
+  /** For each channel that the protocol has open. Confined to the protocol thread. */
+  private final Map<ChannelId, StatementCopy> copies = new TreeMap<>();
+
+  /** Confined to the protocol thread. */
+  private boolean isStarted;
 
   private record KnownChannel(String name, ChannelId ownAlias) {}
 
@@ -53,6 +62,7 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   /** Makes other channels' posts use the alias of {@code name}, if that is private. */
   void addName(String name) {
     if (PrivateChannelNames.isPrivate(name)) {
+      rosterFiles.addName(name);
       knownChannels.put(
           ChannelId.fromName(name),
           new KnownChannel(name, PrivateChannelNames.computeAlias(name, self)));
@@ -63,7 +73,7 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   void attachChannel(String name, StatementSet statements) {
     if (PrivateChannelNames.isPrivate(name)) {
       addName(name);
-      openChannel(ChannelId.fromName(name), statements);
+      openChannel(ChannelId.fromName(name), statements).getReader().refreshCaughtUp();
     }
   }
 
@@ -71,10 +81,63 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     String name = Objects.requireNonNull(knownChannels.get(id)).name();
     PrivateChannel channel = channelsByName.get(name);
     if (channel == null || !channel.getStatements().equals(statements)) {
-      channel = new PrivateChannel(engine, name, statements, rosterFiles);
+      channel = new PrivateChannel(engine, name, Objects.requireNonNull(copies.get(id)));
       channelsByName.put(name, channel);
     }
     return channel;
+  }
+
+  /** Reports that the engine is fully constructed. Runs on the protocol thread. */
+  void startChannels() {
+    isStarted = true;
+    copies.forEach((id, copy) -> scheduleRestore(id, copy, 0));
+  }
+
+  @Override
+  public void onChannelOpened(ChannelId channel, StatementSet statements) {
+    StatementCopy copy = new StatementCopy(engine, channel, statements, rosterFiles);
+    copies.put(channel, copy);
+    if (isStarted) {
+      scheduleRestore(channel, copy, 0);
+    }
+  }
+
+  /** A former follower still grants keys, and any holder still serves its statements. */
+  private void scheduleRestore(ChannelId id, StatementCopy copy, int delayMillis) {
+    if (!rosterFiles.hasContents(id)
+        && copy.getStatements().getItems(0, -1).stream().noneMatch(StatementCopy::isPrivate)) {
+      return;
+    }
+    engine.scheduler.schedule(
+        delayMillis,
+        () -> {
+          try {
+            if (copy.isOpen() && isPrivate(id)) {
+              openChannel(id, copy.getStatements());
+            } else if (copy.isOpen()) {
+              copy.updateStatements();
+            }
+          } catch (StoreException e) {
+            engine.storeMonitor.recordFailure(e);
+            scheduleRestore(id, copy, RETRY_DELAY_MILLIS);
+          }
+        });
+  }
+
+  @Override
+  public void onChannelClosed(ChannelId channel) {
+    Objects.requireNonNull(copies.remove(channel)).close();
+  }
+
+  @Override
+  public boolean checkStatementCopy(ChannelId channel, List<Long> fingerprints, Runnable onCopied) {
+    try {
+      return fingerprints.isEmpty()
+          || Objects.requireNonNull(copies.get(channel)).checkStatements(fingerprints, onCopied);
+    } catch (StoreException e) {
+      engine.storeMonitor.recordFailure(e);
+      return false;
+    }
   }
 
   /** Does nothing unless {@code name} is an attached private channel. */
@@ -119,16 +182,31 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   /** Blocks until the name and the roster are durable, if {@code name} is private. */
   void writeRosterFile(String name) {
     if (PrivateChannelNames.isPrivate(name)) {
-      rosterFiles.writeFile(name);
+      rosterFiles.addName(name);
+      rosterFiles.writeFile(ChannelId.fromName(name));
     }
   }
 
   Post sealDraft(String name, Post post) {
+    checkSpelling(name);
     return PrivateChannelNames.isPrivate(name) ? getChannel(name).sealDraft(post) : post;
   }
 
   Digest sealDigest(String name, Digest digest) {
+    checkSpelling(name);
     return PrivateChannelNames.isPrivate(name) ? getChannel(name).sealDigest(digest) : digest;
+  }
+
+  /** An open channel of release 0.1.0 may have such a name, but then it also has messages. */
+  private void checkSpelling(String name) {
+    if (PrivateChannelNames.isMistyped(name)
+        && engine.store.getReader(ChannelId.fromName(name)).getMessageCount() == 0) {
+      throw new IllegalArgumentException(
+          "'"
+              + name
+              + "' resembles the name of a private channel, but would not be encrypted;"
+              + " use the exact name that its creation returned");
+    }
   }
 
   /** Returns a copy of the payload, which is decrypted if the channel is private. */
@@ -207,12 +285,13 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
 
   @Override
   public boolean needsKey(ChannelId channel, Post draft) {
-    return isPrivate(channel) && ChannelCrypto.isDraft(draft);
+    // Without the name, neither the key nor the required statements of a private post are known.
+    return isPrivate(channel) ? ChannelCrypto.isDraft(draft) : draft.isEncrypted();
   }
 
   @Override
   public @Nullable Post encryptDraft(ChannelId channel, StatementSet statements, Post draft) {
-    return openChannel(channel, statements).encryptDraft(draft);
+    return isPrivate(channel) ? openChannel(channel, statements).encryptDraft(draft) : null;
   }
 
   @Override
@@ -220,6 +299,11 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     return isPrivate(channel)
         ? openChannel(channel, statements).findRequiredStatements()
         : List.of();
+  }
+
+  @Override
+  public boolean hasKeyRecipient(ChannelId channel, StatementSet statements) {
+    return !isPrivate(channel) || openChannel(channel, statements).hasKeyRecipient();
   }
 
   @Override

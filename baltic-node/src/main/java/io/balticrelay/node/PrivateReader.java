@@ -43,7 +43,7 @@ final class PrivateReader {
   /** The authors, none of them a member, for whose messages a timeout or a sync is running. */
   private final Set<MemberId> awaitedAuthors = ConcurrentHashMap.newKeySet();
 
-  /** The epoch of the last message of a member at which a reader has had to wait. */
+  /** The epoch of the last message of a listed author at which a reader has had to wait. */
   private volatile @Nullable ByteString blockingEpochId;
 
   /** The messages through this offset arrived before the last comparison of statements ended. */
@@ -68,7 +68,7 @@ final class PrivateReader {
             WireReader.decodeValue(ByteBuffer.wrap(value), WireReader::readVarint));
       }
     }
-    setCaughtUp(isCaughtUp());
+    refreshCaughtUp();
   }
 
   /** Decrypts a post. {@code offset} is 0 if it is in no stream. */
@@ -76,8 +76,9 @@ final class PrivateReader {
     ByteString epochId = ChannelCrypto.findEpochId(post.payload());
     if (epochId == null) {
       return Plaintext.INVALID;
-    } else if (author.equals(self) && ChannelCrypto.isDraft(post)) {
-      return Plaintext.fromBytes(crypto.openDraft(post));
+    } else if (ChannelCrypto.isDraft(post)) {
+      // No grant can deliver the key of another author's draft.
+      return author.equals(self) ? Plaintext.fromBytes(crypto.openDraft(post)) : Plaintext.INVALID;
     }
     KeyRing keyRing = keyRingSupplier.get();
     ChannelRoster roster = keyRing.getRoster();
@@ -86,9 +87,14 @@ final class PrivateReader {
       return Plaintext.fromBytes(crypto.openPost(key, author, post));
     } else if (offset > 0 && offset <= skippedOffsets.getOrDefault(author, 0L)) {
       return Plaintext.INVALID;
-    } else if (roster.isMember(author)) {
+    }
+    if (roster.isListed(author)) {
       blockingEpochId = epochId;
-    } else if (offset > 0 && roster.isMember(self) && awaitedAuthors.add(author)) {
+    }
+    if (!roster.isMember(author)
+        && offset > 0
+        && roster.isMember(self)
+        && awaitedAuthors.add(author)) {
       engine.scheduler.execute(() -> awaitStatements(author, offset));
     }
     return Plaintext.PENDING;
@@ -115,12 +121,11 @@ final class PrivateReader {
         });
   }
 
-  /** A former member's messages may have been saved under a key that is still to arrive. */
+  /** A removed author still grants its keys when it returns. A revoked one cannot return. */
   private boolean isSkippable(MemberId author) {
     KeyRing keyRing = keyRingSupplier.get();
     ChannelRoster roster = keyRing.getRoster();
-    return !roster.isListed(author)
-        || (!roster.isMember(author) && keyRing.getAwaitedIds().isEmpty());
+    return !roster.isListed(author) || (roster.isRevoked(author) && !keyRing.mayReceiveKey());
   }
 
   private void skipMessages(MemberId author, long lastOffset) {
@@ -132,6 +137,7 @@ final class PrivateReader {
         failure -> {
           if (failure == null) {
             skippedOffsets.merge(author, offset, Math::max);
+            blockingEpochId = null;
             resumeStreams(author);
           } else {
             onSkipFailed(author, failure);
@@ -155,6 +161,11 @@ final class PrivateReader {
     if (roster.isListed(author) && !roster.isMember(author)) {
       skipMessages(author, getMessageCount());
     }
+  }
+
+  /** The protocol reports no change while the channel is not followed. */
+  void refreshCaughtUp() {
+    setCaughtUp(isCaughtUp());
   }
 
   void setCaughtUp(boolean isCaughtUp) {

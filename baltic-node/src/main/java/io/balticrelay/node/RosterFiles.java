@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StoreException;
@@ -10,117 +11,172 @@ import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The directory {@code identity/private-channels}: the name, the roster, the members' public keys
- * and the epochs of each private channel that the device has followed. It holds no secret key.
- * Thread-safe; only the constructor, {@link #writeFile} and {@link #close} block.
+ * The directory {@code identity/private-channels}: a file for each private channel that the device
+ * has followed, or acknowledged a post in. It has the name, which is empty unless the device has
+ * followed the channel, and the {@link Contents}. Thread-safe.
  */
 final class RosterFiles implements AutoCloseable {
   private final Path directory;
-  private final Map<String, List<Statement>> latestStatements = new ConcurrentHashMap<>();
-  private final Map<String, List<Statement>> durableStatements = new ConcurrentHashMap<>();
+  private final Map<ChannelId, String> names = new ConcurrentHashMap<>();
+
+  /** The name in each file, by the file's name. It is empty if it could not be read. */
+  private final Map<String, String> storedNames = new ConcurrentHashMap<>();
+
+  private final Map<ChannelId, Contents> unwrittenContents = new ConcurrentHashMap<>();
 
   /** Guarded by this. */
   private boolean isClosed;
 
+  /**
+   * What must survive the loss of the store.
+   *
+   * @param statements the private statements, whose signatures the reader checks
+   * @param sealedKeys the result of {@link KeyVault#getSealedKeys}
+   */
+  record Contents(List<Statement> statements, List<ByteString> sealedKeys) {
+    static final Contents EMPTY = new Contents(List.of(), List.of());
+  }
+
   RosterFiles(Path dataDirectory) throws IOException {
     directory = DeviceIdentity.getDirectory(dataDirectory).resolve("private-channels");
-    if (Files.exists(directory)) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "????????????????")) {
-        for (Path file : files) {
-          Contents contents = readFile(file);
-          if (contents != null) {
-            durableStatements.put(contents.name(), contents.statements());
-          }
-        }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "????????????????")) {
+      for (Path file : files) {
+        storedNames.put(file.getFileName().toString(), "");
+        loadName(file);
       }
+    } catch (NoSuchFileException e) {
+      LoggerFactory.getLogger(BalticNode.class).debug("{} does not exist yet", directory);
     }
-    latestStatements.putAll(durableStatements);
   }
 
-  Set<String> getNames() {
-    return latestStatements.keySet();
+  /** Reads only the start of {@code file}, so that damage after the name does not lose it. */
+  private void loadName(Path file) {
+    try (SeekableByteChannel input = Files.newByteChannel(file)) {
+      ByteBuffer start = ByteBuffer.allocate(Long.BYTES + ChannelNames.MAX_BYTES);
+      input.read(start);
+      readName(file, new WireReader(ByteBuffer.wrap(start.array(), 0, start.position())));
+    } catch (IOException | MalformedDataException e) {
+      LoggerFactory.getLogger(BalticNode.class)
+          .warn("cannot read {}; follow the channel to publish its posts: {}", file, e.toString());
+    }
   }
 
-  /** Returns the latest statements, whose signatures the caller checks. */
-  List<Statement> getStatements(String name) {
-    return latestStatements.getOrDefault(name, List.of());
+  private void readName(Path file, WireReader reader) {
+    String name =
+        StandardCharsets.UTF_8.decode(reader.readBuffer(ChannelNames.MAX_BYTES)).toString();
+    ChannelId id = ChannelId.fromName(name);
+    if (getFile(id).equals(file)) {
+      names.put(id, name);
+      storedNames.put(id.toString(), name);
+    }
   }
 
-  /** Sets what {@link #writeFile} writes. Returns whether that differs from the file. */
-  boolean setStatements(String name, List<Statement> statements) {
-    latestStatements.put(name, statements);
-    return !statements.equals(durableStatements.get(name));
+  Collection<String> getNames() {
+    return names.values();
   }
 
-  boolean isDurable(String name, Statement statement) {
-    return durableStatements.getOrDefault(name, List.of()).contains(statement);
+  /** Makes the next {@link #writeFile} of that channel store {@code name}. */
+  void addName(String name) {
+    names.put(ChannelId.fromName(name), name);
   }
 
-  /** Makes the name and the latest statements durable, unless they are. */
-  synchronized void writeFile(String name) {
-    List<Statement> statements = getStatements(name);
+  boolean hasContents(ChannelId id) {
+    return unwrittenContents.containsKey(id) || storedNames.containsKey(id.toString());
+  }
+
+  /**
+   * Returns the latest contents, and blocks if they are only in the file.
+   *
+   * @throws StoreException if the file cannot be read
+   */
+  Contents readContents(ChannelId id) {
+    Contents unwritten = unwrittenContents.get(id);
+    if (unwritten != null) {
+      return unwritten;
+    }
+    Path file = getFile(id);
+    try {
+      ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+      WireReader reader = new WireReader(bytes);
+      readName(file, reader);
+      List<Statement> statements = reader.readList(Integer.MAX_VALUE, Statement::readFrom);
+      // The files that belong to store format 3 end here.
+      return new Contents(
+          statements,
+          bytes.hasRemaining()
+              ? reader.readList(Integer.MAX_VALUE, RosterFiles::readSealedKey)
+              : List.of());
+    } catch (NoSuchFileException e) {
+      return Contents.EMPTY;
+    } catch (MalformedDataException e) {
+      LoggerFactory.getLogger(BalticNode.class).warn("{} is damaged, and is replaced", file);
+      return Contents.EMPTY;
+    } catch (IOException e) {
+      throw new StoreException("cannot read " + file + ": " + e, false, e);
+    }
+  }
+
+  private static ByteString readSealedKey(WireReader reader) {
+    return ByteString.copyFrom(reader.readBytes(ChannelCrypto.SEALED_KEY_BYTES));
+  }
+
+  /** Sets what {@link #writeFile} writes. */
+  void setContents(ChannelId id, Contents contents) {
+    unwrittenContents.put(id, contents);
+  }
+
+  /** Blocks until the name and the latest contents are durable. */
+  synchronized void writeFile(ChannelId id) {
     if (isClosed) {
       throw ProtocolCalls.createClosedException();
-    } else if (statements.equals(durableStatements.get(name))) {
+    } else if (!unwrittenContents.containsKey(id)
+        && names.getOrDefault(id, "").equals(storedNames.get(id.toString()))) {
       return;
     }
+    Contents contents = readContents(id);
+    String name = names.getOrDefault(id, "");
     try {
       Files.createDirectories(directory);
     } catch (IOException e) {
       throw new StoreException("cannot create " + directory + ": " + e, false, e);
     }
     DurableFiles.replaceFile(
-        directory.resolve(ChannelId.fromName(name).toString()),
+        getFile(id),
         WireWriter.encodeValue(
             writer -> {
               writer.writeBuffer(StandardCharsets.UTF_8.encode(name));
-              writer.writeList(statements, Statement::writeTo);
+              writer.writeList(contents.statements, Statement::writeTo);
+              writer.writeList(
+                  contents.sealedKeys, (key, output) -> output.writeBytes(key.toByteArray()));
             }));
-    durableStatements.put(name, statements);
+    storedNames.put(id.toString(), name);
+    unwrittenContents.remove(id, contents);
   }
 
   /** Writes what is outstanding, so that no write follows the release of the data directory. */
   @Override
   public synchronized void close() {
     try {
-      getNames().forEach(this::writeFile);
+      unwrittenContents.keySet().forEach(this::writeFile);
     } finally {
       isClosed = true;
     }
   }
 
-  private static @Nullable Contents readFile(Path file) {
-    try {
-      return WireReader.decodeValue(
-          ByteBuffer.wrap(Files.readAllBytes(file)),
-          reader ->
-              new Contents(
-                  StandardCharsets.UTF_8
-                      .decode(reader.readBuffer(ChannelNames.MAX_BYTES))
-                      .toString(),
-                  reader.readList(Integer.MAX_VALUE, Statement::readFrom)));
-    } catch (NoSuchFileException e) {
-      return null;
-    } catch (MalformedDataException e) {
-      LoggerFactory.getLogger(BalticNode.class).warn("{} is damaged, and is ignored", file);
-      return null;
-    } catch (IOException e) {
-      throw new StoreException("cannot read " + file + ": " + e, false, e);
-    }
+  private Path getFile(ChannelId id) {
+    return directory.resolve(id.toString());
   }
-
-  private record Contents(String name, List<Statement> statements) {}
 }

@@ -3,6 +3,7 @@ package io.balticrelay.node;
 import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
@@ -12,9 +13,12 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.store.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +83,71 @@ final class KeyDistributionTest extends OfflineChannelFixture {
     assertThat(posts)
         .filteredOn(post -> isReadable(restarted, creator, post))
         .containsExactly(posts.get(0));
+  }
+
+  @Test
+  void formerMemberKeepsItsKeyAfterTheEvictionOfItsGrantAndTheLossOfItsStore() throws IOException {
+    NodeEngine former = startMember("former");
+    addSyntheticMembers(ChannelMembers.MAX_MEMBER_COUNT - 2);
+    Post post = encryptPost(creator);
+    waitUntilReadable(creator, former, creator, post);
+    setMember(getId(former), false);
+    for (int index = 1; index <= 25; index++) {
+      setMember(new MemberId(index), true);
+      setMember(new MemberId(index), false);
+      encryptPost(creator);
+    }
+    copyAllStatements(creator, former);
+    awaitRequiredStatements(former);
+    assertThat(findGrants(former, former)).as("grants that the quota has not evicted").isEmpty();
+    former.stopNode(false);
+    new TestDeployment(directory).deleteStore("former");
+
+    NodeEngine restored = startEngine("former");
+    awaitRequiredStatements(restored);
+    copyAllStatements(creator, restored);
+
+    assertThat(isReadable(restored, creator, post)).isTrue();
+  }
+
+  @Test
+  void draftOfAnotherAuthorIsInvalid() throws IOException {
+    NodeEngine author = startMember("author");
+    Post draft =
+        new ChannelCrypto(author.identity, channel).sealDraft(new Post(1, ByteBuffer.allocate(1)));
+
+    assertThat(creator.privateChannels.openPost(channel, getId(author), draft, 1))
+        .isEqualTo(Plaintext.INVALID);
+  }
+
+  @Test
+  void mistypedNameInTheChannelsFileTakesNoPostAndNoDigest() throws IOException {
+    List<String> names =
+        List.of(channel.substring(0, 30) + channel.substring(31), channel.substring(1));
+    startEngine("member").stopNode(false);
+    Files.write(directory.resolve("member/identity/channels"), names);
+    BalticNode node = new BalticNode(startEngine("member"));
+
+    for (String name : names) {
+      assertThatThrownBy(() -> awaitResult(node.postMessage(name, new byte[1]).stored()))
+          .hasMessageContaining("would not be encrypted");
+      assertThatThrownBy(() -> awaitResult(node.attachDigest(name, new LastWriterWinsMap())))
+          .hasMessageContaining("would not be encrypted");
+    }
+  }
+
+  @Test
+  void openChannelWithTheReservedPrefixAndMessagesStillTakesPosts() throws IOException {
+    String name = "private:notes";
+    startEngine("member").stopNode(false);
+    Files.write(directory.resolve("member/identity/channels"), List.of(name));
+    NodeEngine member = startEngine("member");
+    appendPost(member, creator, name, new Post(1, ByteBuffer.allocate(1)));
+    BalticNode node = new BalticNode(member);
+
+    awaitResult(node.postMessage(name, new byte[1]).stored());
+
+    assertThat(awaitResult(node.getStoredPosts())).hasSize(1);
   }
 
   @Test
@@ -181,6 +250,28 @@ final class KeyDistributionTest extends OfflineChannelFixture {
     assertThat(TestDeployment.readMessages(stream, 2))
         .extracting(Message::channel)
         .containsExactly(channel, "open");
+  }
+
+  @Test
+  void outsidersStatementMakesNoStaleRosterCountAsRecent() throws IOException {
+    NodeEngine reader = startMember("reader");
+    NodeEngine outsider = startEngine("outsider");
+    setMember(getId(reader), false);
+    copyAllStatements(creator, reader);
+    setMember(getId(reader), true);
+    appendPost(reader, creator, channel, encryptPost(creator));
+    PrivateChannel target = getChannel(reader);
+
+    addStatements(
+        reader,
+        List.of(
+            signStatement(
+                outsider, ChannelRoster.MEMBER_KIND, 1, Long.MAX_VALUE - 1, ByteString.EMPTY)));
+    awaitResult(reader.calls.runCall(() -> target.setCaughtUp(true)));
+
+    StoredMessage message =
+        reader.store.getReader(ChannelId.fromName(channel)).read(0, 1, 1024).get(0);
+    assertThat(target.getReader().isExcluded(message)).isFalse();
   }
 
   @Test

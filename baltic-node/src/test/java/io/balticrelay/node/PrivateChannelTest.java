@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
@@ -220,8 +221,10 @@ final class PrivateChannelTest {
     MemberId memberId =
         DeviceIdentity.loadIdentity(deployment.getDataDirectory("member")).getMemberId();
     awaitResult(creator.addChannelMember(channel, memberId));
+    BalticNode keyHolder = startMember("key-holder");
     saveText(creator, "private");
     awaitResult(creator.postMessage(CHANNEL, encodeText("open")).saved());
+    keyHolder.close();
     creator.close();
     NodeEngine engine =
         NodeEngine.startNode(
@@ -256,6 +259,10 @@ final class PrivateChannelTest {
         NodeEngine.startNode(
             deployment.createBuilder("faulty").addContact(contact).addChannel(channel));
     try {
+      // A correct device sequences no post whose epoch it lacks.
+      awaitResult(
+          engine.calls.runCall(
+              () -> engine.protocol.getMessaging().setPrivacyPolicy(PrivacyPolicy.NONE)));
       for (int size : List.of(1, 100)) {
         Post post = new Post(size, ByteBuffer.wrap(encodeText("x".repeat(size))));
         awaitResult(

@@ -177,6 +177,19 @@ final class RosterChangeTest extends OfflineChannelFixture {
   }
 
   @Test
+  void appointmentOfARevokedDeviceIsRefused() throws IOException {
+    NodeEngine revoked = startMember("revoked");
+    awaitResult(
+        new BalticNode(creator)
+            .applyRevocation(Authority.fromSeed(1).revokeDevice(getId(revoked))));
+
+    assertThatThrownBy(() -> appointAdministrator(creator, revoked))
+        .hasMessageContaining("is revoked");
+
+    assertThat(getMembers(creator).administrator()).isEqualTo(getId(creator));
+  }
+
+  @Test
   void additionOfAPresentMemberOutlastsARemovalFromBeforeARestore() {
     setMember(OTHER_ID, true);
     long version = getMembers(creator).version();

@@ -1,6 +1,7 @@
 package io.balticrelay.cli.device;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.node.ChannelNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,10 @@ final class StatusChecks {
             Finding.createWarning(
                 "unsaved",
                 channel + ": " + unsavedCount + " own posts are not yet saved",
-                "Stay online until they are, before you erase or retire this device."));
+                "Stay online until they are, before you erase or retire this device."
+                    + (ChannelNames.isPrivate(channel)
+                        ? " Another member must have followed the channel; see 'baltic channel list'."
+                        : "")));
   }
 
   static Optional<Finding> checkUncounted(JsonNode status) {

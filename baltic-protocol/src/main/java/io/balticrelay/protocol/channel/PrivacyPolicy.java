@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the protocol must know of the private channels in which this device posts. */
+/** What the protocol must know of the private channels that this device posts in or holds. */
 public interface PrivacyPolicy {
   /** The policy of a device without private channels. */
   PrivacyPolicy NONE = channel -> channel;
@@ -54,6 +54,27 @@ public interface PrivacyPolicy {
    */
   default @Nullable List<Long> findRequiredStatements(ChannelId channel, StatementSet statements) {
     return List.of();
+  }
+
+  /** Returns false while {@code channel} has other members, and none of them can get a key. */
+  default boolean hasKeyRecipient(ChannelId channel, StatementSet statements) {
+    return true;
+  }
+
+  /**
+   * Reports each channel that the device starts to carry or serve, whether or not it is private.
+   */
+  default void onChannelOpened(ChannelId channel, StatementSet statements) {}
+
+  default void onChannelClosed(ChannelId channel) {}
+
+  /**
+   * Returns whether the statements with {@code fingerprints} would survive the loss of the store's
+   * state files. Otherwise it starts to copy them, and {@code onCopied} may run afterwards.
+   */
+  default boolean checkStatementCopy(
+      ChannelId channel, List<Long> fingerprints, Runnable onCopied) {
+    return true;
   }
 
   /** Returns whether two payloads of one own post id have the same plaintext. */

@@ -80,7 +80,8 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
     return Identifiers.hashToLong(input);
   }
 
-  private boolean isEncrypted() {
+  /** Returns whether it is a post or a draft of a private channel. */
+  public boolean isEncrypted() {
     return header != null && header.keyEpoch() != 0;
   }
 

@@ -96,6 +96,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   @Override
   public void setPrivacyPolicy(PrivacyPolicy policy) {
     context.setPrivacyPolicy(policy);
+    sessions.forEach((id, session) -> policy.onChannelOpened(id, session.getStatements()));
   }
 
   @Override
@@ -350,12 +351,14 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
     ChannelSession session = new ChannelSession(new Channel(context, channel, role), shared);
     sessions.put(channel, session);
     session.getStatements().addListener(pruner::onStatement);
+    context.getPrivacyPolicy().onChannelOpened(channel, session.getStatements());
     return session.getReplication();
   }
 
   @Override
   public void closeSession(ChannelId channel) {
     Objects.requireNonNull(sessions.remove(channel)).close();
+    context.getPrivacyPolicy().onChannelClosed(channel);
   }
 
   @Override

@@ -98,7 +98,7 @@ public final class Publisher {
                 timestampMillis,
                 writer.getDraftClock(timestampMillis),
                 applyAliases(dependencies),
-                0,
+                context.getPrivacyPolicy().isPrivate(channel) ? 1 : 0,
                 HeaderExtension.encodeSaveState(unsaved, dependencies.size(), savedLengths)));
     boolean mayBeRetry = writer.mayBeInFeed(post);
     order.markUnrecorded(channel);

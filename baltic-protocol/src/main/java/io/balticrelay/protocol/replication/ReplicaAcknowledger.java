@@ -21,6 +21,7 @@ final class ReplicaAcknowledger {
   private final Channel channel;
   private final NodeContext context;
   private final ChannelReplication.Host host;
+  private final Alarm deferralAlarm;
   private final Map<ChannelPeer, Set<FeedPosition>> awaitedPositions = new LinkedHashMap<>();
 
   /** Each peer's latest request that names a missing statement. Its author repeats the others. */
@@ -30,7 +31,7 @@ final class ReplicaAcknowledger {
     this.channel = channel;
     this.context = channel.getContext();
     this.host = host;
-    Alarm deferralAlarm = context.createAlarm(this::retryDeferredRequests);
+    this.deferralAlarm = context.createAlarm(this::retryDeferredRequests);
     host.getStatements().addListener(statement -> deferralAlarm.scheduleWithin(0));
   }
 
@@ -41,7 +42,11 @@ final class ReplicaAcknowledger {
   }
 
   void onRequest(ChannelPeer peer, ReplicateRequest request) {
-    if (!host.getStatements().containsAll(request.requiredStatements())) {
+    List<Long> required = request.requiredStatements();
+    if (!host.getStatements().containsAll(required)
+        || !context
+            .getPrivacyPolicy()
+            .checkStatementCopy(channel.getId(), required, () -> deferralAlarm.scheduleWithin(0))) {
       deferredRequests.put(peer, request);
       return;
     }

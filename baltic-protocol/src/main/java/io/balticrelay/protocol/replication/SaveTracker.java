@@ -256,7 +256,7 @@ final class SaveTracker {
   private void requestAcknowledgements(
       List<FeedPosition> ends, List<ChannelPeer> peers, boolean isOffer, boolean isForwardable) {
     List<Long> requiredStatements =
-        ends.isEmpty()
+        ends.isEmpty() || !context.getPrivacyPolicy().hasKeyRecipient(channel.getId(), statements)
             ? null
             : context.getPrivacyPolicy().findRequiredStatements(channel.getId(), statements);
     if (requiredStatements == null) {

@@ -237,13 +237,31 @@ final class QuietPeriod {
     }
   }
 
+  /** A post must not be saved while other members exist, and none of them can get its key. */
+  private boolean hasKeyRecipient(Device author, ModelChannel channel) {
+    List<Device> members =
+        world.devices.stream()
+            .filter(other -> other != author && !other.isRevoked)
+            .filter(other -> other.getFollowing(channel).isMember)
+            .toList();
+    return members.isEmpty()
+        || members.stream()
+            .anyMatch(
+                member ->
+                    member.getFollowing(channel).announcedMillis != ModelPost.NEVER
+                        || (onlineDevices.contains(member)
+                            && member.getFollowing(channel).isFetched()));
+  }
+
   private void checkSaved(Device device) {
     for (int index : device.store.unsavedPosts.stream().toArray()) {
       ModelPost post = world.posts.get(index);
       // A device that is no member cannot post, and one without the roster cannot choose a key.
       boolean mayPost =
           !post.channel.isPrivate()
-              || (device.getFollowing(post.channel).isMember && isAdministered(post.channel));
+              || (device.getFollowing(post.channel).isMember
+                  && isAdministered(post.channel)
+                  && hasKeyRecipient(device, post.channel));
       // A holder needs the author's whole feed, which an application may have excluded.
       long candidateCount =
           onlineDevices.stream()

@@ -1,0 +1,157 @@
+package io.balticrelay.node;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.node.RosterFiles.Contents;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the private statements of an open channel to {@link RosterFiles} and back, because its log
+ * is unreadable without them. Confined to the protocol thread.
+ */
+final class StatementCopy {
+  private static final int RETRY_DELAY_MILLIS = 1_000;
+
+  private final NodeEngine engine;
+  private final ChannelId id;
+  private final StatementSet statements;
+  private final RosterFiles files;
+
+  /** What the file has or is to get. Null until the file has been read. */
+  private @Nullable Contents latestContents;
+
+  private Set<Long> durableFingerprints = Set.of();
+  private Runnable writeListener = () -> {};
+  private boolean hasNewStatements = true;
+  private boolean isWriting;
+  private boolean isOpen = true;
+
+  StatementCopy(NodeEngine engine, ChannelId id, StatementSet statements, RosterFiles files) {
+    this.engine = engine;
+    this.id = id;
+    this.statements = statements;
+    this.files = files;
+    statements.addListener(statement -> hasNewStatements |= isPrivate(statement));
+  }
+
+  static boolean isPrivate(Statement statement) {
+    return statement.kind().startsWith(StatementSet.PRIVATE_KIND_PREFIX);
+  }
+
+  StatementSet getStatements() {
+    return statements;
+  }
+
+  /** Returns false once the protocol has closed the channel, and so no longer uses the set. */
+  boolean isOpen() {
+    return isOpen;
+  }
+
+  void close() {
+    isOpen = false;
+    writeListener = () -> {};
+  }
+
+  /**
+   * Adds the file's statements to the set, at the first call.
+   *
+   * @throws StoreException if the file cannot be read
+   */
+  Contents restoreStatements() {
+    if (latestContents != null) {
+      return latestContents;
+    }
+    Contents contents = files.readContents(id);
+    contents.statements().forEach(statements::keepStatement);
+    latestContents = contents;
+    // An earlier session may have left them unwritten.
+    startWrite(contents);
+    return contents;
+  }
+
+  /** Starts to write the present statements and {@code sealedKeys}, unless the file has them. */
+  void updateFile(List<ByteString> sealedKeys) {
+    Contents previous = restoreStatements();
+    List<Statement> privateStatements = statements.getItems(0, -1);
+    privateStatements.removeIf(statement -> !isPrivate(statement));
+    hasNewStatements = false;
+    Contents contents = new Contents(privateStatements, sealedKeys);
+    if (!contents.equals(previous)) {
+      latestContents = contents;
+      files.setContents(id, contents);
+      startWrite(contents);
+    }
+  }
+
+  /** Like {@link #updateFile}, with the keys that the file has. */
+  void updateStatements() {
+    updateFile(restoreStatements().sealedKeys());
+  }
+
+  boolean isDurable(Statement statement) {
+    return durableFingerprints.contains(statement.computeFingerprint());
+  }
+
+  /**
+   * Returns whether the file has the private ones of the statements with {@code fingerprints}, all
+   * of which the set has. Otherwise {@code onWritten} runs after the next write.
+   *
+   * @throws StoreException if the file cannot be read
+   */
+  boolean checkStatements(List<Long> fingerprints, Runnable onWritten) {
+    if (durableFingerprints.containsAll(fingerprints)) {
+      return true;
+    } else if (hasNewStatements) {
+      updateStatements();
+    }
+    writeListener = onWritten;
+    return !isWriting;
+  }
+
+  private void startWrite(Contents contents) {
+    if (!isWriting) {
+      isWriting = true;
+      engine.runtime.getDiskExecutor().execute(() -> writeFile(contents));
+    }
+  }
+
+  /** Runs on a disk thread. */
+  private void writeFile(Contents contents) {
+    try {
+      files.writeFile(id);
+      Set<Long> fingerprints =
+          contents.statements().stream()
+              .map(Statement::computeFingerprint)
+              .collect(Collectors.toSet());
+      engine.scheduler.execute(() -> finishWrite(contents, fingerprints));
+    } catch (StoreException e) {
+      engine.storeMonitor.recordFailure(e);
+      engine.scheduler.execute(
+          () ->
+              engine.scheduler.schedule(
+                  RETRY_DELAY_MILLIS,
+                  () -> {
+                    isWriting = false;
+                    startWrite(restoreStatements());
+                  }));
+    } catch (BalticException e) {
+      LoggerFactory.getLogger(BalticNode.class).debug("the node has written its rosters", e);
+    }
+  }
+
+  private void finishWrite(Contents contents, Set<Long> fingerprints) {
+    isWriting = false;
+    durableFingerprints = fingerprints;
+    if (!contents.equals(latestContents)) {
+      startWrite(restoreStatements());
+    }
+    writeListener.run();
+  }
+}

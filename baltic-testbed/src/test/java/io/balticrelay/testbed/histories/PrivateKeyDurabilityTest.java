@@ -1,0 +1,287 @@
+package io.balticrelay.testbed.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.node.Appointments;
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.ChannelAccess;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.PostReceipt;
+import io.balticrelay.node.Subscription;
+import io.balticrelay.protocol.identity.ChannelId;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The keys of saved private posts outlive their authors and other files. Runs in virtual time. */
+class PrivateKeyDurabilityTest {
+  private static final int DEVICE_COUNT = 6;
+
+  /** Exceeds the timeouts of readers and of searches. */
+  private static final int SETTLE_MILLIS = 90_000;
+
+  private World world;
+  private Device creator;
+  private Device member;
+  private Device newcomer;
+  private String channel;
+
+  @BeforeEach
+  void createChannel(@TempDir Path directory) throws IOException {
+    world = new World(new Random(1), DEVICE_COUNT, directory, null);
+    for (int index = 0; index < DEVICE_COUNT; index++) {
+      world.devices.add(new Device(world, index));
+    }
+    world.devices.forEach(Device::bringOnline);
+    creator = world.devices.get(2);
+    member = world.devices.get(3);
+    newcomer = world.devices.get(4);
+    channel = world.awaitResult(creator.getNode().createPrivateChannel("hr"));
+    world.runFor(SETTLE_MILLIS);
+  }
+
+  @AfterEach
+  void releaseDevices() {
+    world.devices.forEach(Device::releaseProcess);
+    world.engine.close();
+  }
+
+  @Test
+  void streamWaitsForTheKeyOfAFormerMemberThatIsOffline() {
+    saveText(creator, "first");
+    addMember(member);
+    creator.setDisconnected(true);
+    followChannel(member);
+    BalticNode node = member.getNode();
+    String appointment =
+        Appointments.signAppointment(
+            world.authority,
+            channel,
+            member.id,
+            world.awaitResult(node.getChannelMembers(channel)));
+    world.awaitResult(node.applyAppointment(channel, appointment));
+    world.awaitResult(node.removeChannelMember(channel, creator.id));
+    saveText(member, "second");
+
+    assertThat(readTexts(member)).isEmpty();
+    world.runFor(SETTLE_MILLIS);
+    assertThat(readTexts(member)).isEmpty();
+    assertThat(world.awaitResult(node.getStatus()).channels().get(channel).access())
+        .isEqualTo(ChannelAccess.AWAITING_KEY);
+
+    creator.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+    assertThat(readTexts(member)).containsExactly("first", "second");
+  }
+
+  @Test
+  void postIsSavedOnlyOnceAnotherMemberCanGetItsKey() throws IOException {
+    addMember(member);
+    PostReceipt receipt = postText(creator, "first");
+    world.runFor(SETTLE_MILLIS);
+    assertThat(receipt.saved()).isNotDone();
+
+    world.awaitResult(member.getNode().followChannel(channel));
+    world.awaitResult(receipt.saved());
+    creator.killProcess();
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(member)).containsExactly("first");
+  }
+
+  @Test
+  void holdersThatHaveLostTheirStateFilesStillServeTheKey() throws IOException {
+    addMember(member);
+    followChannel(member);
+    member.setDisconnected(true);
+    saveText(creator, "first");
+    creator.killProcess();
+    for (Device holder : world.devices) {
+      if (holder != creator && holder != member) {
+        holder.killProcess();
+        for (Path file : listFiles(holder.directory.resolve("store"))) {
+          if (file.endsWith("state")) {
+            Files.delete(file);
+          }
+        }
+        holder.bringOnline();
+      }
+    }
+
+    member.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(member)).containsExactly("first");
+  }
+
+  @Test
+  void memberThatHasUnfollowedStillGrantsItsKeys() {
+    addMember(member);
+    followChannel(member);
+    saveText(creator, "first");
+    addMember(newcomer);
+    creator.closeProcess();
+    world.awaitResult(member.getNode().unfollowChannel(channel));
+    member.closeProcess();
+    member.bringOnline();
+
+    followChannel(newcomer);
+
+    assertThat(readTexts(newcomer)).containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void draftIsNeverPublishedWithoutItsChannelsName(boolean isNameLost) throws IOException {
+    addMember(member);
+    followChannel(member);
+    member.setDisconnected(true);
+    world.awaitResult(postText(member, "first").stored());
+    world.awaitResult(member.getNode().unfollowChannel(channel));
+    member.closeProcess();
+    Path file =
+        member.directory.resolve("identity/private-channels/" + ChannelId.fromName(channel));
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, isNameLost ? 0 : bytes.length - 1));
+
+    member.bringOnline();
+    world.runFor(SETTLE_MILLIS);
+    assertThat(world.awaitResult(member.getNode().getStoredPosts())).hasSize(isNameLost ? 1 : 0);
+    followChannel(member);
+
+    assertThat(readTexts(creator)).containsExactly("first");
+  }
+
+  @Test
+  void backupWhoseSegmentsAreNewerHasTheKeyOfItsDraft() throws IOException {
+    Path backup = storeDraftAndCopyDirectory();
+
+    restoreBackupWithPresentSegments(backup);
+    saveText(creator, "second");
+    followChannel(member);
+
+    assertThat(readTexts(member)).containsExactly("first", "second");
+  }
+
+  @Test
+  void loggedPostWhoseEpochIsLostIsNotReportedAsSaved() throws IOException {
+    Path backup = storeDraftAndCopyDirectory();
+    // The draft now gets an epoch that the backup lacks.
+    world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
+
+    restoreBackupWithPresentSegments(backup);
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(world.awaitResult(creator.getNode().getStoredPosts())).hasSize(1);
+  }
+
+  private Path storeDraftAndCopyDirectory() throws IOException {
+    addMember(member);
+    addMember(newcomer);
+    followChannel(member);
+    creator.setDisconnected(true);
+    world.awaitResult(postText(creator, "first").stored());
+    world.runFor(SETTLE_MILLIS);
+    Path backup = world.directory.resolve("backup");
+    Device.copyTree(creator.directory, backup);
+    return backup;
+  }
+
+  /** Lets the creator sign its draft, and takes back everything but its segments. */
+  private void restoreBackupWithPresentSegments(Path backup) throws IOException {
+    for (Device device : world.devices) {
+      if (device != creator) {
+        Device.copyTree(device.directory, world.directory.resolve("copy-" + device));
+      }
+    }
+    creator.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+    for (Device device : world.devices) {
+      device.killProcess();
+    }
+    for (Path file : listFiles(creator.directory)) {
+      if (file.toString().endsWith(".segment")) {
+        Files.copy(
+            file,
+            backup.resolve(creator.directory.relativize(file)),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    for (Device device : world.devices) {
+      Device.copyTree(
+          device == creator ? backup : world.directory.resolve("copy-" + device), device.directory);
+    }
+    creator.startProcess(true);
+    // With an unchanged roster the creator would derive the same key again.
+    world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
+    world.devices.forEach(Device::bringOnline);
+  }
+
+  @Test
+  void retryOfASavedPostSucceedsAfterARemoval() {
+    addMember(member);
+    followChannel(member);
+    byte[] payload = "first".getBytes(StandardCharsets.UTF_8);
+    BalticNode node = member.getNode();
+    world.awaitResult(node.postMessage(channel, payload, "key").saved());
+    world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
+    world.runFor(SETTLE_MILLIS);
+
+    world.awaitResult(node.postMessage(channel, payload, "key").saved());
+
+    assertThatThrownBy(() -> world.awaitResult(node.postMessage(channel, payload, "new").stored()))
+        .isInstanceOfSatisfying(
+            BalticException.class,
+            refusal ->
+                assertThat(refusal.getReason()).isEqualTo(BalticException.Reason.NOT_A_MEMBER));
+    assertThat(readTexts(creator)).containsExactly("first");
+  }
+
+  private void addMember(Device device) {
+    world.awaitResult(creator.getNode().addChannelMember(channel, device.id));
+    world.runFor(SETTLE_MILLIS);
+  }
+
+  private void followChannel(Device device) {
+    world.awaitResult(device.getNode().followChannel(channel));
+    world.runFor(SETTLE_MILLIS);
+  }
+
+  private PostReceipt postText(Device author, String text) {
+    return author.getNode().postMessage(channel, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void saveText(Device author, String text) {
+    PostReceipt receipt = postText(author, text);
+    world.runFor(SETTLE_MILLIS);
+    assertThat(receipt.saved()).isCompleted();
+  }
+
+  private List<String> readTexts(Device reader) {
+    try (Subscription stream = reader.getNode().subscribe(channel, Cursor.START)) {
+      return world.awaitResult(stream.readAvailable()).stream()
+          .map(message -> new String(message.copyPayload(), StandardCharsets.UTF_8))
+          .toList();
+    }
+  }
+
+  private static List<Path> listFiles(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
+  }
+}
