@@ -155,6 +155,16 @@ public final class BalticNode implements AutoCloseable {
         new StoredPostReader(engine, maxBytes).readPage(afterChannel, afterId));
   }
 
+  /**
+   * Returns the newest {@code postCount} posts of {@code channel} that have never been saved,
+   * oldest first. {@code postCount} is at most 100.
+   */
+  public CompletableFuture<List<StoredPost>> getNewestStoredPosts(String channel, int postCount) {
+    return futures.publishResult(
+        new StoredPostReader(engine, StoredPostReader.MAX_PAGE_BYTES)
+            .readNewest(resolveId(channel), postCount));
+  }
+
   /** Returns {@link PostReceipt#saved} of an own post, which may precede a restart. */
   public CompletableFuture<List<MemberId>> awaitSaved(String channel, MessageId id) {
     return futures.publishWait(engine.posts.awaitSaved(resolveId(channel), id));

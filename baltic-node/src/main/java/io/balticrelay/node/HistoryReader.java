@@ -40,31 +40,57 @@ final class HistoryReader {
               return new ProtocolSnapshot(preview, isCaughtUp);
             })
         .thenCompose(
-            snapshot ->
-                engine.diskReads.supplyResult(
-                    () ->
-                        engine.diskReads.runRead(
-                            () ->
-                                readPage(name, query, snapshot.preview(), snapshot.isCaughtUp()))));
+            snapshot -> engine.diskReads.supplyResult(() -> readPage(name, query, snapshot)));
   }
 
-  private History readPage(
-      String name, HistoryQuery query, List<VerifiedRange> preview, boolean isCaughtUp) {
-    HistoryPage page =
-        engine
-            .store
-            .getReader(ChannelId.fromName(name))
-            .readHistory(query.before, query.limit, query.maxPayloadBytes);
-    if (!preview.isEmpty()) {
-      page = mergePreview(page, preview, query);
-    }
+  /** Messages that cannot be decrypted do not count, so a page is full or the last one. */
+  private History readPage(String name, HistoryQuery query, ProtocolSnapshot snapshot) {
     List<Message> messages = new ArrayList<>();
-    boolean isComplete = isCaughtUp && !page.hasDamage();
-    for (StoredMessage message : page.messages()) {
-      isComplete &= engine.messageFactory.addMessage(messages, name, message);
+    boolean isComplete = snapshot.isCaughtUp();
+    long payloadBytes = 0;
+    StoredMessage last = null;
+    HistoryQuery scan = query;
+    while (true) {
+      HistoryPage page = readStoredPage(name, scan, snapshot.preview());
+      isComplete &= !page.hasDamage();
+      boolean hasOmission = false;
+      for (StoredMessage message : page.messages()) {
+        int messageCount = messages.size();
+        int messageBytes = message.payload().remaining();
+        if (messageCount == query.limit
+            || (messageCount > 0 && payloadBytes + messageBytes > query.maxPayloadBytes)) {
+          return new History(messages, formatPosition(last), isComplete);
+        }
+        isComplete &= engine.messageFactory.addMessage(messages, name, message);
+        hasOmission |= messages.size() == messageCount;
+        payloadBytes += messages.size() == messageCount ? 0 : messageBytes;
+        last = message;
+      }
+      String next = getNextPosition(page) == null ? null : formatPosition(last);
+      if (next == null || !hasOmission) {
+        return new History(messages, next, isComplete);
+      }
+      scan =
+          query
+              .withBefore(next)
+              .withLimit(HistoryQuery.MAX_LIMIT)
+              .withMaxPayloadBytes(HistoryQuery.MAX_PAYLOAD_BYTES);
     }
-    ConversationPosition next = getNextPosition(page);
-    return new History(messages, next == null ? null : next.toString(), isComplete);
+  }
+
+  private static @Nullable String formatPosition(@Nullable StoredMessage message) {
+    return message == null ? null : message.getConversationPosition().toString();
+  }
+
+  private HistoryPage readStoredPage(String name, HistoryQuery query, List<VerifiedRange> preview) {
+    HistoryPage page =
+        engine.diskReads.runRead(
+            () ->
+                engine
+                    .store
+                    .getReader(ChannelId.fromName(name))
+                    .readHistory(query.before, query.limit, query.maxPayloadBytes));
+    return preview.isEmpty() ? page : mergePreview(page, preview, query);
   }
 
   /** Returns the page with the previewed messages that belong to it, which have offset 0. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param channel the name, or the id if the channel is no longer followed
  * @param timestampMillis the time of posting, or null if release 0.1.0 stored the post
  * @param holderCount the other members that have acknowledged it so far
+ * @param isInHistory whether the history has it; false if the channel is no longer followed
  * @param payload a read-only view; empty in a private channel that is no longer followed
  */
 public record StoredPost(
@@ -16,6 +17,7 @@ public record StoredPost(
     MessageId id,
     @Nullable Long timestampMillis,
     int holderCount,
+    boolean isInHistory,
     ByteBuffer payload) {
   /** Returns a copy of the payload. */
   public byte[] copyPayload() {

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ final class StoredPostReader {
 
   /** What each post counts for beyond its payload. */
   private static final int POST_OVERHEAD_BYTES = 512;
+
+  private static final int MAX_NEWEST_COUNT = 100;
 
   private final NodeEngine engine;
   private final Messaging messaging;
@@ -49,6 +52,21 @@ final class StoredPostReader {
           boolean hasMore = !readPosts(afterChannel, afterId);
           syncChannels(listedChannels.iterator(), promise, new StoredPostPage(posts, hasMore));
         });
+  }
+
+  CompletableFuture<List<StoredPost>> readNewest(ChannelId channel, int postCount) {
+    if (postCount < 0 || postCount > MAX_NEWEST_COUNT) {
+      throw new IllegalArgumentException(
+          "postCount must be from 0 to " + MAX_NEWEST_COUNT + ", got " + postCount);
+    }
+    return engine
+        .calls
+        .<StoredPostPage>submitCall(
+            promise -> {
+              messaging.getNewestPendingPosts(channel, postCount).forEach(this::addPost);
+              syncChannels(listedChannels.iterator(), promise, new StoredPostPage(posts, false));
+            })
+        .thenApply(StoredPostPage::posts);
   }
 
   /** The log of a followed channel is closed only during a rebuild or a failure, which can last. */
@@ -111,7 +129,18 @@ final class StoredPostReader {
         new MessageId(self, unsaved.post().id()),
         header == null ? null : header.timestampMillis(),
         unsaved.holderCount(),
+        name != null && isInHistory(unsaved),
         (payload == null ? ByteBuffer.allocate(0) : payload).asReadOnlyBuffer());
+  }
+
+  /** Returns false if the channel's history cannot be read now. */
+  private boolean isInHistory(UnsavedPost unsaved) {
+    try {
+      return !engine.store.isRebuilding(unsaved.channel())
+          && engine.store.openLog(unsaved.channel()).findOwnPost(unsaved.post().id()) != null;
+    } catch (StoreException e) {
+      return false;
+    }
   }
 
   /** A listed post may not be durable yet. The files of other channels do not matter. */

@@ -352,6 +352,7 @@ class CallbackTest {
   private Object createArgument(String typeName) {
     return switch (typeName) {
       case "String" -> CHANNEL;
+      case "int" -> 1;
       case "long" -> 1L;
       case "boolean" -> false;
       case "byte[]" -> new byte[1];

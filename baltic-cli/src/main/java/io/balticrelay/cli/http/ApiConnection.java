@@ -79,6 +79,7 @@ final class ApiConnection extends ChannelInboundHandlerAdapter {
     if (event instanceof ChannelInputShutdownEvent) {
       isInputShutdown = true;
       if (currentExchange != null) {
+        limiter.onInputShutdown(context.channel());
         currentExchange.onInputShutdown();
       } else if (!isServing && queuedRequests.isEmpty()) {
         context.close();
@@ -111,6 +112,9 @@ final class ApiConnection extends ChannelInboundHandlerAdapter {
           "the API serves " + ConnectionLimiter.MAX_REQUEST_COUNT + " requests at once";
       exchange.sendLast(new ApiException(503, "too_many_connections", message).toResponse());
     } else {
+      if (isInputShutdown) {
+        limiter.onInputShutdown(exchange.getConnection());
+      }
       router.routeRequest(exchange);
     }
   }

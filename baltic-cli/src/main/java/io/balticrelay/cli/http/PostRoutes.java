@@ -5,8 +5,6 @@ import io.balticrelay.node.BatchReceipt;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.PostStatus;
-import io.balticrelay.node.StoredPost;
-import io.balticrelay.node.StoredPostPage;
 import io.balticrelay.protocol.identity.MemberId;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -15,7 +13,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +45,8 @@ final class PostRoutes {
         "/v1/channels/{channel}/lines?wait&timeout_ms&first_index", this::postLines);
 
     router.addRoute("GET", path + "/{id}", this::getPostStatus);
-    router.addRoute("GET", "/v1/posts?state&after", (exchange, parameters) -> listPosts(exchange));
+    router.addRoute(
+        "GET", "/v1/posts?state&after&channel&last", (exchange, parameters) -> listPosts(exchange));
   }
 
   private void postMessage(Exchange exchange, List<String> pathParameters) {
@@ -173,47 +171,16 @@ final class PostRoutes {
     if (state != null && !state.equals("stored")) {
       throw new IllegalArgumentException("state must be stored, got '" + state + "'");
     }
-    String after = exchange.getParameter("after");
-    budget.sendPage(
-        exchange,
-        maxBytes ->
-            (after == null
-                    ? node.getStoredPosts("", null, maxBytes)
-                    : readPageAfter(after, maxBytes))
-                .thenApply(PostRoutes::encodePage));
-  }
-
-  private CompletableFuture<StoredPostPage> readPageAfter(String position, int maxBytes) {
-    String[] parts = position.split("\\.", -1);
-    if (parts.length != 2) {
-      throw new IllegalArgumentException(
-          "after must be the next of a page, got '" + position + "'");
+    if ((exchange.getParameter("channel") == null) != (exchange.getParameter("last") == null)) {
+      throw new IllegalArgumentException("channel and last must be given together");
     }
-    MessageId id = MessageId.parse(parts[0]);
-    String channel = new String(Base64.getUrlDecoder().decode(parts[1]), StandardCharsets.UTF_8);
-    return node.getStoredPosts(channel, id, maxBytes);
-  }
-
-  private static String formatPosition(StoredPost post) {
-    byte[] channel = post.channel().getBytes(StandardCharsets.UTF_8);
-    return post.id() + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(channel);
-  }
-
-  private static FullHttpResponse encodePage(StoredPostPage page) {
-    List<Map<String, Object>> items = new ArrayList<>();
-    for (StoredPost post : page.posts()) {
-      items.add(
-          Json.createObject(
-              "channel", post.channel(),
-              "id", post.id(),
-              "state", "stored",
-              "holderCount", post.holderCount(),
-              "timestamp", post.timestampMillis(),
-              "payload", post.copyPayload()));
-    }
-    String next = page.hasMore() ? formatPosition(page.posts().get(items.size() - 1)) : null;
-    return Responses.createJson(
-        HttpResponseStatus.OK, Json.createObject("posts", items, "next", next));
+    StoredPostsReader reader =
+        new StoredPostsReader(
+            node,
+            exchange.getParameter("channel"),
+            (int) exchange.getLongParameter("last", 0, Integer.MAX_VALUE),
+            exchange.getParameter("after"));
+    PageResponse.sendPage(exchange, budget, reader::readPart);
   }
 
   private static FullHttpResponse createResponse(PostStatus status, Map<String, Object> fields) {

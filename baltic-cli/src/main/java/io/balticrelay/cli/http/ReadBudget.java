@@ -1,13 +1,9 @@
 package io.balticrelay.cli.http;
 
-import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Subscription;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.FullHttpResponse;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 
 /**
  * One memory budget for the responses of all readers. A read gets a share of what stalled clients
@@ -21,7 +17,6 @@ final class ReadBudget {
 
   private final AtomicLong unsentBytes = new AtomicLong();
   private final AtomicInteger streamCount = new AtomicInteger();
-  private CompletableFuture<?> lastPage = CompletableFuture.completedFuture(null);
 
   void addStream() {
     streamCount.incrementAndGet();
@@ -46,24 +41,6 @@ final class ReadBudget {
   void chargeWrite(int byteCount, ChannelFuture write) {
     unsentBytes.addAndGet(byteCount);
     write.addListener(written -> unsentBytes.addAndGet(-byteCount));
-  }
-
-  /**
-   * Answers with a page. Pages are read one at a time, so that each is charged before the next.
-   *
-   * @param pageReader takes the limit on the payload bytes
-   */
-  synchronized void sendPage(
-      Exchange exchange, IntFunction<CompletableFuture<FullHttpResponse>> pageReader) {
-    lastPage =
-        lastPage
-            .thenCompose(
-                previous ->
-                    pageReader.apply(Math.min(HistoryQuery.MAX_PAYLOAD_BYTES, getFreeBytes() / 2)))
-            .exceptionally(failure -> ApiException.fromFailure(failure).toResponse())
-            .thenAccept(
-                response ->
-                    chargeWrite(response.content().readableBytes(), exchange.writeLast(response)));
   }
 
   private int getFreeBytes() {

@@ -2,18 +2,10 @@ package io.balticrelay.cli.http;
 
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.Cursor;
-import io.balticrelay.node.History;
 import io.balticrelay.node.HistoryQuery;
-import io.balticrelay.node.Message;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.identity.MemberId;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -125,41 +117,17 @@ final class ReadRoutes {
   }
 
   private void sendHistory(Exchange exchange, String channel) {
-    HistoryQuery query = parseHistoryQuery(exchange);
-    budget.sendPage(
-        exchange,
-        maxBytes ->
-            node.readHistory(channel, query.withMaxPayloadBytes(maxBytes))
-                .thenApply(ReadRoutes::encodeHistory));
-  }
-
-  private static HistoryQuery parseHistoryQuery(Exchange exchange) {
-    HistoryQuery query =
-        HistoryQuery.NEWEST.withLimit(
-            (int)
-                exchange.getLongParameter("limit", HistoryQuery.DEFAULT_LIMIT, Integer.MAX_VALUE));
+    int limit =
+        (int) exchange.getLongParameter("limit", HistoryQuery.DEFAULT_LIMIT, Integer.MAX_VALUE);
+    HistoryQuery query = HistoryQuery.NEWEST.withLimit(limit);
     String before = exchange.getParameter("before");
     if (before != null) {
       query = query.withBefore(before);
     }
-    return exchange.getBooleanParameter("preview", false) ? query.withPreview() : query;
-  }
-
-  /** The messages are the lines of a stream, without their line feeds. */
-  private static FullHttpResponse encodeHistory(History history) {
-    ByteBuf body = Unpooled.buffer();
-    body.writeCharSequence("{\"messages\":[", StandardCharsets.UTF_8);
-    String separator = "";
-    for (Message message : history.messages()) {
-      body.writeCharSequence(separator, StandardCharsets.UTF_8);
-      ByteBuffer line = StreamFormat.JSON_LINES.encodeMessage(message);
-      body.writeBytes(line.limit(line.limit() - 1));
-      separator = ",";
+    if (exchange.getBooleanParameter("preview", false)) {
+      query = query.withPreview();
     }
-    String fields =
-        Json.encodeValue(
-            Json.createObject("next", history.next(), "complete", history.isComplete()));
-    body.writeCharSequence("]," + fields.substring(1) + "\n", StandardCharsets.UTF_8);
-    return Responses.createFull(HttpResponseStatus.OK, "application/json", body);
+    PageResponse.sendPage(
+        exchange, budget, new HistoryPageReader(node, channel, query, limit)::readPart);
   }
 }

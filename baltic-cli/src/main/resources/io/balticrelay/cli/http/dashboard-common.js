@@ -1,6 +1,7 @@
 // Access to the page and the API. All data from the node enters the page as text nodes, never as markup.
 
-const REQUEST_TIMEOUT_MS = 4000;
+/** How long the node may stay silent within one request. */
+const INACTIVITY_TIMEOUT_MS = 4000;
 
 /** The values of a channel's access, other than "readable". */
 export const ACCESS_TEXTS = {
@@ -11,8 +12,18 @@ export const ACCESS_TEXTS = {
   no_roster: { label: "no roster yet", detail: "No roster has arrived. Check the name, and stay online until a member is online too." },
 };
 
+const PRIVATE_NAME = /^private:[0-9a-f]{48}:(.+)$/s;
+
+export const isPrivateChannel = (name) => PRIVATE_NAME.test(name);
+
 /** Shortens the name of a private channel to its label. */
-export const formatChannel = (name) => name.replace(/^private:[0-9a-f]{48}:(.+)$/s, "$1 (private)");
+export const getChannelLabel = (name) => name.replace(PRIVATE_NAME, "$1");
+
+/** Returns a channel's label and, if it is private, a badge that no name can imitate. */
+export function createChannelLabel(name) {
+  const badge = isPrivateChannel(name) ? [" ", createElement("span", { className: "private-badge" }, "(private)")] : [];
+  return createElement("span", {}, createElement("bdi", {}, getChannelLabel(name)), ...badge);
+}
 
 export const getElement = (id) => document.getElementById(id);
 export const getChannelPath = (channel) => `/v1/channels/${encodeURIComponent(channel)}`;
@@ -51,21 +62,54 @@ export function showNotice(id, message) {
   getElement(id).hidden = message === "";
 }
 
+/** Returns false if the tab's storage is full. The key is then absent, so that no outdated value returns. */
+export function storeValue(key, value) {
+  sessionStorage.removeItem(key);
+  try {
+    sessionStorage.setItem(key, value);
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+async function readBody(response, onProgress) {
+  const chunks = [];
+  const reader = response.body.getReader();
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    chunks.push(chunk.value);
+    onProgress();
+  }
+  return JSON.parse((await new Blob(chunks).text()) || "{}");
+}
+
 /**
  * Returns the response's JSON. No request stays open, since a browser has six connections for all tabs.
- * An error with isRefusal means that the request had no effect, and that repeating it would not help.
+ * An error with isRefusal means that this request had no effect, and that repeating it at once would not help.
  */
 export async function callApi(method, path, options = {}) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}`, ...options.headers };
-  const response = await fetch(path, { ...options, method, headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (response.status === 401) {
-    sessionStorage.removeItem("token");
+  const { token = sessionStorage.getItem("token"), timeoutMs = INACTIVITY_TIMEOUT_MS, body, headers } = options;
+  const controller = new AbortController();
+  let timer;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(new Error(`no response for ${timeoutMs} ms`)), timeoutMs);
+  };
+  restartTimer();
+  try {
+    const response = await fetch(path, { method, body, headers: { Authorization: `Bearer ${token}`, ...headers }, signal: controller.signal });
+    if (response.status === 401 && token === sessionStorage.getItem("token")) {
+      sessionStorage.removeItem("token");
+    }
+    const result = await readBody(response, restartTimer);
+    if (!response.ok) {
+      const isRefusal = response.status < 500 && ![401, 429].includes(response.status) && result.code !== "key_unavailable";
+      throw Object.assign(new Error(result.message), { code: result.code, isRefusal });
+    }
+    return result;
+  } finally {
+    clearTimeout(timer);
   }
-  const body = JSON.parse((await response.text()) || "{}");
-  if (!response.ok) {
-    throw Object.assign(new Error(body.message), { isRefusal: response.status < 500 && ![401, 429].includes(response.status) });
-  }
-  return body;
 }
 
 /** Returns an event handler that runs action and shows its error. */
@@ -74,7 +118,7 @@ export function createHandler(action) {
     event.preventDefault();
     showNotice("error", "");
     try {
-      await action();
+      await action(event);
     } catch (error) {
       showNotice("error", error.message);
     }

@@ -1,68 +1,107 @@
 // The selected channel's history and its unsaved posts.
 
 import {
-  ACCESS_TEXTS, callApi, createElement, createHandler, createIdentifier, formatChannel, getChannelPath, getElement, renderList, setText,
-  showNotice,
+  ACCESS_TEXTS, callApi, createChannelLabel, createElement, createHandler, createIdentifier, getChannelPath, getElement, isPrivateChannel,
+  renderList, setText, showNotice, storeValue,
 } from "./dashboard-common.js";
-import { getQueuedPosts, sendQueuedPosts, showDraft, submitDraft } from "./dashboard-drafts.js";
+import { getQueuedPosts, selectOutbox, sendQueuedPosts, showDraft, submitDraft } from "./dashboard-drafts.js";
 
 const PAGE_SIZE = 50;
 const MAX_PAGE_SIZE = 1000;
 const HOLDER_COUNT = 3;
 /** Names, revocations and keys change messages without changing the channel's status. */
 const RELOAD_INTERVAL_MS = 5000;
+/** On a slow connection, the interval is at least this multiple of a reload's duration. */
+const RELOAD_PAUSE_FACTOR = 10;
+/** A page may wait for the channel's index, or follow many unreadable messages. */
+const PAGE_TIMEOUT_MS = 30000;
+/** Layout of arbitrary bytes takes seconds for each message. */
+const MAX_BINARY_BYTES = 256;
 
 const list = getElement("messages");
 
 let nodeStatus = null;
-let view = createView(sessionStorage.getItem("channel"));
+let view = null;
 
 /**
- * The selected channel, and what is loaded of it. Messages are newest first, and unsaved posts oldest first.
- * A live view has the newest page and stays at its end. Any other view changes only while it is incomplete.
+ * The selected channel, and what is loaded of it. Messages are newest first, and the newest unsaved posts oldest first.
+ * A live view has the newest page and stays at its end. Any other view keeps the messages that are being read, and changes
+ * only while it is incomplete or scrolled to its end. It is detached if too many newer messages have arrived to list them.
  */
 function createView(channel) {
   showDraft(channel);
+  getElement("channel-name").replaceChildren(createChannelLabel(channel ?? ""), "");
   return {
-    channel, channelId: null, messages: [], posts: [], next: null, isComplete: false, isLive: true, version: "", storedCount: 0,
-    lastUpdate: Promise.resolve(),
+    channel, messages: [], posts: [], unsavedCount: 0, statesById: new Map(), next: null, isComplete: false, isLive: true, version: "",
+    reloadTimeMs: 0, requestedCount: PAGE_SIZE, unreachedId: null, storedCount: 0, isRefreshing: false, lastUpdate: Promise.resolve(),
   };
 }
 
 export const getSelectedChannel = () => view.channel;
 
+/** Only the user's own event may replace a selected channel, never the continuation of a request. */
 export function selectChannel(channel) {
-  sessionStorage.setItem("channel", channel);
+  storeValue(`channel:${nodeStatus.id}`, channel);
   view = createView(channel);
   renderMessages();
+}
+
+/** Takes a status that was read with token. Another member has its own selection, drafts and queued posts. */
+export function applyStatus(newStatus, token) {
+  const isOtherMember = newStatus.id !== nodeStatus?.id;
+  nodeStatus = newStatus;
+  selectOutbox(nodeStatus.id, token);
+  if (isOtherMember) {
+    view = createView(sessionStorage.getItem(`channel:${nodeStatus.id}`));
+  }
+  const [firstChannel] = Object.keys(nodeStatus.channels);
+  if (view.channel === null && firstChannel !== undefined) {
+    selectChannel(firstChannel);
+  }
 }
 
 function getChannelStatus(channel) {
   return channel !== null && Object.hasOwn(nodeStatus?.channels ?? {}, channel) ? nodeStatus.channels[channel] : null;
 }
 
-function describeUnsavedCause({ holderCount }) {
-  return nodeStatus.state === "offline"
-    ? "this device is offline"
-    : `${holderCount} of ${HOLDER_COUNT} holders; links: ${nodeStatus.links.length}`;
+function describeUnsavedPost(post) {
+  if (nodeStatus.state === "offline") {
+    return "not yet saved: this device is offline";
+  }
+  return post === undefined
+    ? "not yet saved"
+    : `not yet saved: ${post.holderCount} of ${HOLDER_COUNT} holders; links: ${nodeStatus.links.length}`;
 }
 
+/** Only the node's own answer makes a post "saved". */
 function describeState(message) {
-  const post = view.posts.find(({ id }) => id === message.id);
   if (message.key !== undefined) {
-    return message.failure === undefined ? "sending" : `not yet stored, retrying: ${message.failure}`;
+    return message.failure === undefined ? "sending" : `not yet confirmed, retrying: ${message.failure}`;
   }
-  if (post !== undefined) {
-    return `not yet saved: ${describeUnsavedCause(post)}`;
+  const post = view.posts.find(({ id }) => id === message.id);
+  const state = view.statesById.get(message.id);
+  if (post !== undefined || state === "stored") {
+    return describeUnsavedPost(post);
   }
-  return message.authorRevoked ? "author revoked" : message.preview ? "preview" : message.author === nodeStatus.id ? "saved" : "";
+  if (message.authorRevoked || message.preview) {
+    return message.authorRevoked ? "author revoked" : "preview";
+  }
+  return state === "unknown" ? "holders unknown" : (state ?? "");
+}
+
+function decodePayload(payload) {
+  const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
+  try {
+    return new TextDecoder("utf-8", { ignoreBOM: true, fatal: bytes.length > MAX_BINARY_BYTES }).decode(bytes);
+  } catch {
+    return `${new TextDecoder().decode(bytes.subarray(0, MAX_BINARY_BYTES))}… (${bytes.length.toLocaleString()} bytes, not UTF-8)`;
+  }
 }
 
 function createMessageItem({ text, payload }) {
-  const content = text ?? new TextDecoder().decode(Uint8Array.from(atob(payload), (character) => character.charCodeAt(0)));
   return createElement(
     "li", {}, createElement("div", { className: "gap" }), createIdentifier(""), createElement("span", { className: "state" }),
-    createElement("bdi", {}, content),
+    createElement("bdi", {}, text ?? decodePayload(payload)),
   );
 }
 
@@ -77,6 +116,11 @@ function updateMessageItem(item, message) {
   state.classList.toggle("saved", state.textContent === "saved");
 }
 
+/** Returns whether an unsaved post is listed after the history. One that is on another page of it is not. */
+function isAppended({ messages }, { id, inHistory, wasAppended }) {
+  return (!inHistory || wasAppended) && !messages.some((message) => message.id === id);
+}
+
 /** Returns the list's items, oldest first: the history, the posts that it lacks, and those that the node lacks. */
 function collectItems() {
   const lastSequences = new Map();
@@ -85,10 +129,7 @@ function collectItems() {
     lastSequences.set(message.author, message.sequence);
     return { ...message, gapCount: view.isComplete ? 0 : gapCount };
   });
-  const shownIds = new Set(history.map(({ id }) => id));
-  // Posts enter the history in order, so those before a shown one are on older pages.
-  const firstUnlistedIndex = view.posts.findLastIndex(({ id }) => shownIds.has(id)) + 1;
-  const ownPosts = [...view.posts.slice(firstUnlistedIndex), ...getQueuedPosts(view.channel)];
+  const ownPosts = [...view.posts.filter((post) => isAppended(view, post)), ...getQueuedPosts(view.channel)];
   return [...history, ...ownPosts.map((post) => ({ ...post, author: nodeStatus.id }))];
 }
 
@@ -96,20 +137,21 @@ function describeChannelProblem(status) {
   if (status === null) {
     return "";
   }
+  if (view.unreachedId !== null) {
+    return "Too many newer messages have arrived to list them here. Go back to the live messages, and page back from there.";
+  }
   const missingText = `Catching up. Messages that are still missing from this history: ${status.missingCount.toLocaleString()}`;
   return ACCESS_TEXTS[status.access]?.detail ?? (status.syncState === "behind" && status.priority !== "paused" ? missingText : "");
 }
 
 function renderMessages() {
-  if (nodeStatus === null) {
-    return;
-  }
   const status = getChannelStatus(view.channel);
-  const label = formatChannel(view.channel ?? "");
-  setText(getElement("channel-name"), status !== null || label === "" ? label : `${label} (not followed)`);
-  showNotice("full-name", label === (view.channel ?? "") ? "" : view.channel);
+  const isPrivate = view.channel !== null && isPrivateChannel(view.channel);
+  setText(getElement("channel-name").lastChild, status !== null || view.channel === null ? "" : " (not followed)");
+  showNotice("full-name", isPrivate ? view.channel : "");
+  showNotice("open-channel", isPrivate || view.channel === null ? "" : "Open channel: every member of the deployment can read it.");
   showNotice("channel-problem", describeChannelProblem(status));
-  showNotice("unsaved-total", view.posts.length === 0 ? "" : `Posts that are not yet saved: ${view.posts.length.toLocaleString()}`);
+  showNotice("unsaved-total", view.unsavedCount === 0 ? "" : `Posts that are not yet saved: ${view.unsavedCount.toLocaleString()}`);
   getElement("post-button").disabled = !["readable", "awaiting_key"].includes(status?.access);
   getElement("post-text").disabled = view.channel === null;
   getElement("older-button").disabled = view.next === null || status === null;
@@ -120,30 +162,52 @@ function renderMessages() {
   }
 }
 
-/** The node lists the posts of a channel that is no longer followed under its id. */
-async function fetchUnsavedPosts({ channel, channelId }) {
-  const posts = [];
-  for (let query = ""; query !== null; ) {
-    const page = await callApi("GET", `/v1/posts?state=stored${query}`);
-    posts.push(...page.posts.filter((post) => [channel, channelId].includes(post.channel)));
-    query = page.next === null ? null : `&after=${encodeURIComponent(page.next)}`;
-  }
-  return posts;
+const isAtEnd = () => list.scrollHeight - list.scrollTop - list.clientHeight < 20;
+
+/** Returns the id of the oldest message of the history that is in the list's viewport, or else of the newest. */
+function findOldestVisibleId(target) {
+  const { top } = list.getBoundingClientRect();
+  const key = [...list.children].find((item) => item.getBoundingClientRect().bottom > top + 1)?.dataset.key;
+  return (target.messages.find(({ id }) => id === key) ?? target.messages[0])?.id ?? null;
 }
 
-/** Returns up to messageCount messages that precede the position before, or the newest ones if that is null. */
-async function fetchHistory(channel, before, messageCount) {
+/**
+ * Returns the messages that precede the position before, or the newest ones if that is null: messageCount of them, and up to
+ * MAX_PAGE_SIZE more until requiredId is among them.
+ */
+async function fetchHistory(channel, before, messageCount, requiredId = null) {
   const history = { messages: [], next: before, isComplete: true };
-  let page;
+  const getMissingCount = () => {
+    const hasRequired = requiredId === null || history.messages.some(({ id }) => id === requiredId);
+    const shortfall = messageCount - history.messages.length;
+    return shortfall > 0 || hasRequired ? shortfall : Math.min(PAGE_SIZE, shortfall + MAX_PAGE_SIZE);
+  };
   do {
-    const limit = Math.min(MAX_PAGE_SIZE, messageCount - history.messages.length);
     const query = history.next === null ? "" : `&before=${encodeURIComponent(history.next)}`;
-    page = await callApi("GET", `${getChannelPath(channel)}/history?limit=${limit}&preview=true${query}`);
+    const path = `${getChannelPath(channel)}/history?limit=${Math.min(MAX_PAGE_SIZE, getMissingCount())}&preview=true${query}`;
+    const page = await callApi("GET", path, { timeoutMs: PAGE_TIMEOUT_MS });
     history.messages.push(...page.messages);
     history.next = page.next;
     history.isComplete &&= page.complete;
-  } while (page.next !== null && page.messages.length > 0 && history.messages.length < messageCount);
+  } while (history.next !== null && getMissingCount() > 0);
   return history;
+}
+
+/** Asks for the state of each listed own message that has none, and with asksAgain also of those that are not saved. */
+async function fetchStates(target, asksAgain) {
+  const postIds = new Set(target.posts.map(({ id }) => id));
+  for (const { id, author } of [...target.messages]) {
+    const needsState = asksAgain ? target.statesById.get(id) !== "saved" : !target.statesById.has(id);
+    if (author === nodeStatus.id && !postIds.has(id) && needsState && target === view) {
+      const { state } = await callApi("GET", `${getChannelPath(target.channel)}/messages/${id}`).catch((error) => {
+        if (error.code !== "unknown_message") {
+          throw error;
+        }
+        return { state: "unknown" };
+      });
+      target.statesById.set(id, state);
+    }
+  }
 }
 
 /** Runs the updates of a view one at a time, so that none overwrites a later one. */
@@ -153,44 +217,88 @@ function queueUpdate(update) {
   return target.lastUpdate;
 }
 
+/** Returns the fields of target that a new read of its history changes. */
+async function reloadHistory(target) {
+  if (target.isLive) {
+    return { ...(await fetchHistory(target.channel, null, PAGE_SIZE)), requestedCount: PAGE_SIZE, unreachedId: null };
+  }
+  const anchorId = findOldestVisibleId(target);
+  if (anchorId !== null && anchorId === target.unreachedId) {
+    return {};
+  }
+  const history = await fetchHistory(target.channel, null, target.requestedCount, anchorId);
+  const findIndex = (messageId) => history.messages.findIndex(({ id }) => id === messageId);
+  if (anchorId !== null && findIndex(anchorId) < 0 && history.next !== null) {
+    return { unreachedId: anchorId };
+  }
+  if (target !== view || findOldestVisibleId(target) !== anchorId) {
+    return { version: "" };
+  }
+  // The end of the list leads to the live view only if that skips no message.
+  return { ...history, unreachedId: null, isLive: isAtEnd() && findIndex(target.messages[0]?.id) < PAGE_SIZE };
+}
+
 async function reloadView(target) {
-  const { storedCount, isLive } = target;
-  const status = getChannelStatus(target.channel);
-  target.channelId = status?.id ?? target.channelId;
-  const period = Math.floor(Date.now() / RELOAD_INTERVAL_MS);
-  const version = status && [status.messageCount, status.missingCount, status.floorOffset, status.syncState, status.access, period].join();
-  const needsHistory = status !== null && (isLive || !target.isComplete) && (version !== target.version || target.posts.length > 0);
-  if (!needsHistory && (status?.unsavedCount ?? 0) + target.posts.length === 0) {
+  if (target.channel === null) {
     return;
   }
-  const messageCount = isLive ? PAGE_SIZE : Math.max(PAGE_SIZE, target.messages.length);
-  const history = needsHistory ? await fetchHistory(target.channel, null, messageCount) : {};
-  // After the history, so that an own message in it which is not listed is saved.
-  const posts = await fetchUnsavedPosts(target);
+  const { storedCount, isLive } = target;
+  const startTimeMs = performance.now();
+  const status = getChannelStatus(target.channel);
+  const { messageCount, missingCount, floorOffset, syncState, access, unsavedCount } = status ?? {};
+  const version = [messageCount, missingCount, floorOffset, syncState, access, unsavedCount].join();
+  const isDue = version !== target.version || startTimeMs >= target.reloadTimeMs;
+  // The number of holders changes without the status.
+  if (!isDue && target.unsavedCount === 0) {
+    return;
+  }
+  // Before the history, so that a post which is in the history now is in that read of it.
+  const query = `channel=${encodeURIComponent(target.channel)}&last=${PAGE_SIZE}`;
+  const { posts } = await callApi("GET", `/v1/posts?${query}`, { timeoutMs: PAGE_TIMEOUT_MS });
+  // The posts of a channel that is no longer followed have its id in place of its name.
+  const count = Math.max(posts.length, unsavedCount ?? nodeStatus.unfollowedUnsavedCounts[posts[0]?.channel] ?? 0);
+  const postIds = new Set(posts.map(({ id }) => id));
+  const isPublished = (post) => !postIds.has(post.id) || posts.some(({ id, inHistory }) => id === post.id && inHistory);
+  const appendedPosts = target.posts.filter((post) => isAppended(target, post));
+  const needsHistory = status !== null && (isLive || !target.isComplete || isAtEnd()) && (isDue || appendedPosts.some(isPublished));
+  const history = needsHistory ? await reloadHistory(target) : {};
   if (storedCount !== target.storedCount || isLive !== target.isLive) {
     return;
   }
-  if (status === null) {
-    // No later history will list these, and they stay in view with their state.
-    const unlistedPosts = target.posts.filter((post) => !target.messages.some(({ id }) => id === post.id));
-    target.messages.unshift(...unlistedPosts.map((post) => ({ ...post, author: nodeStatus.id })).reverse());
+  if (history.messages === undefined) {
+    // No read of the history has listed these, and they stay in view with their state.
+    const finishedPosts = appendedPosts.filter(({ id }) => !postIds.has(id) && status === null);
+    target.messages.unshift(...finishedPosts.map((post) => ({ ...post, author: nodeStatus.id })).reverse());
+    posts.forEach((post) => (post.wasAppended = appendedPosts.some(({ id }) => id === post.id)));
   }
-  Object.assign(target, history, { posts, version });
+  Object.assign(target, { posts, unsavedCount: count, version }, history);
+  if (isDue) {
+    const endTimeMs = performance.now();
+    target.reloadTimeMs = endTimeMs + Math.max(RELOAD_INTERVAL_MS, RELOAD_PAUSE_FACTOR * (endTimeMs - startTimeMs));
+  }
+  renderMessages();
+  await fetchStates(target, isDue);
 }
 
-/** Repeats unsent posts, and reloads what the channel's status shows to have changed. */
-export async function refreshMessages(newStatus) {
-  nodeStatus = newStatus;
+/** Repeats unsent posts, and reloads what the status shows to have changed. Returns false if an earlier call is still loading. */
+export async function refreshMessages() {
+  const target = view;
   sendQueuedPosts(addStoredPost);
   renderMessages();
-  await queueUpdate(reloadView);
+  if (target.isRefreshing) {
+    return false;
+  }
+  target.isRefreshing = true;
+  await queueUpdate(reloadView).finally(() => (target.isRefreshing = false));
   renderMessages();
+  return true;
 }
 
-function addStoredPost(channel, id, text) {
-  if (channel === view.channel && !view.posts.some((post) => post.id === id)) {
+function addStoredPost(memberId, channel, id, text) {
+  if (memberId === nodeStatus.id && channel === view.channel && !view.posts.some((post) => post.id === id)) {
     view.posts.push({ id, text, holderCount: 0 });
     view.storedCount++;
+    view.version = "";
   }
   renderMessages();
 }
@@ -200,13 +308,16 @@ async function showOlderMessages(target) {
     return;
   }
   target.isLive = false;
-  const { messages, next, isComplete } = await fetchHistory(target.channel, target.next, PAGE_SIZE);
-  Object.assign(target, { messages: [...target.messages, ...messages], next, isComplete: target.isComplete && isComplete, isLive: false });
+  const older = await fetchHistory(target.channel, target.next, PAGE_SIZE);
+  const messages = [...target.messages, ...older.messages];
+  const isComplete = target.isComplete && older.isComplete;
+  Object.assign(target, { messages, next: older.next, isComplete, isLive: false, requestedCount: messages.length });
   const firstItem = list.firstChild;
   renderMessages();
-  if (firstItem?.isConnected) {
+  if (target === view && firstItem?.isConnected) {
     list.scrollTop += firstItem.getBoundingClientRect().bottom - list.getBoundingClientRect().bottom;
   }
+  await fetchStates(target, false);
 }
 
 function setLive(isLive) {
@@ -216,12 +327,18 @@ function setLive(isLive) {
   }
 }
 
-list.onscroll = () => setLive(list.scrollHeight - list.scrollTop - list.clientHeight < 20);
+list.onscroll = () => {
+  if (!isAtEnd()) {
+    setLive(false);
+  } else if (!view.isLive) {
+    Object.assign(view, { version: "", requestedCount: Math.max(PAGE_SIZE, view.messages.length) });
+  }
+};
 getElement("post-form").onsubmit = createHandler(() => {
   submitDraft();
   setLive(true);
+  sendQueuedPosts(addStoredPost);
   renderMessages();
-  return sendQueuedPosts(addStoredPost);
 });
 getElement("older-button").onclick = createHandler(() => queueUpdate(showOlderMessages));
 getElement("newest-button").onclick = createHandler(() => setLive(true));

@@ -1,10 +1,10 @@
 // The node's dashboard: its state, channels and links.
 
 import {
-  ACCESS_TEXTS, callApi, createElement, createHandler, createIdentifier, formatChannel, getChannelPath, getElement, renderList, setText,
-  showNotice,
+  ACCESS_TEXTS, callApi, createChannelLabel, createElement, createHandler, createIdentifier, getChannelPath, getElement, renderList, setText,
+  showNotice, storeValue,
 } from "./dashboard-common.js";
-import { getSelectedChannel, refreshMessages, selectChannel } from "./dashboard-messages.js";
+import { applyStatus, getSelectedChannel, refreshMessages, selectChannel } from "./dashboard-messages.js";
 
 const STATUS_INTERVAL_MS = 500;
 
@@ -26,10 +26,11 @@ function createChannelRow(name) {
   const createButton = (text, action) =>
     createElement("button", { className: "text-button", onclick: createHandler(action) }, text);
   return createRow(
-    Object.assign(createButton(formatChannel(name), () => selectChannel(name)), { title: name }),
+    Object.assign(createButton(createChannelLabel(name), () => selectChannel(name)), { title: name }),
     "",
     "",
-    createButton("Unfollow", () => callApi("DELETE", getChannelPath(name))),
+    // The second click of a double click may land on the row that has moved up.
+    createButton("Unfollow", (event) => event.detail > 1 || callApi("DELETE", getChannelPath(name))),
   );
 }
 
@@ -56,7 +57,8 @@ const createLinkRow = (link) => createRow(createIdentifier(link.peer), createIde
 function updateLinkRow(row, link) {
   setText(row.cells[2], link.relayed ? "relayed" : "direct");
   setText(row.cells[3], `${link.roundTripMillis} ms`);
-  setText(row.cells[4], link.channels.map(formatChannel).join(", "));
+  const createItem = (name) => Object.assign(createChannelLabel(name), { className: "link-channel" });
+  renderList(row.cells[4], link.channels, (name) => name, createItem, () => {});
 }
 
 function renderTree() {
@@ -78,9 +80,6 @@ function renderTree() {
 
 function renderStatus() {
   const { id, deviceClass, natType, state, channels, version, revoked } = nodeStatus;
-  if (getSelectedChannel() === null && Object.keys(channels).length > 0) {
-    selectChannel(Object.keys(channels)[0]);
-  }
   showState(state);
   setText(getElement("member-id"), id);
   setText(getElement("device"), ` · ${deviceClass} · NAT: ${natType} · ${version}`);
@@ -102,8 +101,9 @@ function showState(state) {
 }
 
 async function refreshStatus() {
+  const token = sessionStorage.getItem("token");
   try {
-    nodeStatus = await callApi("GET", "/v1/status");
+    nodeStatus = await callApi("GET", "/v1/status", { token });
   } catch (error) {
     showState("unreachable");
     const advice =
@@ -113,9 +113,11 @@ async function refreshStatus() {
     return;
   }
   showSections();
+  applyStatus(nodeStatus, token);
   renderStatus();
-  await refreshMessages(nodeStatus).then(
-    () => showNotice("status-error", ""),
+  // Not awaited, so that the status stays current while a large page loads.
+  refreshMessages().then(
+    (hasLoaded) => hasLoaded && getElement("state").textContent !== "unreachable" && showNotice("status-error", ""),
     (error) => showNotice("status-error", `Cannot read the messages: ${error.message}`),
   );
 }
@@ -124,7 +126,7 @@ function storeToken(token) {
   const isValid = /^[!-~]+$/.test(token);
   showNotice("status-error", isValid ? "" : "A token has only ASCII letters, digits and punctuation.");
   if (isValid) {
-    sessionStorage.setItem("token", token);
+    storeValue("token", token);
   }
 }
 
@@ -162,9 +164,15 @@ getElement("token-form").onsubmit = createHandler(() => {
 });
 getElement("follow-form").onsubmit = createHandler(async () => {
   const channel = getElement("follow-name").value.trim().normalize("NFC");
-  await callApi("PUT", getChannelPath(channel));
+  if (/\(\s*private\s*\)/i.test(channel)) {
+    throw new Error("That would be an open channel. Follow a private channel by its full name, which begins with “private:”.");
+  }
   selectChannel(channel);
   getElement("follow-name").value = "";
+  await callApi("PUT", getChannelPath(channel)).catch((error) => {
+    getElement("follow-name").value ||= channel;
+    throw error;
+  });
 });
 getElement("toggle-online").onclick = createHandler(() =>
   callApi("POST", nodeStatus.state === "offline" ? "/v1/connect" : "/v1/disconnect"),

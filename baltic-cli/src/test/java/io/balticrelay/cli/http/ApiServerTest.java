@@ -9,6 +9,8 @@ import io.balticrelay.cli.TestClient;
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.BatchReceipt;
+import io.balticrelay.node.History;
+import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.NodeBuilder;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -57,6 +59,7 @@ class ApiServerTest {
           "http10",
           "half-close",
           "history",
+          "pages",
           "budget");
   private static final List<BalticNode> nodes = new ArrayList<>();
   private static ApiServer server;
@@ -322,6 +325,58 @@ class ApiServerTest {
                       .isBetween(1, ReadBudget.MAX_UNSENT_BYTES));
     } finally {
       closeSockets(sockets);
+    }
+  }
+
+  @Test
+  void stalledClientsNeitherShortenNorDelayAPage() throws IOException {
+    nodes.get(3).postAll("pages", Collections.nCopies(80, new byte[60_000])).last().saved().join();
+    String target = "/v1/channels/pages/history?limit=100";
+    History expectedPage =
+        nodes.get(3).readHistory("pages", HistoryQuery.NEWEST.withLimit(100)).join();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 20; index++) {
+        sockets.add(sendText("GET " + target + " HTTP/1.1\r\n" + HEADERS + "\r\n"));
+        assertThat(sockets.get(index).getInputStream().read()).isEqualTo('H');
+      }
+
+      JsonNode page = parseJson(client.sendRequest("GET", target).body());
+
+      assertThat(page.path("messages")).hasSize(69).hasSameSizeAs(expectedPage.messages());
+      assertThat(page.path("next").asText()).isEqualTo(expectedPage.next());
+    } finally {
+      closeSockets(sockets);
+    }
+  }
+
+  @Test
+  void waitingPostsOfClosedClientsDoNotLockTheApi(@TempDir Path dataDirectory) throws IOException {
+    Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE).saveIdentity(dataDirectory);
+    InetSocketAddress anyPort = Addresses.parse("127.0.0.1:0");
+    String request =
+        "POST /v1/channels/a/messages?timeout_ms=3600000 HTTP/1.1\r\n"
+            + HEADERS
+            + "Content-Length: 2\r\n\r\nhi";
+    try (BalticNode node =
+            BalticNode.builder(dataDirectory)
+                .setListenAddress(anyPort)
+                .setOffline(true)
+                .addChannel("a")
+                .start();
+        ApiServer offlineServer = ApiServer.start(node, anyPort, TOKEN)) {
+      for (int index = 0; index < ConnectionLimiter.MAX_REQUEST_COUNT; index++) {
+        sendText(offlineServer, request).close();
+      }
+      waitUntil(
+          "all posts are stored",
+          () -> node.getStoredPosts().join().size() == ConnectionLimiter.MAX_REQUEST_COUNT);
+      TestClient offlineClient =
+          new TestClient(Addresses.format(offlineServer.getAddress()), TOKEN);
+
+      waitUntil(
+          "the API answers",
+          () -> offlineClient.sendRequest("GET", "/v1/status").statusCode() == 200);
     }
   }
 

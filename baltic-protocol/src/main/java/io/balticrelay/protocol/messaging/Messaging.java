@@ -97,6 +97,9 @@ public interface Messaging {
   boolean readUnsavedPosts(
       ChannelId channel, @Nullable Long afterPostId, Predicate<UnsavedPost> consumer);
 
+  /** Returns the last {@code postCount} posts of {@code channel} in the outbox, oldest first. */
+  List<UnsavedPost> getNewestPendingPosts(ChannelId channel, int postCount);
+
   /**
    * Returns -1 unless {@code author} has declared {@code dependency} lost. Otherwise it counts as
    * delivered once the author's feed in that channel is delivered through the returned sequence

@@ -202,6 +202,11 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
+  public List<UnsavedPost> getNewestPendingPosts(ChannelId channel, int postCount) {
+    return shared.publisher().getNewestPendingPosts(channel, postCount);
+  }
+
+  @Override
   public boolean readUnsavedPosts(
       ChannelId channel, @Nullable Long afterPostId, Predicate<UnsavedPost> consumer) {
     return shared.publisher().readUnsavedPosts(channel, afterPostId, consumer);

@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,11 +201,23 @@ public final class Publisher {
                     consumer.test(new UnsavedPost(channel, post, countHolders(writer, post))))) {
       return false;
     }
+    return describePendingPosts(channel, pending.subList(startIndex, pending.size()))
+        .allMatch(consumer);
+  }
+
+  /** Implements {@code Messaging.getNewestPendingPosts}. */
+  public List<UnsavedPost> getNewestPendingPosts(ChannelId channel, int postCount) {
+    List<Post> pending = context.getStore().getOutbox().getPendingPosts(channel);
+    return describePendingPosts(
+            channel, pending.subList(Math.max(0, pending.size() - postCount), pending.size()))
+        .collect(Collectors.toList());
+  }
+
+  private Stream<UnsavedPost> describePendingPosts(ChannelId channel, List<Post> pending) {
+    FeedWriter writer = writers.get(channel);
     Map<Long, Integer> counts = writer == null ? Map.of() : writer.getSaves().getHolderCounts();
-    return pending.subList(startIndex, pending.size()).stream()
-        .allMatch(
-            post ->
-                consumer.test(new UnsavedPost(channel, post, counts.getOrDefault(post.id(), 0))));
+    return pending.stream()
+        .map(post -> new UnsavedPost(channel, post, counts.getOrDefault(post.id(), 0)));
   }
 
   private int countHolders(FeedWriter writer, Post logged) {

@@ -1,0 +1,175 @@
+package io.balticrelay.cli;
+
+import static io.balticrelay.cli.ProcessFleet.CHANNEL;
+import static io.balticrelay.cli.TestBrowser.waitForText;
+import static io.balticrelay.cli.TestClient.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.cli.ProcessFleet.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+
+/** The list keeps its order and the reader's position, and shows only states that the node gave. */
+class DashboardHistoryIT extends DashboardFixture {
+  private DashboardPage page;
+
+  @BeforeEach
+  void createPage() {
+    page = new DashboardPage(browser);
+  }
+
+  private void openDashboard(String name) throws Exception {
+    browser.get(fleet.runSuccessfully("dashboard", "--data", name));
+    page.selectChannel(CHANNEL);
+  }
+
+  private static List<String> createTexts(int startIndex, int endIndex) {
+    return IntStream.range(startIndex, endIndex).mapToObj(index -> "line " + index).toList();
+  }
+
+  private static void postLines(Node author, int startIndex, int endIndex) {
+    byte[] body = String.join("\n", createTexts(startIndex, endIndex)).getBytes(UTF_8);
+    assertThat(
+            author
+                .client()
+                .sendRequest("POST", "/v1/channels/crew/lines?wait=stored", body)
+                .statusCode())
+        .isEqualTo(202);
+  }
+
+  private void waitForListedText(String text) {
+    waitUntil(text + " is listed", () -> page.getListedTexts().contains(text));
+  }
+
+  private Node startReaderWithMessages(int messageCount) throws Exception {
+    Node reader = fleet.startFollower("phone", contact);
+    postLines(contact, 0, messageCount);
+    reader.client().awaitMessages(CHANNEL, messageCount);
+    waitUntil(
+        "caught up", () -> reader.client().getStatus().at("/channels/crew/caughtUp").asBoolean());
+    return reader;
+  }
+
+  private void scrollList(String topExpression) {
+    browser.executeScript(
+        "arguments[0].scrollTop = " + topExpression, page.findElement("messages"));
+  }
+
+  private void leaveLiveView() {
+    waitUntil(
+        "the view is not live",
+        () -> {
+          scrollList("0");
+          return page.findElement("newest-button").isDisplayed();
+        });
+  }
+
+  @Test
+  void aCatchUpKeepsTheMessagesThatAreBeingRead() throws Exception {
+    Node reader = startReaderWithMessages(120);
+    reader.client().sendRequest("POST", "/v1/disconnect");
+    openDashboard("phone");
+    waitForListedText("line 119");
+    leaveLiveView();
+
+    postLines(contact, 120, 320);
+    reader.client().sendRequest("POST", "/v1/connect");
+
+    waitForListedText("line 319");
+    assertThat(page.getListedTexts()).contains("line 70");
+  }
+
+  @Test
+  void scrollingDownSkipsNoMessage() throws Exception {
+    Node reader = startReaderWithMessages(60);
+    openDashboard("phone");
+    waitForListedText("line 59");
+    leaveLiveView();
+    postLines(contact, 60, 180);
+    reader.client().awaitMessages(CHANNEL, 180);
+
+    scrollList("arguments[0].scrollHeight");
+
+    waitForListedText("line 179");
+    assertThat(page.getListedTexts()).containsSequence(createTexts(59, 180));
+  }
+
+  @Test
+  void anOldUnsavedPostIsNotShownAsTheNewest() throws Exception {
+    Node peer = startReaderWithMessages(1);
+    postLines(peer, 1, 61);
+    contact.client().awaitMessages(CHANNEL, 61);
+
+    openDashboard("contact");
+
+    waitForText(browser, "unsaved-total", "1");
+    waitForListedText("line 60");
+    assertThat(page.getListedTexts()).isEqualTo(createTexts(11, 61));
+  }
+
+  @Test
+  void aRecoveredPostIsNotShownAsSaved() throws Exception {
+    Node author = fleet.startFollower("phone", contact);
+    postLines(author, 0, 1);
+    contact.client().awaitMessages(CHANNEL, 1);
+    author.killProcess();
+    try (Stream<Path> paths = Files.walk(fleet.enrollDevice("phone").resolve("store"))) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+    fleet.startFollower("phone", contact).client().awaitMessages(CHANNEL, 1);
+
+    openDashboard("phone");
+
+    page.waitForScript("document.querySelector('#messages .state')?.textContent");
+    assertThat(browser.findElements(By.cssSelector("#messages .saved"))).isEmpty();
+  }
+
+  @Test
+  void listsOnePageOfManyUnsavedPostsAlsoAfterAnUnfollowAndAReload() throws Exception {
+    postLines(contact, 0, 1_000);
+    openDashboard("contact");
+    waitForText(browser, "unsaved-total", "1,000");
+    assertThat(page.getListedTexts()).isEqualTo(createTexts(950, 1_000));
+
+    contact.client().sendRequest("DELETE", "/v1/channels/crew");
+    browser.navigate().refresh();
+
+    waitForListedText("line 999");
+  }
+
+  @Test
+  void loadsAPageWhoseTransferOutlastsTheTimeout() throws Exception {
+    startReaderWithMessages(3);
+    browser.get(fleet.runSuccessfully("dashboard", "--data", "phone"));
+    waitForListedText("line 2");
+    // A slow connection: the page arrives in 12 parts, over 6 s.
+    page.interceptRequests(
+        """
+        if (!path.includes("/history")) return send(path, options);
+        const bytes = new Uint8Array(await (await send(path, options)).arrayBuffer());
+        let partCount = 0;
+        return new Response(new ReadableStream({
+          async pull(controller) {
+            await new Promise((resolve) => setTimeout(resolve, 500));
+            options.signal.throwIfAborted();
+            controller.enqueue(++partCount < 12 ? new Uint8Array([32]) : bytes);
+            if (partCount === 12) controller.close();
+          },
+        }));
+        """);
+
+    postLines(contact, 3, 4);
+
+    waitForListedText("line 3");
+  }
+}
