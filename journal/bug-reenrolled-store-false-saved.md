@@ -7,6 +7,6 @@ After `identity/` was deleted and enrolled again, a keyed post was `saved` witho
 **Cause.** The outbox, the holders and the watermark are the old member's, and nothing in `store/` named it.
 
 **Fix.** `StoreOwner` creates the empty file `member-ID`, and a node refuses a store with another. Discarding the old member's values was
-rejected, because its unsaved posts cannot be replaced. An older store adopts the member of its first start, so an earlier mix-up stays undetected.
+rejected, because its unsaved posts cannot be replaced. An older store is [known by its watermarks](bug-reenrolled-released-store.md).
 
 **Test.** `StoreOwnerTest.refusesStoreOfAnotherMember`.

@@ -63,6 +63,8 @@ final class DeviceStreamIndex implements Closeable {
       recordCount =
           indexes.last() * SEGMENT_RECORD_COUNT
               + Files.size(getSegmentPath(indexes.last())) / RECORD_BYTES;
+      // A failed or interrupted append can leave records that no sync has covered.
+      DurableFiles.syncFile(getSegmentPath(indexes.last()));
     }
   }
 
@@ -84,7 +86,7 @@ final class DeviceStreamIndex implements Closeable {
     }
     int start = (int) (after % SEGMENT_RECORD_COUNT);
     Path path = getSegmentPath(after / SEGMENT_RECORD_COUNT);
-    int count = (int) Math.min(maxCount, path.toFile().length() / RECORD_BYTES - start);
+    int count = (int) Math.min(maxCount, DurableFiles.readFileBytes(path) / RECORD_BYTES - start);
     List<IndexRecord> records = new ArrayList<>();
     if (count > 0) {
       byte[] bytes = new byte[count * RECORD_BYTES];
@@ -187,7 +189,7 @@ final class DeviceStreamIndex implements Closeable {
   @Nullable Integer readPrunedHash(long number) throws IOException {
     Path path = getHashesPath((number - 1) / SEGMENT_RECORD_COUNT);
     long position = (number - 1) % SEGMENT_RECORD_COUNT * Integer.BYTES;
-    if (path.toFile().length() < position + Integer.BYTES) {
+    if (DurableFiles.readFileBytes(path) < position + Integer.BYTES) {
       return null;
     }
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
@@ -210,7 +212,9 @@ final class DeviceStreamIndex implements Closeable {
   /** Returns the checkpoint, or null if it is missing or damaged. */
   @Nullable WireReader readCheckpoint() throws IOException {
     byte[] bytes =
-        Files.exists(getCheckpointPath()) ? Files.readAllBytes(getCheckpointPath()) : new byte[0];
+        Files.notExists(getCheckpointPath())
+            ? new byte[0]
+            : Files.readAllBytes(getCheckpointPath());
     return bytes.length > Integer.BYTES && hasValidChecksum(bytes, 0, bytes.length)
         ? new WireReader(ByteBuffer.wrap(bytes))
         : null;

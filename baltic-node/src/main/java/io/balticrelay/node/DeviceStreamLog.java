@@ -166,7 +166,17 @@ final class DeviceStreamLog {
   /** Runs one step of the merge, and makes its result durable. */
   StreamMerger.Step extendOrder() throws IOException {
     merger.setChannels(channels);
+    Map<ChannelId, StreamMerger.ScanPosition> positions = new HashMap<>();
+    channels.forEach(channel -> positions.put(channel, merger.getScanPosition(channel)));
     StreamMerger.Step step = merger.mergeMessages(STEP_MESSAGE_COUNT);
+    // A recovery can replace a log at any time, so the check follows the reads.
+    for (Map.Entry<ChannelId, StreamMerger.ScanPosition> start : positions.entrySet()) {
+      if (!streams.hasPrefix(
+          start.getKey(), start.getValue().offset(), start.getValue().prefixHash())) {
+        onChannelReplaced(start.getKey());
+        return new StreamMerger.Step(List.of(), false, false);
+      }
+    }
     appendEntries(step.entries());
     writeCheckpointIfBehind(CHECKPOINT_INTERVAL_COUNT);
     return step;

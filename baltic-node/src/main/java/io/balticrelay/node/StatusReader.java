@@ -64,10 +64,10 @@ final class StatusReader {
       NodeEngine engine, String name, ChannelId channel, long unsavedCount) {
     Messaging.ChannelStatus status = engine.protocol.getMessaging().getChannelStatus(channel);
     ChannelReader reader = engine.store.getReader(channel);
-    boolean isRebuilding = engine.store.isRebuilding(channel);
+    boolean isOpen = engine.store.isLogOpen(channel);
     return new ChannelProgress(
-        isRebuilding ? 0 : reader.getMessageCount(),
-        isRebuilding ? 0 : reader.getFloorOffset(),
+        isOpen ? reader.getMessageCount() : 0,
+        isOpen ? reader.getFloorOffset() : 0,
         status.missingCount(),
         engine.deviceStream.getHeldCount(channel),
         unsavedCount,

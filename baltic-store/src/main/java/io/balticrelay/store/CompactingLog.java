@@ -79,6 +79,11 @@ final class CompactingLog implements Syncable, Closeable {
     this.state = state;
     // After a process crash, the replayed updates are not durable until the next sync.
     file = createFile(replayUpdates(), 0);
+    try {
+      context.files().rewriteBytes(path, markedBytes, updateEnd);
+    } catch (IOException e) {
+      isRewriteRequired = true;
+    }
     context.committer().markModified(this);
   }
 

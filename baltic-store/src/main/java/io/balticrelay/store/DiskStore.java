@@ -147,7 +147,7 @@ public final class DiskStore implements MessageStore, Closeable {
    */
   public void requireOwnStore() throws IOException {
     try {
-      StoreOwner.requireOwner(context);
+      StoreOwner.requireOwner(context, state);
     } catch (IOException e) {
       close();
       throw e;

@@ -11,6 +11,11 @@ import java.nio.file.StandardOpenOption;
 public final class DurableFiles {
   private DurableFiles() {}
 
+  /** Returns the size of {@code file}, or 0 if it is missing. Other errors throw. */
+  public static long readFileBytes(Path file) throws IOException {
+    return Disk.readFileBytes(file);
+  }
+
   /**
    * Makes {@code file} and its directory entry durable.
    *

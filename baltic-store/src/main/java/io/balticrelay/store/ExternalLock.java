@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A second lock of a store, in the directory for temporary files. A POSIX lock ends when its
  * process closes any descriptor of the file, as an application does that copies its data directory.
+ * And a restore can replace that file.
  */
 final class ExternalLock implements Closeable {
   private final Path path;
@@ -32,8 +33,10 @@ final class ExternalLock implements Closeable {
    * @throws IOException if another process has the lock
    */
   static @Nullable ExternalLock acquireLock(Path lockPath) throws IOException {
+    // Containers can have one path for different directories.
     byte[] identity =
-        (lockPath + " " + Disk.readFileKey(lockPath)).getBytes(StandardCharsets.UTF_8);
+        (lockPath + " " + Disk.readFileKey(Disk.getParent(Disk.getParent(lockPath))))
+            .getBytes(StandardCharsets.UTF_8);
     Path path =
         Paths.get(
             System.getProperty("java.io.tmpdir"),

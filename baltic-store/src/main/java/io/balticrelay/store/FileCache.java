@@ -23,6 +23,8 @@ final class FileCache implements Closeable {
   /** The limit on idle descriptors, for reading and again for writing. */
   static final int MAX_FILE_COUNT = 64;
 
+  private static final int REWRITE_CHUNK_BYTES = 1 << 16;
+
   private final Disk disk;
   private final StoreLock lock;
 
@@ -74,6 +76,26 @@ final class FileCache implements Closeable {
   void syncFile(Path path) throws IOException {
     try (OpenFile file = openForWriting(path)) {
       file.channel.force(false);
+    }
+  }
+
+  /**
+   * Writes a range of a file again. After a failed sync of an earlier process, the operating system
+   * may still serve those bytes, but would leave them out of the next sync.
+   */
+  void rewriteBytes(Path path, long startPosition, long endPosition) throws IOException {
+    for (long position = startPosition; position < endPosition; position += REWRITE_CHUNK_BYTES) {
+      ByteBuffer bytes =
+          readBytes(path, position, (int) Math.min(REWRITE_CHUNK_BYTES, endPosition - position));
+      try (OpenFile file = openForWriting(path)) {
+        Disk.writeFully(file.channel, bytes, position);
+      } catch (IOException e) {
+        // A full copy-on-write file system refuses this, and must still serve the store.
+        if (!Disk.isDiskFull(lock.getDirectory(), e)) {
+          throw e;
+        }
+        return;
+      }
     }
   }
 

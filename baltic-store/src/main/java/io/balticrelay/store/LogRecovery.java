@@ -70,6 +70,7 @@ final class LogRecovery {
         return recovery.activateSegment();
       }
       if (mayBeTorn && !recovery.unindexedRecords.isEmpty()) {
+        recovery.rewriteUnindexedRecords();
         context.files().syncFile(directory.getSegmentPath(start));
       }
       recovery.completeIndexFile();
@@ -104,6 +105,13 @@ final class LogRecovery {
         : unindexedRecords.get(unindexedRecords.size() - 1).recordEnd();
   }
 
+  /** No sync is known to have covered them. */
+  private void rewriteUnindexedRecords() throws IOException {
+    context
+        .files()
+        .rewriteBytes(directory.getSegmentPath(startPosition), indexedBytes, getRecordBytes());
+  }
+
   private void completeIndexFile() {
     if (!unindexedRecords.isEmpty()) {
       try {
@@ -127,6 +135,7 @@ final class LogRecovery {
     ActiveSegment segment =
         new ActiveSegment(
             context, directory, startPosition, indexFileBytes, indexedBytes, unindexedRecords);
+    rewriteUnindexedRecords();
     segment.syncPrefix(segment.getSize());
     return segment;
   }

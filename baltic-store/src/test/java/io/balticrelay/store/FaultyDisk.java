@@ -41,6 +41,9 @@ final class FaultyDisk extends Disk {
   /** The size of each file at its last sync, and 0 for each synced directory. */
   final Map<Path, Long> syncedSizes = new HashMap<>();
 
+  /** For each file, the first byte that a failed sync has dropped and no write has replaced. */
+  final Map<Path, Long> droppedPositions = new HashMap<>();
+
   long readBytes;
   int syncCount;
   int openFileCount;
@@ -103,6 +106,10 @@ final class FaultyDisk extends Disk {
       int byteCount =
           file.write(source.slice().limit((int) Math.min(source.remaining(), freeBytes)), position);
       source.position(source.position() + byteCount);
+      droppedPositions.computeIfPresent(
+          path,
+          (unused, dropped) ->
+              position <= dropped ? Math.max(dropped, position + byteCount) : dropped);
       freeBytes -= byteCount;
       return byteCount;
     }
@@ -121,6 +128,7 @@ final class FaultyDisk extends Disk {
     public void force(boolean includesMetadata) throws IOException {
       long size = file.size();
       if (isSyncFailing || (unsyncableDirectory != null && path.startsWith(unsyncableDirectory))) {
+        droppedPositions.putIfAbsent(path, syncedSizes.getOrDefault(path, 0L));
         throw new IOException("Input/output error");
       }
       syncCount++;

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** A copy of a running store, in either direction, does not endanger what it confirms. */
 class StoreExclusionTest extends SmallStoreFixture {
@@ -23,6 +25,19 @@ class StoreExclusionTest extends SmallStoreFixture {
   void refusesSecondProcessAfterOwnerHasCopiedTheStore() throws Exception {
     TestStore.copyTree(store.directory, directory.resolve("backup"));
 
+    assertSecondProcessRefused();
+    assertThat(store.syncStore()).isNull();
+  }
+
+  @Test
+  @DisabledOnOs(OS.WINDOWS)
+  void refusesSecondProcessAfterStoreIsReplaced() throws Exception {
+    Files.move(store.directory, directory.resolve("former"));
+
+    assertSecondProcessRefused();
+  }
+
+  private void assertSecondProcessRefused() throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -36,7 +51,6 @@ class StoreExclusionTest extends SmallStoreFixture {
     assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
         .contains("is in use by another process");
     assertThat(process.waitFor()).isNotZero();
-    assertThat(store.syncStore()).isNull();
   }
 
   @Test

@@ -13,7 +13,6 @@ import io.balticrelay.testbed.firewall.NatBehavior;
 import io.balticrelay.testbed.firewall.NatHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -152,7 +151,7 @@ public final class NodeRunCommand implements Callable<Integer> {
       // The status waits for the protocol's first dial, which the API's start-up must not delay.
       List<InetSocketAddress> udpAddresses = node.getStatus().join().addresses();
       try (ApiServer server = startServer(node, apiAddress);
-          FileChannel addressFile =
+          ApiAddressFile addressFile =
               ApiAddressFile.publishAddress(data.directory, server.getAddress())) {
         Runtime.getRuntime()
             .addShutdownHook(new Thread(() -> awaitClose(shutdownLatch, mainThread)));

@@ -82,7 +82,7 @@ public final class StoredValue {
     try {
       if (hasSyncFailed || !Arrays.equals(bytes, storedBytes)) {
         context.getStore().writeState(key, bytes);
-        context.getStore().syncWrites(this::onSynced);
+        context.getStore().syncDeviceWrites(this::onSynced);
       }
       storedBytes = bytes;
       isDirty = false;

@@ -1,0 +1,135 @@
+package io.balticrelay.node;
+
+import static io.balticrelay.node.TestDeployment.assertRefused;
+import static io.balticrelay.node.TestDeployment.awaitResult;
+import static io.balticrelay.node.TestDeployment.decodePayloads;
+import static io.balticrelay.node.TestDeployment.readMessages;
+import static io.balticrelay.node.TestDeployment.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.store.DiskStore;
+import io.balticrelay.store.MigrationListener;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.Executor;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What readers get while a channel's files are faulty. */
+class StoreFaultStreamTest {
+  private static final ChannelId CHAT = ChannelId.fromName("chat");
+
+  private TestDeployment deployment;
+  private Path dataDirectory;
+  private LogFixture author;
+  private DiskStore store;
+  private Executor protocolExecutor;
+
+  @BeforeEach
+  void enrollDevice(@TempDir Path directory) throws IOException {
+    deployment = new TestDeployment(directory);
+    deployment.createBuilder("device");
+    dataDirectory = deployment.getDataDirectory("device");
+    author = new LogFixture(dataDirectory);
+    author.signMessages("chat", 1001, 1002);
+  }
+
+  @AfterEach
+  void closeDeployment() {
+    deployment.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true})
+  void tellsOpenReaderThatLogWasReplaced(boolean isDeviceStream) throws Exception {
+    author.storeMessages("chat");
+    deployment.createBuilder("other");
+    LogFixture replacement = new LogFixture(deployment.getDataDirectory("other"));
+    replacement.signMessages("chat", 7, 8, 9);
+    replacement.storeMessages("chat");
+    BalticNode node = startNode("chat");
+    Subscription subscription =
+        isDeviceStream ? node.subscribeAll(Cursor.START) : node.subscribe("chat", 0);
+    readMessages(subscription, 2);
+
+    // As in a recovery, the next read opens the files again.
+    Files.move(getLogDirectory("device"), dataDirectory.resolve("former"));
+    Files.move(getLogDirectory("other"), getLogDirectory("device"));
+    protocolExecutor.execute(() -> store.closeLog(CHAT));
+    waitUntil(() -> store.getReader(CHAT).getMessageCount() == 3);
+
+    assertRefused(subscription.readAvailable(), Reason.OFFSET_MISMATCH);
+  }
+
+  @Test
+  void startsAndReportsStatusWhileOneLogCannotBeOpened() throws Exception {
+    author.signMessages("jobs", 1003);
+    author.storeMessages("chat", "jobs");
+    Path segment = getLogDirectory("device").resolve("0000000000000000.segment");
+    Path intact = Files.move(segment, dataDirectory.resolve("intact"));
+    Files.createSymbolicLink(segment, segment);
+
+    BalticNode node = startNode("chat", "jobs");
+
+    NodeStatus status = awaitResult(node.getStatus());
+    assertThat(status.channels().get("jobs").messageCount()).isEqualTo(1);
+    assertThat(status.channels().get("chat").isCaughtUp()).isFalse();
+    assertThat(status.storage().recentFailure()).contains("channel-" + CHAT);
+    Files.move(intact, segment, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(decodePayloads(readMessages(node.subscribe("chat", 0), 2)))
+        .containsExactly("1001", "1002");
+  }
+
+  @Test
+  void syncsOrderThatAnEarlierAppendHasLeft(@TempDir Path directory) throws IOException {
+    Path file = Files.write(directory.resolve("0000000000000000.order"), new byte[40]);
+    Path events = dataDirectory.resolve("events.jfr");
+
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      new DeviceStreamIndex(directory).close();
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .anyMatch(event -> file.toString().equals(event.getString("path")));
+  }
+
+  private Path getLogDirectory(String device) {
+    return deployment.getDataDirectory(device).resolve("store/channel-" + CHAT);
+  }
+
+  private BalticNode startNode(String... channels) throws IOException {
+    NodeBuilder builder = deployment.createBuilder("device").setOffline(true);
+    List.of(channels).forEach(builder::addChannel);
+    builder.environment =
+        new NodeEnvironment() {
+          @Override
+          DiskStore openStore(
+              Path directory,
+              MemberId self,
+              Executor executor,
+              Executor diskExecutor,
+              MigrationListener listener)
+              throws IOException {
+            protocolExecutor = executor;
+            store = super.openStore(directory, self, executor, diskExecutor, listener);
+            return store;
+          }
+        };
+    return deployment.startNode(builder);
+  }
+}
