@@ -49,15 +49,14 @@ final class ChannelSource implements MessageSource {
           cursor.offset() == afterOffset
               ? reader.read(afterOffset, maxCount, maxPayloadBytes)
               : List.of();
-      if (stored.isEmpty()) {
-        afterOffset += hadMore && reader.isGap(afterOffset + 1) ? 1 : 0;
+      boolean isGapNext = cursor.offset() == afterOffset;
+      if (stored.isEmpty() && hadMore && reader.isGap(afterOffset + 1)) {
+        afterOffset = reader.findGapEnd(afterOffset + 1);
       }
       if (afterOffset > cursor.offset()) {
         Cursor resumeCursor = new Cursor(afterOffset, reader.getPrefixHash(afterOffset));
         boolean isOldLeadingGap =
-            afterOffset == cursor.offset() + 1
-                && afterOffset <= historyEnd
-                && reader.isLeadingGap(afterOffset);
+            isGapNext && afterOffset <= historyEnd && reader.isLeadingGap(afterOffset);
         if (cursor.offset() > 0 && !isOldLeadingGap) {
           throw MessageSource.createPrunedException(cursor, resumeCursor);
         }

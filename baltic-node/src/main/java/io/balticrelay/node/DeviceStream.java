@@ -200,6 +200,7 @@ final class DeviceStream {
     List<Message> messages = new ArrayList<>();
     boolean hasSkipped = selection.hasSkipped();
     boolean isPruningKnown = false;
+    boolean hasLostMessage = false;
     Cursor end = cursor;
     for (int index = 0; index < records.size(); index++) {
       IndexRecord record = records.get(index);
@@ -210,9 +211,11 @@ final class DeviceStream {
       int hash = record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0);
       if (stored == null && name != null) {
         boolean isPruned = record.offset() <= streams.getFloorOffset(record.channel());
-        if (!isPruned && !record.isGap()) {
-          return new Batch(messages, end, Remainder.DAMAGED);
+        if (!isPruned && !isGap(record)) {
+          // A read of consecutive records ends at the first lost one.
+          return new Batch(messages, end, hasLostMessage ? Remainder.AVAILABLE : Remainder.DAMAGED);
         }
+        hasLostMessage |= !isPruned && !record.isGap();
         if (isPruned && !isPruningKnown) {
           long count = countPrunedMessages(selection);
           isPruningKnown = count == prunedCount || count == state.startPrunedCount;
@@ -222,8 +225,14 @@ final class DeviceStream {
           if (!messages.isEmpty() || state.isAtStart) {
             return new Batch(messages, end, Remainder.AVAILABLE);
           }
+          int lastIndex = isPruned ? index : findGapEnd(selection.records(), index);
+          int lastHash =
+              selection.records().get(lastIndex).streamHash()
+                  ^ (hasSkipped ? selection.skipSalt() : 0);
           throw MessageSource.createPrunedException(
-              cursor, new Cursor(offset, hash, countPrunedMessages(selection)));
+              cursor,
+              new Cursor(
+                  selection.after() + lastIndex + 1, lastHash, countPrunedMessages(selection)));
         }
       }
       if (stored != null && stored.prefixHash() != record.channelHash()) {
@@ -245,6 +254,21 @@ final class DeviceStream {
         messages,
         end,
         records.size() < selection.records().size() ? Remainder.AVAILABLE : selection.remainder());
+  }
+
+  private boolean isGap(IndexRecord record) {
+    return record.isGap() || streams.getReader(record.channel()).isGap(record.offset());
+  }
+
+  /** Returns the last of the consecutive gaps of one channel from {@code index}. */
+  private int findGapEnd(List<IndexRecord> records, int index) {
+    int lastIndex = index;
+    while (lastIndex + 1 < records.size()
+        && records.get(lastIndex + 1).channel().equals(records.get(index).channel())
+        && isGap(records.get(lastIndex + 1))) {
+      lastIndex++;
+    }
+    return lastIndex;
   }
 
   private boolean isGapSkipped(IndexRecord gap, ReaderState state, boolean isBatchEmpty) {

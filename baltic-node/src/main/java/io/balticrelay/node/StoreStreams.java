@@ -125,7 +125,7 @@ final class StoreStreams implements ChannelStreams {
     List<StoredMessage> messages = reader.read(afterOffset, maxCount, Subscription.MAX_BATCH_BYTES);
     if (messages.isEmpty() && reader.isGap(afterOffset + 1)) {
       entries.add(
-          StreamEntry.createGap(channel, afterOffset + 1, reader.getPrefixHash(afterOffset)));
+          StreamEntry.createGap(channel, afterOffset + 1, reader.getPrefixHash(afterOffset + 1)));
     }
     for (StoredMessage message : messages) {
       if (name != null && privateChannels.isPending(name, message)) {

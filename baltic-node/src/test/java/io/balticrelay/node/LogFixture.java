@@ -111,6 +111,18 @@ final class LogFixture {
         });
   }
 
+  /** Adds the floor at the end of a range, as when peers have pruned up to there. */
+  void storePrunedFloor(String channel, int rangeIndex) throws IOException, InterruptedException {
+    VerifiedRange range = getRanges(channel).get(rangeIndex);
+    long timeMillis = range.range().posts().get(range.hashes().size() - 1).header().clock();
+    FeedFloor floor =
+        new FeedFloor(
+            author.getCredential(), range.getEnd().sequence(), range.getLastHash(), timeMillis);
+    updateLogs(
+        new String[] {channel},
+        (name, log) -> log.addFloor(floor.withReason(FeedFloor.Reason.PRUNED), true));
+  }
+
   void pruneMessages(String... channels) throws IOException, InterruptedException {
     // The first call seals the active segment, and may leave it to the second.
     for (int index = 0; index < 2; index++) {

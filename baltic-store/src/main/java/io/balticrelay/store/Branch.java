@@ -1,5 +1,6 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Hash;
 import java.nio.LongBuffer;
 import java.util.BitSet;
@@ -10,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 final class Branch {
   /** The number of words in {@link #writeTo}. */
   static final int WORD_COUNT = 20;
+
+  // The flags' word. Its lowest bit is unused: format 3 set it below a floor of any reason.
+  private static final int TIMESTAMP_SHIFT = 2;
+  private static final long TIMESTAMP_MASK = (1L << 58) - 1;
+  private static final int REASON_SHIFT = 60;
+  private static final long SUPERSEDED_FLAG = 1L << 62;
 
   private final int index;
   private final long firstSequence;
@@ -24,7 +31,7 @@ final class Branch {
   private Hash lastHash = Hash.ZERO;
   private long maxTimestamp;
 
-  /** Whether a floor above its end has removed the branch from the vector. */
+  /** Whether a pruned floor above its end has removed the branch from the vector. */
   private boolean isSuperseded;
 
   /** Whether readers must be told of the floor at which the branch began. */
@@ -40,6 +47,9 @@ final class Branch {
 
   /** The hash of the floor at which the branch began, which pruning does not change. */
   private Hash originHash = Hash.ZERO;
+
+  /** The reason of the floor at which the branch began. */
+  private FeedFloor.Reason originReason = FeedFloor.Reason.UNKNOWN;
 
   // Not stored, because each start checks the damaged segments.
   private @Nullable BitSet lostMessages;
@@ -61,9 +71,10 @@ final class Branch {
     Branch branch = new Branch(index, (int) words.get(), words.get(), words.get(), words.get());
     branch.lastSequence = words.get();
     long flags = words.get();
-    branch.isSuperseded = (flags & 1) != 0;
+    branch.isSuperseded = (flags & SUPERSEDED_FLAG) != 0;
+    branch.originReason = FeedFloor.Reason.fromCode((int) (flags >>> REASON_SHIFT) & 3);
     branch.isAfterGap = (flags & 2) != 0;
-    branch.floorTimestamp = (flags >>> 2) - 1;
+    branch.floorTimestamp = ((flags >>> TIMESTAMP_SHIFT) & TIMESTAMP_MASK) - 1;
     branch.floorSequence = words.get();
     branch.floorClock = words.get();
     branch.lastHash = new Hash(words.get(), words.get(), words.get(), words.get());
@@ -76,7 +87,11 @@ final class Branch {
     words.put(parent).put(firstSequence).put(startPosition).put(maxTimestamp);
     words
         .put(lastSequence)
-        .put((isSuperseded ? 1 : 0) | (isAfterGap ? 2 : 0) | ((floorTimestamp + 1) << 2))
+        .put(
+            (isSuperseded ? SUPERSEDED_FLAG : 0)
+                | ((long) originReason.code << REASON_SHIFT)
+                | ((floorTimestamp + 1) << TIMESTAMP_SHIFT)
+                | (isAfterGap ? 2 : 0))
         .put(floorSequence)
         .put(floorClock);
     for (Hash hash : List.of(lastHash, floorHash, originHash)) {
@@ -120,8 +135,20 @@ final class Branch {
     return isSuperseded;
   }
 
-  void markSuperseded() {
-    isSuperseded = true;
+  void setSuperseded(boolean isSuperseded) {
+    this.isSuperseded = isSuperseded;
+  }
+
+  FeedFloor.Reason getFloorReason() {
+    return isPruned() ? FeedFloor.Reason.PRUNED : originReason;
+  }
+
+  void setOriginReason(FeedFloor.Reason originReason) {
+    this.originReason = originReason;
+  }
+
+  boolean isEmpty() {
+    return lastSequence < firstSequence;
   }
 
   void markAfterGap() {
@@ -130,7 +157,7 @@ final class Branch {
 
   /** Returns whether the branch has no message yet, and its first will follow a gap. */
   boolean isGapPending() {
-    return isAfterGap && hasOpenFloor() && lastSequence < firstSequence;
+    return isAfterGap && hasOpenFloor() && isEmpty();
   }
 
   /** Returns an upper bound on the timestamps of the pruned messages, or of the floor. */
@@ -227,6 +254,13 @@ final class Branch {
 
   boolean isLost(long sequence) {
     return lostMessages != null && lostMessages.get((int) (sequence - firstSequence));
+  }
+
+  /** Returns whether all held messages up to {@code sequence} are lost. */
+  boolean isLostUpTo(long sequence) {
+    return lostMessages != null
+        && lostMessages.nextClearBit((int) (getFirstHeldSequence() - firstSequence))
+            > sequence - firstSequence;
   }
 
   void setLost(long sequence, boolean isLost) {

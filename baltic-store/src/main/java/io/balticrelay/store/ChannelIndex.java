@@ -1,6 +1,7 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.HeadIndex;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ final class ChannelIndex {
   private final RecordReader.DamageHandler damageHandler;
   private final FeedTable feeds;
   private final HeadIndex heads = new HeadIndex();
+  private final HeadIndex floorEnds = new HeadIndex();
+  private final Set<MemberId> openFloorAuthors = new TreeSet<>();
 
   /** The last one takes new rows. The others are waiting for a checkpoint. */
   private final List<Memtable> memtables = new ArrayList<>(List.of(new Memtable()));
@@ -70,6 +74,14 @@ final class ChannelIndex {
 
   HeadIndex getHeads() {
     return heads;
+  }
+
+  HeadIndex getFloorEnds() {
+    return floorEnds;
+  }
+
+  List<MemberId> listOpenFloorAuthors() {
+    return new ArrayList<>(openFloorAuthors);
   }
 
   List<FeedPosition> getHeads(MemberId author) {
@@ -126,6 +138,27 @@ final class ChannelIndex {
   synchronized boolean isLostOrPruned(Extent extent, long sequence) throws IOException {
     Branch branch = getFeed(new MemberId(extent.getAuthor())).getBranches().get(extent.getBranch());
     return !branch.hasSequence(sequence) || branch.isLost(sequence);
+  }
+
+  /** Returns whether a message is lost, and peers have since reported a floor at or above it. */
+  synchronized boolean isLostBelowFloor(Extent extent, long sequence) throws IOException {
+    List<Branch> branches = getFeed(new MemberId(extent.getAuthor())).getBranches();
+    Branch owner = branches.get(extent.getBranch());
+    return owner.hasSequence(sequence)
+        && owner.isLost(sequence)
+        && branches.stream()
+            .anyMatch(
+                branch ->
+                    branch.hasFloor()
+                        && sequence <= branch.getFloorSequence()
+                        && (extent.getMaxTimestamp() <= branch.getFloorTimestamp()
+                            || extent.getLastSequence() > branch.getFloorSequence()));
+  }
+
+  /** Returns whether a lost message and all that its feed has had before it are lost or pruned. */
+  synchronized boolean isLostFromStart(Extent extent, long sequence) throws IOException {
+    return extent.getBranch() == 0
+        && getFeed(new MemberId(extent.getAuthor())).getBranches().get(0).isLostUpTo(sequence);
   }
 
   /** Returns the chain that leads to {@code head}, or null if that is not available. */
@@ -303,19 +336,48 @@ final class ChannelIndex {
 
   private void applyFloor(Feed feed, RecordHeader header) {
     long sequence = header.firstSequence() - 1;
+    boolean isPruned = header.floorReason() == FeedFloor.Reason.PRUNED;
+    boolean isNew =
+        header.previousBranch() == Placement.NO_BRANCH
+            || header.previousBranch() >= feed.getBranches().size();
     for (Branch branch : feed.getBranches()) {
       // A branch with later timestamps does not lead to the floor.
-      if (branch.getLastSequence() < sequence
+      if ((isPruned || !isNew)
+          && branch.getLastSequence() < sequence
           && branch.getMaxTimestamp() <= header.floorTimestamp()) {
-        branch.markSuperseded();
+        branch.setSuperseded(isPruned);
       }
     }
-    Branch added = feed.addBranch(Placement.NO_BRANCH, sequence + 1, end.position() - 1);
-    added.raiseFloor(sequence, header.lastHash(), header.floorClock(), header.floorTimestamp());
-    if (header.isGap()) {
-      added.markAfterGap();
+    Branch branch =
+        isNew
+            ? feed.addBranch(Placement.NO_BRANCH, sequence + 1, end.position() - 1)
+            : feed.getBranches().get(header.previousBranch());
+    if (isNew) {
+      branch.raiseFloor(sequence, header.lastHash(), header.floorClock(), header.floorTimestamp());
     }
+    branch.setOriginReason(header.floorReason());
     getMemtable().addFloorRecord();
+    if (header.isGap() && header.floorReason() == FeedFloor.Reason.UNKNOWN) {
+      branch.markAfterGap();
+    } else if (header.isGap()) {
+      addGapExtent(branch, header);
+    }
+  }
+
+  /** Assigns an offset to the floor of the empty {@code branch}. */
+  private void addGapExtent(Branch branch, RecordHeader header) {
+    long offset = end.lastOffset() + 1;
+    Extent byFeed = Extent.createFeedExtent(header, 0, 0, branch, end.position() - 1, offset);
+    getMemtable().addExtent(byFeed, byFeed.createOffsetExtent(header, end.prefixHash()), header);
+    end =
+        new LogPrefix(
+            end.position(),
+            end.headerBytes(),
+            offset,
+            end.prefixHash(),
+            end.payloadBytes(),
+            end.newestClock(),
+            end.newestTimestamp());
   }
 
   private void addExtent(Feed feed, Branch branch, RecordHeader header, int start, int next) {
@@ -386,6 +448,9 @@ final class ChannelIndex {
     for (FeedPosition head : getHeads(feed.getAuthor())) {
       heads.removeItem(head);
     }
+    long author = feed.getAuthor().value();
+    floorEnds.getItems(author, author).forEach(floorEnds::removeItem);
+    openFloorAuthors.remove(feed.getAuthor());
   }
 
   /** Reads from the disk only for a head below a lost message. */
@@ -399,17 +464,33 @@ final class ChannelIndex {
               ? branch.getLastHash()
               : createRecordReader().readHash(feed.getAuthor(), branch, sequence);
       // If that record is damaged too, the check of its segment sets a lower head.
-      if (hash != null) {
-        heads.addItem(new FeedPosition(feed.getAuthor(), sequence, hash));
+      FeedPosition head = hash == null ? null : new FeedPosition(feed.getAuthor(), sequence, hash);
+      // A floor's branch has copies of the messages that follow a lost one.
+      if (head != null
+          && (sequence > maxHeadSequence || !getHeads(feed.getAuthor()).contains(head))) {
+        heads.addItem(head);
         maxHeadSequence = Math.max(maxHeadSequence, sequence);
       }
     }
+    FeedPosition floorEnd = null;
     for (Branch branch : feed.getBranches()) {
       long sequence = branch.getLastIntactSequence();
       hasMessageAboveHeads |= sequence > maxHeadSequence && branch.isAvailable(sequence);
       if (branch.getFloorSequence() > 0) {
         mayHaveFloors = true;
       }
+      if (branch.hasOpenFloor()) {
+        openFloorAuthors.add(feed.getAuthor());
+      }
+      if (branch.hasFloor()
+          && branch.getFloorSequence()
+              > (floorEnd == null ? maxHeadSequence : floorEnd.sequence())) {
+        floorEnd =
+            new FeedPosition(feed.getAuthor(), branch.getFloorSequence(), branch.getFloorHash());
+      }
+    }
+    if (floorEnd != null) {
+      floorEnds.addItem(floorEnd);
     }
   }
 }

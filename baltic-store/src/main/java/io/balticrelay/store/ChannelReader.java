@@ -90,22 +90,54 @@ public final class ChannelReader {
 
   /**
    * Returns whether {@code offset} has no message, and stands for messages that peers had pruned
-   * before this device could fetch them.
+   * before this device could fetch or repair them.
    */
   public boolean isGap(long offset) {
-    return readLog(
-        (log, end, records) ->
-            offset > records.getView().getFloor().lastOffset()
-                && offset <= end.lastOffset()
-                && records.getView().getExtentAt(offset).isGap(offset));
+    return readLog((log, end, records) -> isGap(log, end, records, offset));
   }
 
   /** Returns whether the gap at {@code offset} precedes all that the log has had of its feeds. */
   public boolean isLeadingGap(long offset) {
+    return readLog((log, end, records) -> isLeadingGap(log, records, offset));
+  }
+
+  /**
+   * Returns the last of the consecutive gaps from {@code offset} that are all leading or all not.
+   */
+  public long findGapEnd(long offset) {
     return readLog(
-        (log, end, records) ->
-            offset > records.getView().getFloor().lastOffset()
-                && records.getView().getExtentAt(offset).getBranch() == 0);
+        (log, end, records) -> {
+          boolean isLeading = isLeadingGap(log, records, offset);
+          long lastOffset = offset;
+          while (isGap(log, end, records, lastOffset + 1)
+              && isLeadingGap(log, records, lastOffset + 1) == isLeading) {
+            lastOffset++;
+          }
+          return lastOffset;
+        });
+  }
+
+  private static boolean isGap(OpenLog log, LogPrefix end, RecordReader records, long offset)
+      throws IOException {
+    if (offset <= records.getView().getFloor().lastOffset() || offset > end.lastOffset()) {
+      return false;
+    }
+    Extent extent = records.getView().getExtentAt(offset);
+    long sequence = extent.getSequence(offset);
+    return extent.isGap(offset)
+        || (log.getIndex().isLostBelowFloor(extent, sequence)
+            && new HistoryReader(log, records).findRepeat(extent, sequence) == null);
+  }
+
+  private static boolean isLeadingGap(OpenLog log, RecordReader records, long offset)
+      throws IOException {
+    if (offset <= records.getView().getFloor().lastOffset()) {
+      return false;
+    }
+    Extent extent = records.getView().getExtentAt(offset);
+    return extent.isGap(offset)
+        ? extent.getBranch() == 0
+        : log.getIndex().isLostFromStart(extent, extent.getSequence(offset));
   }
 
   /**
@@ -220,7 +252,11 @@ public final class ChannelReader {
           long firstHeldSequence = 0;
           boolean isBelowFloor = false;
           for (Branch branch : log.getIndex().copyFeed(author).getBranches()) {
-            isBelowFloor |= branch.hasFloor() && minSequence <= branch.getFloorSequence();
+            // A floor counts once it is durable, and its gap has therefore reached the readers.
+            isBelowFloor |=
+                branch.hasFloor()
+                    && minSequence <= branch.getFloorSequence()
+                    && branch.getStartPosition() < end.position();
             long sequence =
                 view.findTag(
                     author.value(),
@@ -369,7 +405,12 @@ public final class ChannelReader {
       }
       for (; offset <= extent.getLastOffset() && messages.size() < count; offset++) {
         long sequence = extent.getSequence(offset);
-        RecordReader.Message message = records.readMessage(extent, sequence);
+        RecordReader.Message message;
+        try {
+          message = records.readMessage(extent, sequence);
+        } catch (UnreadableFileException e) {
+          return messages; // The check of the segment calls the delivery listener.
+        }
         if (message == null) {
           message = new HistoryReader(log, records).findRepeat(extent, sequence);
         }

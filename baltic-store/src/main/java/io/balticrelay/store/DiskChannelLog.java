@@ -9,6 +9,7 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.PrefixIndex;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
@@ -94,6 +95,11 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public PrefixIndex<FeedPosition> getFloorEnds() {
+    return log.getIndex().getFloorEnds();
+  }
+
+  @Override
   public Hash getHeadHash(FeedPosition head) {
     Hash hash =
         readFeed(
@@ -165,9 +171,9 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
-  public boolean canAddBranch(MemberId author) {
+  public int countBranches(MemberId author) {
     Integer branchCount = tryReadFeed(author, (feed, records) -> feed.getBranches().size());
-    return branchCount == null || branchCount < MAX_BRANCH_COUNT;
+    return branchCount == null ? 0 : branchCount;
   }
 
   @Override
@@ -247,6 +253,32 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public List<FeedFloor> getOpenFloors() {
+    List<FeedFloor> floors = new ArrayList<>();
+    for (MemberId author : log.getIndex().listOpenFloorAuthors()) {
+      readFeed(author, (feed, records) -> floors.addAll(feed.getOpenFloors()));
+    }
+    return floors;
+  }
+
+  @Override
+  public TombstoneResult findTombstone(FeedPosition position, long contentHash) {
+    Tombstones tombstones = log.getTombstones();
+    TombstoneResult result =
+        tryReadFeed(
+            position.author(),
+            (feed, records) -> {
+              if (tombstones.containsPost(position.author(), contentHash)) {
+                return TombstoneResult.PRUNED;
+              }
+              return new FeedMatcher(feed, records).isHistoryKnown(position.sequence(), tombstones)
+                  ? TombstoneResult.NEVER_HELD
+                  : TombstoneResult.UNKNOWN;
+            });
+    return result == null ? TombstoneResult.UNKNOWN : result;
+  }
+
+  @Override
   public boolean addFloor(FeedFloor floor, boolean isGap) {
     if (floor.sequence() < 1 || floor.sequence() >= MessageHeader.MAX_CLOCK) {
       throw new IllegalArgumentException(
@@ -256,17 +288,15 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
               + floor.sequence());
     }
     MemberId author = floor.credential().getMemberId();
-    if (readFeed(
-            author,
-            (feed, records) ->
-                new FeedMatcher(feed, records).findAttachment(floor.sequence(), floor.hash()))
-        != null) {
+    RecordHeader header =
+        readFeed(author, (feed, records) -> new FeedMatcher(feed, records).planFloor(floor, isGap));
+    if (header == null) {
       return true;
     }
-    if (!canAddBranch(author)) {
+    if (header.previousBranch() == Placement.NO_BRANCH && !canAddBranch(author)) {
       return false;
     }
-    appendRecord(RecordHeader.fromFloor(floor, isGap), null);
+    appendRecord(header, null);
     return true;
   }
 
@@ -294,6 +324,11 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
                       });
               return () -> callback.accept(floor);
             });
+  }
+
+  @Override
+  public long getLastOffset() {
+    return log.getIndex().getEnd().lastOffset();
   }
 
   @Override

@@ -6,7 +6,8 @@ import io.balticrelay.protocol.message.Post;
  * Consecutive messages of one record on one branch, which either all have offsets or all repeat
  * posts of their forked feed. It is a view of an OFFSET or a FEED row. Both have the same fields,
  * with their own key first, and then one word for each message: the prefix hash and the post id's
- * low half in an OFFSET row, and the short hash and the tag in a FEED row.
+ * low half in an OFFSET row, and the short hash and the tag in a FEED row. An extent without
+ * messages is the gap of a floor.
  */
 final class Extent {
   private static final int KEY_LENGTH = 3;
@@ -44,7 +45,8 @@ final class Extent {
     row[5] = position;
     row[6] = start;
     row[BODY_BYTES] = header.bodyBytes();
-    row[IS_DELIVERED] = Placement.isRepeated(header.placements()[start]) ? 0 : 1;
+    row[IS_DELIVERED] =
+        header.isFloor() || Placement.isRepeated(header.placements()[start]) ? 0 : 1;
     long[] postIds = header.postIds();
     long[] timestamps = header.timestamps();
     long[] clocks = header.clocks();

@@ -120,6 +120,16 @@ final class Feed {
     return floors;
   }
 
+  List<FeedFloor> getOpenFloors() {
+    List<FeedFloor> floors = new ArrayList<>(1);
+    for (Branch branch : branches) {
+      if (branch.hasOpenFloor()) {
+        floors.add(getFloor(branch));
+      }
+    }
+    return floors;
+  }
+
   /** Returns the held messages that lead to the one at {@code sequence} of {@code last}. */
   Chain getChain(Branch last, long sequence) {
     NavigableMap<Long, Integer> indexesByFirstSequence = new TreeMap<>();
@@ -133,6 +143,19 @@ final class Feed {
     }
     return new Chain(
         author, sequence, indexesByFirstSequence, branch.hasFloor() ? getFloor(branch) : null);
+  }
+
+  /**
+   * Returns whether {@code branch} descends from a lost message that is at most {@code
+   * floorSequence}. Peers do not serve that one, so no repair above it makes the branch available.
+   */
+  boolean isLostBelow(Branch branch, long floorSequence) {
+    Branch ancestor = branch;
+    while (ancestor.getFirstSequence() > floorSequence
+        && ancestor.getParent() != Placement.NO_BRANCH) {
+      ancestor = branches.get(ancestor.getParent());
+    }
+    return ancestor.hasSequence(floorSequence) && !ancestor.isAvailable(floorSequence);
   }
 
   boolean hasLostMessages() {
@@ -211,6 +234,7 @@ final class Feed {
         branch.getFloorSequence(),
         branch.getFloorHash(),
         branch.getFloorClock(),
-        branch.getFloorTimestamp());
+        branch.getFloorTimestamp(),
+        branch.getFloorReason());
   }
 }

@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.HeaderExtension;
@@ -38,12 +39,7 @@ final class FeedMatcher {
   AppendPlan planAppend(ChannelId channel, VerifiedRange verified, Tombstones tombstones)
       throws IOException {
     int skippedCount = countSkippedMessages(verified);
-    MessageHeader last = verified.range().posts().get(verified.hashes().size() - 1).header();
-    if (skippedCount == verified.hashes().size()
-        || isPruned(
-            verified.range().getLastSequence(),
-            last == null ? 0 : last.clock(),
-            last == null ? 0 : last.timestampMillis())) {
+    if (skippedCount == verified.hashes().size()) {
       return new AppendPlan(AppendResult.DUPLICATE, verified, null);
     }
     VerifiedRange missing = skippedCount == 0 ? verified : removePrefix(verified, skippedCount);
@@ -198,17 +194,47 @@ final class FeedMatcher {
     return null;
   }
 
-  /** A restored author that could not learn of a floor reuses its numbers, with later times. */
-  private boolean isPruned(long sequence, long clock, long timestampMillis) {
-    for (int index = 0; index < feed.getBranches().size(); index++) {
-      Branch branch = feed.getBranches().get(index);
-      if (branch.isPruned()
+  /**
+   * Returns the record that adds {@code floor} or changes its reason, or null if none is needed.
+   */
+  @Nullable RecordHeader planFloor(FeedFloor floor, boolean isGap) throws IOException {
+    Branch attached = findAttachment(floor.sequence(), floor.hash());
+    if (attached == null) {
+      // Readers find the gaps among the lost messages at their own offsets.
+      boolean wasHeld =
+          findOwner(floor.sequence(), floor.hash().getShortHash(), floor.hash(), 0) != null;
+      return RecordHeader.fromFloor(floor, Placement.NO_BRANCH, isGap && !wasHeld);
+    }
+    return attached.hasOpenFloor()
+            && attached.getFloorSequence() == floor.sequence()
+            && floor.reason() != FeedFloor.Reason.UNKNOWN
+            && floor.reason() != attached.getFloorReason()
+        ? RecordHeader.fromFloor(floor, attached.getIndex(), isGap && attached.isEmpty())
+        : null;
+  }
+
+  /** Returns whether every message up to {@code sequence} is held or has a tombstone. */
+  boolean isHistoryKnown(long sequence, Tombstones tombstones) throws IOException {
+    return !precedesDetachedBranch(sequence)
+        && tombstones.isComplete(feed.getAuthor(), records.getView().getFloor().lastOffset());
+  }
+
+  /**
+   * Returns whether a message with these values can be one that retention has ended. A restored
+   * author that could not learn of a floor reuses its numbers, usually with later times. Only the
+   * next floor counts, since peers may hold what precedes an excluded one.
+   */
+  private boolean mayBePruned(long sequence, long clock, long timestampMillis) {
+    Branch next = null;
+    for (Branch branch : feed.getBranches()) {
+      if (branch.hasFloor()
           && sequence <= branch.getFloorSequence()
-          && feed.getFloor(branch).coversTimes(clock, timestampMillis)) {
-        return true;
+          && feed.getFloor(branch).coversTimes(clock, timestampMillis)
+          && (next == null || branch.getFloorSequence() < next.getFloorSequence())) {
+        next = branch;
       }
     }
-    return false;
+    return next != null && next.getFloorReason() == FeedFloor.Reason.PRUNED;
   }
 
   private boolean hasDependencies(ChannelId channel, Post post) throws IOException {
@@ -280,11 +306,21 @@ final class FeedMatcher {
     }
     boolean isForked = feed.isForked();
     boolean mayBeKnown = true;
+    FeedFloor floor =
+        previous == null || !feed.hasLostMessages()
+            ? null
+            : feed.getChain(previous, previous.getLastSequence()).floor();
+    long floorSequence = floor == null ? 0 : floor.sequence();
+    boolean isHistoryKnown =
+        tombstones != null
+            && feed.getFloors().stream()
+                .anyMatch(other -> other.sequence() >= header.firstSequence())
+            && isHistoryKnown(header.firstSequence(), tombstones);
     for (int index = 0; index < header.getCount(); index++) {
       long sequence = header.firstSequence() + index;
       int shortHash = header.shortHashes()[index];
       Hash hash = verified == null ? null : verified.hashes().get(index);
-      Branch owner = mayBeKnown ? findOwner(sequence, shortHash, hash) : null;
+      Branch owner = mayBeKnown ? findOwner(sequence, shortHash, hash, floorSequence) : null;
       if (owner != null) {
         branchIndex = owner.getIndex();
         branchEnd = owner.getLastSequence();
@@ -299,7 +335,8 @@ final class FeedMatcher {
       // A pruned message returns as the prefix of a fork, and must not be delivered again.
       boolean isRepeated =
           (verified != null
-                  && isPruned(sequence, header.clocks()[index], header.timestamps()[index]))
+                  && !isHistoryKnown
+                  && mayBePruned(sequence, header.clocks()[index], header.timestamps()[index]))
               || ((isForked || mayRepeat)
                   && (isRepeated(header, index, verified)
                       || (verified != null
@@ -383,11 +420,15 @@ final class FeedMatcher {
     return false;
   }
 
-  /** Returns the branch that holds the message, intact or not. */
-  private @Nullable Branch findOwner(long sequence, int shortHash, @Nullable Hash hash)
-      throws IOException {
+  /**
+   * Returns the branch that holds the message, intact or not, unless that branch has lost a message
+   * up to {@code floorSequence}.
+   */
+  private @Nullable Branch findOwner(
+      long sequence, int shortHash, @Nullable Hash hash, long floorSequence) throws IOException {
     for (Branch branch : feed.getBranches()) {
       if (branch.hasSequence(sequence)
+          && !feed.isLostBelow(branch, floorSequence)
           && (hash == null
               ? hasShortHash(branch, sequence, shortHash)
               : hasHash(branch, sequence, hash))) {

@@ -605,8 +605,8 @@ final class OpenLog implements Closeable {
     if (availableCount != previousCount) {
       context.listener().onDamage(channel);
     }
-    if (availableCount >= previousCount) {
-      // A read error may have ended, so a waiting reader tries again.
+    if (availableCount >= previousCount || index.mayHaveFloors()) {
+      // A read error may have ended, or a loss may be a gap, so a waiting reader tries again.
       context.listener().onDelivery(channel);
     }
   }

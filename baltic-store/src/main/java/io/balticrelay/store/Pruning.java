@@ -27,8 +27,11 @@ record Pruning(LogPrefix floor, List<BranchFloor> branchFloors) {
         row != null && Rows.getPosition(row) < position;
         row = rows.readRow()) {
       Extent extent = new Extent(row);
-      lastExtents.put(List.of(extent.getAuthor(), (long) extent.getBranch()), extent);
       lastOffset = extent.getLastOffset();
+      if (extent.getCount() == 0) {
+        continue;
+      }
+      lastExtents.put(List.of(extent.getAuthor(), (long) extent.getBranch()), extent);
       prefixHash = extent.getPrefixHash(extent.getLastSequence());
       payloadBytes += extent.getPayloadBytes();
     }

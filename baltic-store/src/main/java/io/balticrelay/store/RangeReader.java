@@ -118,13 +118,14 @@ final class RangeReader {
       // A reader needs a bound on all excluded timestamps, also if the author's clock went back.
       long boundMillis = sinceMillis == Long.MAX_VALUE ? 0 : getExtent(sequence).getMaxTimestamp();
       return header == null
-          ? new FeedFloor(credential, sequence, message.getHash(), 0)
+          ? new FeedFloor(credential, sequence, message.getHash(), 0, 0, FeedFloor.Reason.EXCLUDED)
           : new FeedFloor(
               credential,
               sequence,
               message.getHash(),
               header.clock(),
-              Math.max(boundMillis, header.timestampMillis()));
+              Math.max(boundMillis, header.timestampMillis()),
+              FeedFloor.Reason.EXCLUDED);
     }
     FeedFloor floor = chain.floor();
     if (floor == null || floor.sequence() == chain.getFirstSequence() - 1) {
@@ -139,7 +140,8 @@ final class RangeReader {
             chain.getFirstSequence() - 1,
             first.body().getHash(first.index() - 1),
             0,
-            floor.timestampMillis());
+            floor.timestampMillis(),
+            floor.reason());
   }
 
   /** Messages of format 1 have none, and are the first of their feed. */

@@ -20,8 +20,11 @@ import java.util.Objects;
  * @param format the store format that wrote it: 2 or 3. Format 2 has no clocks and no placements.
  * @param isGap for a floor, whether readers must be told of it; for messages, whether an offset is
  *     left out before them to tell readers that
+ * @param floorReason a floor's reason. The gap of a floor with a known one takes an offset at once,
+ *     and otherwise before the floor's first successor.
  * @param credential the encoded credential of a floor or of a feed's first message, else empty
- * @param previousBranch the branch of the first message's predecessor
+ * @param previousBranch the branch of the first message's predecessor, or that of an existing floor
+ *     whose reason the record changes
  * @param placements each message's {@link Placement}
  * @param lastHash the hash of the last message, or of the floor
  * @param floorClock an upper bound on the clocks up to a floor
@@ -33,6 +36,7 @@ import java.util.Objects;
 record RecordHeader(
     int format,
     boolean isGap,
+    FeedFloor.Reason floorReason,
     MemberId author,
     long firstSequence,
     int previousShortHash,
@@ -55,8 +59,14 @@ record RecordHeader(
 
   private static final int GAP_FLAG = 1;
 
-  /** Without it, a floor's clock bounds its timestamps too. The higher flags are reserved. */
+  /** Without it, a floor's clock bounds its timestamps too. */
   private static final int FLOOR_TIMESTAMP_FLAG = 2;
+
+  /** The position of {@code floorReason} in the flags. Higher values are reserved. */
+  private static final int REASON_SHIFT = 2;
+
+  private static final int MAX_FLAGS =
+      GAP_FLAG | FLOOR_TIMESTAMP_FLAG | (FeedFloor.Reason.PRUNED.code << REASON_SHIFT);
 
   private static final int CREDENTIAL_BYTES =
       Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES;
@@ -97,20 +107,20 @@ record RecordHeader(
     return header;
   }
 
-  static RecordHeader fromFloor(FeedFloor floor, boolean isGap) {
-    RecordHeader header =
-        allocateHeader(
+  /** Takes the {@code branch} that begins at {@code floor}, or {@link Placement#NO_BRANCH}. */
+  static RecordHeader fromFloor(FeedFloor floor, int branch, boolean isGap) {
+    return allocateHeader(
             3,
             floor.credential().getMemberId(),
             floor.sequence() + 1,
             floor.hash().getShortHash(),
-            Placement.NO_BRANCH,
+            branch,
             WireWriter.encodeValue(floor.credential()::writeTo),
             0,
             floor.hash(),
             floor.clock(),
-            floor.timestampMillis());
-    return isGap ? header.withGap() : header;
+            floor.timestampMillis())
+        .copyWith(isGap, floor.reason(), 0, 0);
   }
 
   /** Reads either format. Format 3 has a zero where format 2 has the first sequence number. */
@@ -121,8 +131,7 @@ record RecordHeader(
     int previousBranch = Placement.NO_BRANCH;
     long flags = 0;
     if (format == 3) {
-      flags =
-          WireReader.requireRange("flags", reader.readByte(), 0, GAP_FLAG | FLOOR_TIMESTAMP_FLAG);
+      flags = WireReader.requireRange("flags", reader.readByte(), 0, MAX_FLAGS);
       previousBranch = reader.readCount(Placement.MAX_BRANCH_COUNT) - 1;
       firstSequence =
           WireReader.requireRange("firstSequence", reader.readVarint(), 1, Long.MAX_VALUE);
@@ -152,6 +161,7 @@ record RecordHeader(
                 floorTimestamp)
             .copyWith(
                 (flags & GAP_FLAG) != 0,
+                FeedFloor.Reason.fromCode((int) flags >>> REASON_SHIFT),
                 reader.readCount(count == 0 ? 0 : RecordBody.MAX_BLOCK_BYTES),
                 reader.readVarint());
     for (int index = 0; index < count; index++) {
@@ -173,7 +183,9 @@ record RecordHeader(
     if (format == 3) {
       writer.writeVarint(0);
       writer.writeByte(
-          (isGap ? GAP_FLAG : 0) | (floorTimestamp == floorClock ? 0 : FLOOR_TIMESTAMP_FLAG));
+          (isGap ? GAP_FLAG : 0)
+              | (floorTimestamp == floorClock ? 0 : FLOOR_TIMESTAMP_FLAG)
+              | (floorReason.code << REASON_SHIFT));
       writer.writeVarint(previousBranch + 1L);
     }
     writer.writeVarint(firstSequence);
@@ -207,17 +219,19 @@ record RecordHeader(
   }
 
   RecordHeader withSizes(int newBodyBytes, long newSyncedBytes) {
-    return copyWith(isGap, newBodyBytes, newSyncedBytes);
+    return copyWith(isGap, floorReason, newBodyBytes, newSyncedBytes);
   }
 
   RecordHeader withGap() {
-    return copyWith(true, bodyBytes, syncedBytes);
+    return copyWith(true, floorReason, bodyBytes, syncedBytes);
   }
 
-  private RecordHeader copyWith(boolean newIsGap, int newBodyBytes, long newSyncedBytes) {
+  private RecordHeader copyWith(
+      boolean newIsGap, FeedFloor.Reason newFloorReason, int newBodyBytes, long newSyncedBytes) {
     return new RecordHeader(
         format,
         newIsGap,
+        newFloorReason,
         author,
         firstSequence,
         previousShortHash,
@@ -280,6 +294,7 @@ record RecordHeader(
     return new RecordHeader(
         format,
         false,
+        FeedFloor.Reason.UNKNOWN,
         author,
         firstSequence,
         previousShortHash,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * OFFSET  last offset, and for each offset up to it the prefix hash and the post id's low half
- * POST    a hash of the author, the post id and the content
+ * POST    a hash of the author, the post id and the content; of the author alone for a lost message
  * </pre>
  */
 final class Tombstones {
@@ -25,6 +25,7 @@ final class Tombstones {
 
   private static final long OFFSET = 0;
   private static final long POST = 1;
+  private static final long LOST_CONTENT_HASH = 0;
   private static final int KEY_LENGTH = 2;
   private static final int MAX_ROW_OFFSET_COUNT = 128;
 
@@ -35,6 +36,7 @@ final class Tombstones {
   private final Path directory;
   private volatile RunList runs;
   private volatile boolean isCancelled;
+  private volatile boolean hasDamagedRun;
   private long nextRunId;
 
   Tombstones(StoreContext context, Path directory) throws IOException {
@@ -74,11 +76,29 @@ final class Tombstones {
   }
 
   boolean containsPost(MemberId author, Post post) throws IOException {
-    if (runs.runs().isEmpty()) {
-      return false;
-    }
-    long[] key = createPostRow(author.value(), post);
+    return !runs.runs().isEmpty() && containsPost(author, post.hashContent());
+  }
+
+  /** Takes a value of {@link Post#hashContent}. */
+  boolean containsPost(MemberId author, long contentHash) throws IOException {
+    long[] key = createPostRow(author.value(), contentHash);
     return findRow(run -> run.findRow(key)) != null;
+  }
+
+  /** Returns whether each post of {@code author} up to {@code floorOffset} has a row. */
+  boolean isComplete(MemberId author, long floorOffset) throws IOException {
+    long[] rowAfterMissingRun =
+        findRow(
+            run -> {
+              long[] first = run.seekRow(OFFSET, 0).readRow();
+              long previousOffset =
+                  first == null || first[0] != OFFSET ? 0 : first[1] - (first.length - KEY_LENGTH);
+              return previousOffset > 0 && findEntry(previousOffset) == null ? first : null;
+            });
+    return rowAfterMissingRun == null
+        && findEntry(floorOffset) != null
+        && !containsPost(author, LOST_CONTENT_HASH)
+        && !hasDamagedRun;
   }
 
   /** Durably adds the delivered messages from the floor of {@code records} to {@code position}. */
@@ -100,9 +120,10 @@ final class Tombstones {
           long sequence = extent.getSequence(offset);
           word = Rows.joinWords(extent.getPrefixHash(sequence), extent.getShortPostId(sequence));
           RecordReader.Message message = records.readMessage(extent, sequence);
-          if (message != null) {
-            rows.add(createPostRow(extent.getAuthor(), message.getPost()));
-          }
+          rows.add(
+              createPostRow(
+                  extent.getAuthor(),
+                  message == null ? LOST_CONTENT_HASH : message.getPost().hashContent()));
         }
         words.add(word);
         if (words.size() == MAX_ROW_OFFSET_COUNT) {
@@ -125,8 +146,8 @@ final class Tombstones {
     }
   }
 
-  private static long[] createPostRow(long author, Post post) {
-    return new long[] {POST, Identifiers.mixBits(author) ^ post.hashContent()};
+  private static long[] createPostRow(long author, long contentHash) {
+    return new long[] {POST, Identifiers.mixBits(author) ^ contentHash};
   }
 
   private static void moveOffsetRow(List<Long> words, long lastOffset, List<long[]> rows) {
@@ -195,6 +216,7 @@ final class Tombstones {
         if (!searched.equals(runs)) {
           return findRow(search);
         }
+        hasDamagedRun = true;
         context.reportFailure("read the tombstones of pruned messages", directory, e);
       }
     }

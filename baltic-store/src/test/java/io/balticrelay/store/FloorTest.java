@@ -50,7 +50,7 @@ class FloorTest extends SmallStoreFixture {
       assertThat(store.readRanges(feed.get(29), floor).status()).isEqualTo(ReadStatus.PRUNED);
       assertThat(store.readRanges(feed.get(29), floor + 1).ranges().get(0).credential())
           .isNotNull();
-      assertThat(store.appendChain(feed.subList(0, 5))).isEqualTo(AppendResult.DUPLICATE);
+      assertThat(store.appendChain(feed.subList(0, floor))).isEqualTo(AppendResult.DUPLICATE);
       assertThat(store.appendChain(feed)).isEqualTo(AppendResult.DUPLICATE);
       assertThat(store.getLog().getMessageCount()).isEqualTo(30 - floor);
       store.rebuildIndex();
@@ -117,7 +117,7 @@ class FloorTest extends SmallStoreFixture {
     TestMessage restored = TestMessage.createAt(CAROL, null, 100, 100);
     store.appendSingly(List.of(restored));
 
-    store.getLog().addFloor(feed.get(9).toFloor(), false);
+    store.getLog().addFloor(feed.get(9).toFloor().withReason(FeedFloor.Reason.PRUNED), false);
 
     assertThat(store.getLog().getHeads()).containsExactly(restored.getPosition());
   }
@@ -125,7 +125,7 @@ class FloorTest extends SmallStoreFixture {
   @Test
   void containsMessageOfBranchThatFloorHasRemovedFromVector() throws IOException {
     store.appendSingly(feed.subList(0, 3));
-    store.getLog().addFloor(feed.get(9).toFloor(), false);
+    store.getLog().addFloor(feed.get(9).toFloor().withReason(FeedFloor.Reason.PRUNED), false);
     for (int round = 0; round < 2; round++) {
       assertThat(store.getLog().getHeads()).isEmpty();
       assertThat(store.getLog().contains(feed.get(2).getPosition())).isTrue();

@@ -114,6 +114,11 @@ final class ChannelSession
   }
 
   @Override
+  public void requestEvidence(ChannelPeer peer, FeedPosition head) {
+    catchUp.requestEvidence(peer, head);
+  }
+
+  @Override
   public void onOffersReleased() {
     catchUp.updateState();
   }
@@ -278,6 +283,7 @@ final class ChannelSession
 
   @Override
   public void onCompared(ChannelPeer peer) {
+    floors.onPeerCompared();
     catchUp.updateState();
   }
 
@@ -333,6 +339,7 @@ final class ChannelSession
     if (!catchUp.isVerifyingPushes()) {
       tree.recordLiveHead(peer, position);
       catchUp.addUrgentOffer(peer, position);
+      floors.onAcknowledgementRequested(position);
     }
   }
 
@@ -423,6 +430,7 @@ final class ChannelSession
   }
 
   void onLogDamaged() {
+    floors.onLogDamaged();
     replication.onLogDamaged();
     catchUp.restartComparisons();
   }

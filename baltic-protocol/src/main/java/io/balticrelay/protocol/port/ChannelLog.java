@@ -8,6 +8,7 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.PrefixIndex;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.List;
@@ -39,9 +40,15 @@ public interface ChannelLog {
   /** Summarizes {@link #getHeads(long, long)} by {@link FeedPosition#getFingerprint}. */
   SetSummary summarizeHeads(long fromAuthor, long toAuthor);
 
-  /** Returns the sum of {@link FeedPosition#getFingerprint} over the vector, in constant time. */
+  /**
+   * Returns the feeds' highest floors that are above all their heads. Comparisons treat them as
+   * heads, so that a peer learns of a feed of which no message is left.
+   */
+  PrefixIndex<FeedPosition> getFloorEnds();
+
+  /** Returns the sum of {@link FeedPosition#getFingerprint} over the heads and the floor ends. */
   default long getVectorHash() {
-    return summarizeHeads(0, -1).hash();
+    return summarizeHeads(0, -1).hash() + getFloorEnds().summarizeItems().hash();
   }
 
   /** Returns the hash of {@code head}, which is in the current vector. */
@@ -59,8 +66,13 @@ public interface ChannelLog {
   /** Appends, atomically, those messages of {@code range} that the log lacks. */
   AppendResult appendRange(VerifiedRange range);
 
+  /** Returns the number of the feed's branches, of which each floor has begun one. */
+  int countBranches(MemberId author);
+
   /** Returns whether the feed has fewer than {@link #MAX_BRANCH_COUNT} branches. */
-  boolean canAddBranch(MemberId author);
+  default boolean canAddBranch(MemberId author) {
+    return countBranches(author) < MAX_BRANCH_COUNT;
+  }
 
   /**
    * Reads from the chain that leads to {@code head}, starting at {@code firstSequence}, and blocks
@@ -120,6 +132,18 @@ public interface ChannelLog {
   /** Returns the floors of a feed, at most one for each branch, also if no message is left. */
   List<FeedFloor> getFloors(MemberId author);
 
+  /**
+   * Returns the floors of all feeds that {@link #addFloor} has added and pruning has not raised.
+   */
+  List<FeedFloor> getOpenFloors();
+
+  /**
+   * Returns whether the log has pruned the message at {@code position}.
+   *
+   * @param contentHash the {@link Post#hashContent} of that message
+   */
+  TombstoneResult findTombstone(FeedPosition position, long contentHash);
+
   /** Returns whether the sequence number of {@code position} is at most that of a floor. */
   default boolean isBelowFloor(FeedPosition position) {
     for (FeedFloor floor : getFloors(position.author())) {
@@ -131,12 +155,12 @@ public interface ChannelLog {
   }
 
   /**
-   * Lets the successors of {@code floor} be appended, unless the log holds that message. It deletes
-   * nothing, but the feed's heads below the floor leave the vector until they are extended. The
-   * floor disappears when an append reaches it.
+   * Lets the successors of {@code floor} be appended, unless the log holds that message, or changes
+   * the reason of an open floor. It deletes nothing, and the floor disappears when an append
+   * reaches it. Below a pruned floor, heads leave the vector until they are extended, and older
+   * messages that are appended do not reach the application.
    *
-   * @param isGap whether the application must be told of missing messages before it gets a
-   *     successor
+   * @param isGap whether the application must be told of missing messages before it gets later ones
    * @return false if the feed has {@link #MAX_BRANCH_COUNT} branches
    */
   boolean addFloor(FeedFloor floor, boolean isGap);
@@ -154,6 +178,9 @@ public interface ChannelLog {
       long sinceMillis,
       long endPosition,
       Consumer<@Nullable FeedFloor> callback);
+
+  /** Returns the number of messages and gaps that the log has given to the application. */
+  long getLastOffset();
 
   /** Returns a value that grows with each append, across restarts and pruning. */
   long getAppendPosition();
@@ -174,12 +201,10 @@ public interface ChannelLog {
    * Keeps {@code proof}, an encoded retention policy, with the log's floors, so that it outlasts
    * the channel's state. It is durable before a later pruning deletes a message.
    */
-  default void storeRetentionProof(byte[] proof) {}
+  void storeRetentionProof(byte[] proof);
 
   /** Returns the last value of {@link #storeRetentionProof}, or an empty array. */
-  default byte[] getRetentionProof() {
-    return new byte[0];
-  }
+  byte[] getRetentionProof();
 
   /** Returns the number of held messages. */
   long getMessageCount();
@@ -187,14 +212,19 @@ public interface ChannelLog {
   /** Returns the sum of the held payloads' sizes. */
   long getPayloadBytes();
 
+  /** The outcome of {@link #findTombstone}. */
+  enum TombstoneResult {
+    PRUNED,
+    /** The log has held the feed from its start, and that message was not part of it. */
+    NEVER_HELD,
+    UNKNOWN
+  }
+
   /** The outcome of an append. */
   enum AppendResult {
     /** At least one message was new. */
     APPENDED,
-    /**
-     * The log holds every message, or has pruned the last: its sequence number and times are at
-     * most those of a floor that pruning has made.
-     */
+    /** The log holds the last message, or has it as a floor. */
     DUPLICATE,
     /**
      * The log lacks the message that {@link MessageRange#previousHash} names, or a dependency of

@@ -62,7 +62,8 @@ final class BacklogEvidence {
   }
 
   boolean hasMissingPosition() {
-    return !positions.isEmpty() && positions.stream().anyMatch(this::isMissing);
+    return (!positions.isEmpty() && positions.stream().anyMatch(this::isMissing))
+        || filter.hasOwedHistory();
   }
 
   private boolean isMissing(FeedPosition position) {
@@ -88,6 +89,12 @@ final class BacklogEvidence {
       positions.addFirst(position);
       markDirty();
     }
+  }
+
+  /** Erases all evidence, for an operator. */
+  void forgetBacklog() {
+    filter.forgetOwedHistory();
+    clearPositions();
   }
 
   void clearPositions() {

@@ -203,8 +203,15 @@ public final class ChannelCatchUp {
     }
   }
 
+  /** Fetches the signed message at {@code head} as evidence, unless the device has some. */
+  public void requestEvidence(ChannelPeer peer, FeedPosition head) {
+    if (peer.isOpen() && !evidence.hasMissingPosition()) {
+      preview.sendRequest(peer, head);
+    }
+  }
+
   public void forgetBacklog() {
-    evidence.clearPositions();
+    evidence.forgetBacklog();
     evidence.writeState();
     updateState();
   }

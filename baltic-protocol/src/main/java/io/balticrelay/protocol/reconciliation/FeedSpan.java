@@ -35,7 +35,7 @@ public record FeedSpan(FeedPosition head, long firstSequence, long lastSequence)
    * Returns the query for {@code log}, with its own head in a span of {@link #createSuccessors}.
    */
   RangeQuery createQuery(ChannelLog log) {
-    if (head.hashHigh() == 0 && head.hashLow() == 0) {
+    if (isSuccessors()) {
       for (FeedPosition own : log.getHeads(head.author())) {
         if (own.sequence() >= firstSequence) {
           return new RangeQuery(own, firstSequence, Math.min(lastSequence, own.sequence()));
@@ -43,6 +43,11 @@ public record FeedSpan(FeedPosition head, long firstSequence, long lastSequence)
       }
     }
     return new RangeQuery(head, firstSequence, lastSequence);
+  }
+
+  /** Returns whether {@link #createSuccessors} has created the span, whose head is no message. */
+  boolean isSuccessors() {
+    return head.hashHigh() == 0 && head.hashLow() == 0;
   }
 
   long getMessageCount() {

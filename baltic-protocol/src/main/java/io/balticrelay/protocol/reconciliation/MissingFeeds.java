@@ -309,12 +309,16 @@ final class MissingFeeds {
     }
     announcer.offerCount++;
     MissingFeed.Offer offer = feed.addOffer(peer, getQueue(peer), head);
-    long startSequence = filter.getStartSequence(head);
-    if (startSequence > 0) {
-      feed.getForkResolver(offer, startSequence - 1);
-    }
+    applyStartSequence(offer);
     setExpired(offer, announcer.isPenalized(context.getTimeMillis()));
     return offer;
+  }
+
+  private void applyStartSequence(MissingFeed.Offer offer) {
+    long startSequence = filter.getStartSequence(offer.head);
+    if (startSequence > 0) {
+      offer.getFeed().getForkResolver(offer, startSequence - 1);
+    }
   }
 
   /** Updates the feed of {@code author} after its part of the log has changed. */
@@ -347,6 +351,7 @@ final class MissingFeeds {
   void refreshAllFeeds() {
     for (MissingFeed feed : new ArrayList<>(feeds.values())) {
       feed.offers.forEach(offer -> offer.forkResolver = null);
+      feed.offers.forEach(this::applyStartSequence);
       refreshFeed(feed.author);
     }
   }

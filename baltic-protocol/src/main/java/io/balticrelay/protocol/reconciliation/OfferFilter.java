@@ -12,11 +12,20 @@ public interface OfferFilter {
    */
   boolean admitOffer(ChannelPeer peer, FeedPosition head);
 
+  /** Returns whether to drop the messages of {@code author} that {@code peer} sends, for now. */
+  boolean isAppendDeferred(ChannelPeer peer, MemberId author);
+
   /** Returns where to start fetching an admitted head that is not above the feed's end, or 0. */
   long getStartSequence(FeedPosition head);
 
   /** Reports that {@code peer} has pruned the messages that lead to {@code head}. */
   void onPruned(ChannelPeer peer, FeedPosition head);
+
+  /** Returns whether the log has a message above a floor whose history it must fetch. */
+  boolean hasOwedHistory();
+
+  /** Makes {@link #hasOwedHistory} false for the present floors. */
+  void forgetOwedHistory();
 
   /** Looks for a floor above an awaited message. No peer offers a branch that is wholly pruned. */
   void requestFloor(MemberId author, long sequence);

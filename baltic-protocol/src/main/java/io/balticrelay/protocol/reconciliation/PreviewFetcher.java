@@ -152,7 +152,8 @@ final class PreviewFetcher {
     return !peer.getLink().getNeighbor().isSuspected();
   }
 
-  private boolean sendRequest(ChannelPeer peer, @Nullable FeedPosition head) {
+  /** Requests {@code head}, or the newest messages if it is null, unless such a request is open. */
+  boolean sendRequest(ChannelPeer peer, @Nullable FeedPosition head) {
     if (!canRequest(peer, head != null)) {
       return false;
     }

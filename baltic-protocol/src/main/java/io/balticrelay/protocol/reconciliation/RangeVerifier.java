@@ -176,11 +176,15 @@ final class RangeVerifier {
     if (claim != null && claim.blockedSequence > 0) {
       return;
     }
-    if (wouldUndercutFloor(incoming.getRange(), claim)) {
+    if (filter.isAppendDeferred(incoming.sender(), incoming.getRange().author())
+        || wouldUndercutFloor(incoming.getRange(), claim)) {
       if (claim != null) {
         missingFeeds.dropOffer(claim.offer);
       }
-      FeedPosition head = claim == null ? incoming.verified().getEnd() : claim.offer.head;
+      FeedPosition head =
+          claim == null || claim.span.isSuccessors()
+              ? incoming.verified().getEnd()
+              : claim.offer.head;
       missingFeeds.addPosition(incoming.sender(), head, PushTimeout.GAP_MILLIS);
       return;
     }
@@ -255,24 +259,33 @@ final class RangeVerifier {
     if (!log.isBelowFloor(new FeedPosition(range.author(), range.firstSequence(), Hash.ZERO))) {
       return false;
     }
-    return (claim == null || !isRequestedBelowFloor(range, claim.offer.head))
+    return (claim == null || !isRequestedBelowFloor(range, claim))
         && hasPredecessor(range)
-        && !log.getHeads(range.author()).contains(getPredecessor(range));
+        && !(log.getHeads(range.author()).contains(getPredecessor(range))
+            && isNewerThanFloor(range));
   }
 
   /** A request for a head above the floor may predate it, or may lead to another branch. */
-  private boolean isRequestedBelowFloor(MessageRange range, FeedPosition head) {
+  private boolean isRequestedBelowFloor(MessageRange range, MissingFeed.Claim claim) {
     ChannelLog log = channel.getLog();
+    FeedPosition head = claim.offer.head;
     if (log.contains(head)) {
       return false;
     } else if (filter.getStartSequence(head) > 0 || log.isBelowFloor(head)) {
       return filter.getStartSequence(head) > 0;
     }
     FeedFloor floor = Objects.requireNonNull(channel.findHighestFloor(range.author()));
-    MessageHeader header = range.posts().get(0).header();
-    return header == null
+    // The log stores the pruned prefix of a fork without delivering it.
+    return (claim.forkResolver != null && floor.isPruned())
+        || range.posts().get(0).header() == null
         || channel.getFeedLength(range.author()) <= floor.sequence()
-        || !floor.coversTimes(header.clock(), header.timestampMillis());
+        || isNewerThanFloor(range);
+  }
+
+  private boolean isNewerThanFloor(MessageRange range) {
+    FeedFloor floor = Objects.requireNonNull(channel.findHighestFloor(range.author()));
+    MessageHeader header = range.posts().get(0).header();
+    return header != null && !floor.coversTimes(header.clock(), header.timestampMillis());
   }
 
   private static FeedPosition getPredecessor(MessageRange range) {

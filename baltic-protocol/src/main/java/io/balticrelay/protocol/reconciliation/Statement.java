@@ -99,7 +99,7 @@ public record Statement(
     }
   }
 
-  boolean isAuthentic(ChannelId channel, Authenticator authenticator) {
+  public boolean isAuthentic(ChannelId channel, Authenticator authenticator) {
     byte[] subject = encodeSubject(channel, kind, key, version, body);
     return signer == null
         ? authenticator.isSignedByAuthority(SIGNATURE_KIND, subject, signature.toByteArray())

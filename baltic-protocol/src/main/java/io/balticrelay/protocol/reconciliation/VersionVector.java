@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** A channel's log, as the set of its heads. */
+/** A channel's log, as the set of its heads and floor ends. */
 final class VersionVector implements ReconciledSet<FeedPosition> {
   private static final int POSITION_BYTES = 26;
 
@@ -25,12 +25,27 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
 
   @Override
   public SetSummary summarizeItems(long fromKey, long toKey) {
-    return log.summarizeHeads(fromKey, toKey);
+    SetSummary heads = log.summarizeHeads(fromKey, toKey);
+    SetSummary floors = log.getFloorEnds().summarizeItems(fromKey, toKey);
+    return new SetSummary(heads.count() + floors.count(), heads.hash() + floors.hash());
   }
 
   @Override
   public List<FeedPosition> getItems(long fromKey, long toKey) {
-    return log.getHeads(fromKey, toKey);
+    List<FeedPosition> heads = log.getHeads(fromKey, toKey);
+    List<FeedPosition> floorEnds = log.getFloorEnds().getItems(fromKey, toKey);
+    if (floorEnds.isEmpty()) {
+      return heads;
+    }
+    List<FeedPosition> items = new ArrayList<>(heads);
+    items.addAll(floorEnds);
+    items.sort(
+        (left, right) -> Long.compareUnsigned(left.author().value(), right.author().value()));
+    return items;
+  }
+
+  private List<FeedPosition> getItems(MemberId author) {
+    return getItems(author.value(), author.value());
   }
 
   @Override
@@ -55,8 +70,7 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
       FeedPosition peerHead = headsByAuthor.get(head.author());
       return peerHead != null
           && (peerHead.equals(head)
-              || (peerHead.sequence() > head.sequence()
-                  && log.getHeads(head.author()).size() == 1));
+              || (peerHead.sequence() > head.sequence() && getItems(head.author()).size() == 1));
     };
   }
 
@@ -75,7 +89,7 @@ final class VersionVector implements ReconciledSet<FeedPosition> {
         FeedPosition head = offeredHeads.get(index);
         highest = head.sequence() > highest.sequence() ? head : highest;
       }
-      List<FeedPosition> stored = log.getHeads(author);
+      List<FeedPosition> stored = getItems(author);
       if (stored.isEmpty()
           || (stored.size() == 1 && stored.get(0).sequence() < highest.sequence())) {
         long replacedHash = stored.isEmpty() ? 0 : stored.get(0).getFingerprint();

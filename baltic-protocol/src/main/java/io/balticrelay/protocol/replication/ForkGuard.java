@@ -93,7 +93,8 @@ final class ForkGuard {
   boolean isComparisonConclusive() {
     return !archives.hasUncomparedArchive()
         && (channel.isCaughtUp()
-            || channel.countPeers(peer -> peer.isCompared() && peer.isCaughtUp()) > 0
+            || channel.countPeers(peer -> peer.isCompared() && peer.isCaughtUp() && peer.isHolder())
+                > 0
             || (channel.isSettled()
                 && channel.countPeers() == 0
                 && comparisonWaitMillis >= ADVERTISEMENT_MILLIS));

@@ -11,10 +11,12 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.reconciliation.OfferFilter;
+import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -46,11 +48,19 @@ public final class FloorNegotiator implements OfferFilter {
   /** Exceeds the positions that an author requests at once. */
   private static final int MAX_EXPIRED_COUNT = 1_024;
 
+  /** The minimum time between two polls of one peer about floors below which history is owed. */
+  private static final int OWED_POLL_INTERVAL_MILLIS = 4_000;
+
+  private static final int MAX_POLL_INTERVAL_MILLIS = 300_000;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelLog log;
   private final Host host;
   private final ProvisionalFloors provisionalFloors;
+  private final RetentionProof proof;
+  private final FloorGaps gaps;
+  private final ReturnBarrier barrier;
   private final FloorSelector selector;
   private final FloorServer server;
   private final HoldingTimes holdingTimes;
@@ -59,7 +69,7 @@ public final class FloorNegotiator implements OfferFilter {
   private final Set<FeedPosition> ownPositions = new HashSet<>();
 
   /** The peers that have been asked about the provisional floors. */
-  private final Set<ChannelPeer> consultedPeers = new HashSet<>();
+  private final Map<ChannelPeer, Consultation> consultations = new HashMap<>();
 
   /** The peers whose comparisons are repeated after the last query. */
   private final Set<ChannelPeer> stalePeers = new LinkedHashSet<>();
@@ -70,7 +80,7 @@ public final class FloorNegotiator implements OfferFilter {
   /** The peers that have announced a head and then not answered that they hold it. */
   private final Set<ChannelPeer> unreliablePeers = new HashSet<>();
 
-  /** The latest positions below a floor that a poll has shown to be older than that floor. */
+  /** The latest positions below a floor whose messages a poll has shown to be pruned. */
   private final Set<FeedPosition> expiredPositions = new LinkedHashSet<>();
 
   private boolean isOwnFloorPolled;
@@ -91,6 +101,9 @@ public final class FloorNegotiator implements OfferFilter {
 
     void startComparison(ChannelPeer peer);
 
+    /** Fetches the signed message at {@code head}, whose predecessors {@code peer} lacks. */
+    void requestEvidence(ChannelPeer peer, FeedPosition head);
+
     /** Reports that {@link #hasWithheldOffers} may have changed. */
     void onOffersReleased();
   }
@@ -99,16 +112,31 @@ public final class FloorNegotiator implements OfferFilter {
   private record AwaitedMessage(
       long sequence, boolean isWithinFeed, @Nullable ChannelPeer askedPeer) {}
 
+  /** The last poll of one peer about the provisional floors. */
+  private static final class Consultation {
+    long timeMillis;
+    long peerMessageCount;
+    long intervalMillis = OWED_POLL_INTERVAL_MILLIS;
+    boolean mayBeOwed;
+
+    /** For each author, a head for which the peer lacks history that this device needs. */
+    final Map<MemberId, FeedPosition> detachedHeads = new LinkedHashMap<>();
+  }
+
   public FloorNegotiator(
       Channel channel, StatementSet statements, HoldingTimes holdingTimes, Host host) {
     this.channel = channel;
     this.context = channel.getContext();
     this.log = channel.getLog();
     this.host = host;
-    this.provisionalFloors = new ProvisionalFloors(channel);
+    this.proof = new RetentionProof(channel, statements, this::restartPolls);
+    this.provisionalFloors = new ProvisionalFloors(channel, proof);
+    this.gaps = new FloorGaps(channel);
+    this.barrier = new ReturnBarrier(channel, host::addAdmittedOffer);
     this.selector =
-        new FloorSelector(channel, statements, provisionalFloors, host, stalePeers::addAll);
-    this.server = new FloorServer(channel, provisionalFloors, holdingTimes);
+        new FloorSelector(
+            channel, proof, provisionalFloors, gaps, barrier, host, stalePeers::addAll);
+    this.server = new FloorServer(channel, provisionalFloors, proof, holdingTimes);
     this.holdingTimes = holdingTimes;
     this.alarm = context.createAlarm(this::advancePoll);
   }
@@ -118,20 +146,52 @@ public final class FloorNegotiator implements OfferFilter {
    * extends the history.
    */
   public boolean setSinceMillis(long newSinceMillis) {
-    boolean isExtended = newSinceMillis < selector.getSinceMillis();
-    if (newSinceMillis != selector.getSinceMillis()) {
-      selector.setSinceMillis(newSinceMillis);
-      consultedPeers.clear();
-      poll = null;
-      alarm.scheduleWithin(0);
+    boolean isExtended = newSinceMillis < provisionalFloors.getSinceMillis();
+    if (newSinceMillis != provisionalFloors.getSinceMillis()) {
+      provisionalFloors.setSinceMillis(newSinceMillis);
+      restartPolls();
       runMaintenance();
     }
     return isExtended;
   }
 
+  /** Discards the votes so far, after a change of what they depend on. */
+  private void restartPolls() {
+    provisionalFloors.invalidateSnapshot();
+    consultations.clear();
+    queries.values().removeIf(query -> query.isOpenFloor);
+    poll = null;
+    alarm.scheduleWithin(0);
+  }
+
+  /** Reports that the log may have lost its last records. */
+  public void onLogDamaged() {
+    gaps.reset();
+    provisionalFloors.invalidateSnapshot();
+    consultations.clear();
+  }
+
+  @Override
+  public boolean hasOwedHistory() {
+    return provisionalFloors.hasOwedHistory();
+  }
+
+  @Override
+  public void forgetOwedHistory() {
+    provisionalFloors.forgetOwedHistory();
+  }
+
+  /** Reports that a peer waits for the acknowledgement of an offered {@code position}. */
+  public void onAcknowledgementRequested(FeedPosition position) {
+    FloorQuery query = queries.get(position);
+    if (query != null) {
+      query.isAcknowledgementAwaited = true;
+    }
+  }
+
   /** Returns whether the log lacks messages of {@code author} that retention has not ended. */
   public boolean isHistoryExcluded(MemberId author) {
-    return provisionalFloors.getSinceMillis(author) > 0;
+    return provisionalFloors.isHistoryExcluded(author);
   }
 
   @Override
@@ -146,12 +206,26 @@ public final class FloorNegotiator implements OfferFilter {
       addQuery(peer, head);
       return false;
     }
+    if (isAppendDeferred(peer, head.author())) {
+      boolean isNew = !queries.containsKey(head);
+      addQuery(peer, head).isDeferredOffer |= isNew;
+      return false;
+    }
     return true;
+  }
+
+  @Override
+  public boolean isAppendDeferred(ChannelPeer peer, MemberId author) {
+    return barrier.isDeferred(peer, author);
+  }
+
+  public void onPeerCompared() {
+    barrier.updateState(queries.values());
   }
 
   private boolean mayHaveFloor(ChannelPeer peer, FeedPosition head) {
     return channel.hasRetentionPolicy()
-        || selector.getSinceMillis(head) > 0
+        || provisionalFloors.getSinceMillis(head.author()) > 0
         || hasUnfetchedPolicy(peer);
   }
 
@@ -168,7 +242,10 @@ public final class FloorNegotiator implements OfferFilter {
 
   @Override
   public void onPruned(ChannelPeer peer, FeedPosition head) {
-    addQuery(peer, head).refusers.add(peer);
+    FloorQuery query = addQuery(peer, head);
+    query.refusers.add(peer);
+    query.isDeferredOffer = false;
+    query.isOpenFloor = provisionalFloors.findFloor(head) != null;
   }
 
   /**
@@ -176,6 +253,9 @@ public final class FloorNegotiator implements OfferFilter {
    * peer do not if another peer is current, nor do recent ones once the channel is.
    */
   public boolean hasWithheldOffers() {
+    if (barrier.hasDeferredOffers()) {
+      return true;
+    }
     if (queries.isEmpty() && stalePeers.isEmpty()) {
       return false;
     }
@@ -187,6 +267,7 @@ public final class FloorNegotiator implements OfferFilter {
     for (FloorQuery query : queries.values()) {
       if (!query.isDependency
           && !query.isOwnEnd
+          && !query.isRepeat
           && query.startMillis <= startLimitMillis
           && query.announcers.stream().anyMatch(isAwaited)) {
         return true;
@@ -250,7 +331,13 @@ public final class FloorNegotiator implements OfferFilter {
   }
 
   public void onResponse(ChannelPeer peer, FloorResponse response) {
-    if (poll != null) {
+    boolean wasExtended = proof.isPeriodExtended();
+    Statement peerProof = response.proof();
+    if (peerProof != null && !proof.addProof(peerProof)) {
+      context.rejectPeer(peer.getLink(), "forged retention policy");
+    } else if (proof.isPeriodExtended() != wasExtended) {
+      restartPolls();
+    } else if (poll != null) {
       poll.onResponse(peer, response);
       alarm.scheduleWithin(0);
     }
@@ -259,6 +346,9 @@ public final class FloorNegotiator implements OfferFilter {
   public void onPeerAdded() {
     if (channel.getPeers().size() == 1) {
       firstPeerMillis = context.getTimeMillis();
+      if (gaps.mayNeedGap()) {
+        barrier.start();
+      }
     }
     if (!queries.isEmpty()) {
       alarm.scheduleWithin(0);
@@ -266,10 +356,11 @@ public final class FloorNegotiator implements OfferFilter {
     runMaintenance();
   }
 
-  /** Asks each new peer for the history below those provisional floors that may be too high. */
+  /** Asks the peers for the history below those provisional floors that may be too high. */
   public void runMaintenance() {
     holdingTimes.recordPosition(log.getAppendPosition());
     selector.removeFetchedHeads();
+    barrier.updateState(queries.values());
     awaitedMessages
         .entrySet()
         .removeIf(
@@ -280,12 +371,14 @@ public final class FloorNegotiator implements OfferFilter {
     if (channel.hasRetentionPolicy() && !channel.getPeers().isEmpty()) {
       awaitedMessages.replaceAll(this::askNewestPeer);
     }
-    consultedPeers.removeIf(peer -> !peer.isOpen());
+    consultations.keySet().removeIf(peer -> !peer.isOpen());
     unreliablePeers.removeIf(peer -> !peer.isOpen());
-    for (ChannelPeer peer : channel.getPeers()) {
-      if (channel.isWritable() && consultedPeers.add(peer)) {
-        provisionalFloors.getEntries().forEach(entry -> consultPeer(peer, entry));
+    channel.setSinceMillis(provisionalFloors.getHistoryStartMillis());
+    if (channel.isWritable()) {
+      if (!consultations.keySet().containsAll(channel.getPeers())) {
+        context.tryStoreOperation(provisionalFloors::updateStoredFloors);
       }
+      channel.getPeers().forEach(this::consultPeer);
     }
   }
 
@@ -297,20 +390,65 @@ public final class FloorNegotiator implements OfferFilter {
     return new AwaitedMessage(awaited.sequence(), awaited.isWithinFeed(), peer);
   }
 
-  private void consultPeer(ChannelPeer peer, ProvisionalFloors.Entry entry) {
-    if (!channel.isFloor(entry.position())) {
-      context.tryStoreOperation(() -> provisionalFloors.removeEntry(entry.position()));
-    } else if (entry.sinceMillis() > selector.getSinceMillis()
-        || (entry.soleWitness() != null && !peer.getId().equals(entry.soleWitness()))) {
-      addQuery(peer, entry.position()).entry = entry;
+  /** A peer's heads do not change when it gains older history, but its number of messages does. */
+  private void consultPeer(ChannelPeer peer) {
+    Consultation previous = consultations.get(peer);
+    StatusFrame status = peer.getStatus();
+    long messageCount = status == null ? -1 : status.messageCount();
+    if (previous != null && !isConsultationDue(previous, messageCount)) {
+      return;
     }
+    Consultation next = new Consultation();
+    next.timeMillis = context.getTimeMillis();
+    next.peerMessageCount = messageCount;
+    consultations.put(peer, next);
+    if (previous != null) {
+      next.intervalMillis = Math.min(2 * previous.intervalMillis, MAX_POLL_INTERVAL_MILLIS);
+      previous.detachedHeads.values().stream()
+          .filter(head -> !log.contains(head))
+          .forEach(head -> repeatQuery(peer, head));
+    }
+    for (FeedFloor floor : provisionalFloors.getOpenFloors()) {
+      FeedPosition position = floor.getPosition();
+      if (provisionalFloors.isUnconfirmed(floor, peer.getId())
+          && provisionalFloors.findFloor(position) != null) {
+        FloorQuery query =
+            previous == null ? addQuery(peer, position) : repeatQuery(peer, position);
+        query.isOpenFloor = true;
+        next.mayBeOwed |= provisionalFloors.mayBeOwed(floor);
+      }
+    }
+  }
+
+  /** Adds a query that neither withdraws {@link Channel#isCaughtUp} nor delays own posts. */
+  private FloorQuery repeatQuery(ChannelPeer peer, FeedPosition position) {
+    FloorQuery pending = queries.get(position);
+    boolean isRepeat = pending == null || pending.isRepeat;
+    FloorQuery query = addQuery(peer, position);
+    query.isRepeat = isRepeat;
+    if (isRepeat) {
+      ownPositions.remove(position);
+    }
+    return query;
+  }
+
+  private boolean isConsultationDue(Consultation previous, long peerMessageCount) {
+    long elapsedMillis = context.getTimeMillis() - previous.timeMillis;
+    if (peerMessageCount == previous.peerMessageCount) {
+      return previous.mayBeOwed && elapsedMillis >= previous.intervalMillis;
+    }
+    return elapsedMillis
+        >= (previous.mayBeOwed || !previous.detachedHeads.isEmpty()
+            ? OWED_POLL_INTERVAL_MILLIS
+            : MAX_POLL_INTERVAL_MILLIS);
   }
 
   private FloorQuery addQuery(ChannelPeer peer, FeedPosition position) {
     FloorQuery query = queries.getOrDefault(position, new FloorQuery());
-    if (query.announcers.isEmpty()) {
+    if (query.announcers.isEmpty() || query.isRepeat) {
       query.startMillis = context.getTimeMillis();
     }
+    query.isRepeat = false;
     if (!query.announcers.contains(peer)) {
       query.announcers.add(peer);
     }
@@ -342,6 +480,7 @@ public final class FloorNegotiator implements OfferFilter {
       }
       context.requestSync();
     }
+    barrier.updateState(queries.values());
     long waitMillis = firstPeerMillis + PEER_TIMEOUT_MILLIS - context.getTimeMillis();
     if (queries.isEmpty()) {
       for (ChannelPeer peer : channel.getPeers()) {
@@ -380,15 +519,17 @@ public final class FloorNegotiator implements OfferFilter {
     List<ChannelPeer> others = new ArrayList<>(channel.getPeers());
     others.removeIf(peer -> !isReliable(peer) || peer.getLink().getNeighbor().isSuspected());
     others.sort(Comparator.comparing(peer -> !peer.isCaughtUp()));
-    for (int index = 0; index < others.size() && peers.size() < MAX_POLLED_PEER_COUNT; index++) {
+    // One holder outvotes the peers that have pruned by an earlier policy.
+    int maxPeerCount = proof.isPeriodExtended() ? Integer.MAX_VALUE : MAX_POLLED_PEER_COUNT;
+    for (int index = 0; index < others.size() && peers.size() < maxPeerCount; index++) {
       peers.add(others.get(index));
     }
-    long pollSinceMillis = selector.getSinceMillis(oldest.getKey());
+    long pollSinceMillis = selector.getSinceMillis(oldest.getKey(), oldest.getValue());
     List<FeedPosition> positions = new ArrayList<>();
     queries.forEach(
         (position, query) -> {
           if (positions.size() < FloorRequest.MAX_POSITION_COUNT
-              && selector.getSinceMillis(position) == pollSinceMillis
+              && selector.getSinceMillis(position, query) == pollSinceMillis
               && !Collections.disjoint(peers, query.announcers)) {
             positions.add(position);
           }
@@ -400,6 +541,8 @@ public final class FloorNegotiator implements OfferFilter {
                 ++pollCount,
                 pollSinceMillis,
                 Math.max(0, context.getWallTimeMillis() - pollSinceMillis),
+                positions.stream()
+                    .anyMatch(position -> log.isBelowFloor(position) && !channel.isFloor(position)),
                 positions),
             new ArrayList<>(peers));
     // The first round trip after a pause of this process may be as long as that pause.
@@ -414,6 +557,7 @@ public final class FloorNegotiator implements OfferFilter {
   private void finishQuery(FloorPoll finished, int index) {
     FeedPosition position = finished.getRequest().positions().get(index);
     FloorQuery query = Objects.requireNonNull(queries.remove(position));
+    query.sinceMillis = finished.getRequest().sinceMillis();
     if (query.isOwnEnd) {
       // If all polled peers have left, the next ones are asked.
       isOwnFloorPolled =
@@ -422,10 +566,13 @@ public final class FloorNegotiator implements OfferFilter {
       return;
     }
     for (ChannelPeer peer : query.announcers) {
+      FloorResponse.Answer answer = finished.findAnswer(peer, index);
       boolean isRetracted =
-          finished.hasAnswered(peer)
-              && !finished.isHeldBy(peer, index)
-              && query.entry == null
+          answer != null
+              && !answer.isHeld()
+              && !answer.isIncomplete()
+              && answer.floor() == null
+              && !query.isOpenFloor
               && !query.isDependency;
       if (isRetracted || finished.isAwaited(peer)) {
         unreliablePeers.add(peer);
@@ -435,18 +582,23 @@ public final class FloorNegotiator implements OfferFilter {
       queries.put(position, query);
       return;
     }
-    FeedFloor ownFloor = channel.findHighestFloor(position.author());
-    if (ownFloor != null
-        && position.sequence() <= ownFloor.sequence()
-        && !channel.isFloor(position)
-        && finished.isCoveredBy(ownFloor, index, isHistoryExcluded(position.author()))) {
-      // An old message, as opposed to a new branch that reuses its sequence number.
-      addExpiredPosition(position);
+    List<FloorPoll.Vote> votes = finished.getVotes(index);
+    long feedEnd = channel.getFeedEnd(position.author());
+    if (query.isDeferredOffer
+        && votes.stream().noneMatch(vote -> vote.isPruned() && vote.getSequence() > feedEnd)) {
+      query.announcers.forEach(peer -> barrier.addOffer(peer, position));
       return;
     }
-    List<FloorPoll.Vote> votes = finished.getVotes(index);
-    votes.removeIf(vote -> !selector.isValidVote(vote, query, position));
+    FeedFloor covering = channel.isFloor(position) ? null : findCoveringFloor(finished, index);
+    if (covering != null && !provisionalFloors.isOwed(covering)) {
+      if (!provisionalFloors.isPruned(covering) || !checkPrunedPosition(finished, index, query)) {
+        return;
+      }
+      votes.removeIf(vote -> !vote.isHeld());
+    }
+    votes.removeIf(vote -> !selector.isValidVote(vote, query));
     if (votes.isEmpty()) {
+      recordDetachedHead(finished, index, query);
       // Peers that announced the position after the poll had begun may know more.
       query.announcers.removeIf(peer -> finished.hasAnswered(peer) || finished.isAwaited(peer));
       if (!query.announcers.isEmpty()) {
@@ -454,10 +606,67 @@ public final class FloorNegotiator implements OfferFilter {
       }
     } else if (!context.tryStoreOperation(() -> selector.applyVotes(position, query, votes))) {
       queries.put(position, query);
-    } else if (query.entry != null) {
+    } else if (query.isOpenFloor && !query.isRepeat) {
       query.announcers.stream()
           .filter(peer -> !finished.hasAnswered(peer))
-          .forEach(consultedPeers::remove);
+          .forEach(consultations::remove);
+    }
+  }
+
+  /** Returns the lowest floor that the position at {@code index} precedes by its times, or null. */
+  private @Nullable FeedFloor findCoveringFloor(FloorPoll finished, int index) {
+    FeedPosition position = finished.getRequest().positions().get(index);
+    return log.getFloors(position.author()).stream()
+        .filter(floor -> position.sequence() <= floor.sequence())
+        .filter(floor -> finished.isCoveredBy(floor, index, !provisionalFloors.isPruned(floor)))
+        .min(Comparator.comparingLong(FeedFloor::sequence))
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether to fetch a position that seems to precede the pruned floor. Times do not prove
+   * that: a restored author whose clock is behind reuses both them and the sequence numbers.
+   */
+  private boolean checkPrunedPosition(FloorPoll finished, int index, FloorQuery query) {
+    FeedPosition position = finished.getRequest().positions().get(index);
+    FloorResponse.Answer held =
+        finished.getAnswers(index).stream()
+            .filter(FloorResponse.Answer::isHeld)
+            .findFirst()
+            .orElse(null);
+    if (held == null) {
+      if (finished.getVotes(index).stream()
+          .anyMatch(vote -> vote.isPruned() && query.announcers.contains(vote.peer()))) {
+        addExpiredPosition(position);
+      }
+      return false;
+    }
+    ChannelLog.TombstoneResult result =
+        held.contentHash() == 0
+            ? ChannelLog.TombstoneResult.UNKNOWN
+            : log.findTombstone(position, held.contentHash());
+    if (result == ChannelLog.TombstoneResult.PRUNED) {
+      addExpiredPosition(position);
+      return false;
+    }
+    return result == ChannelLog.TombstoneResult.NEVER_HELD || query.isAcknowledgementAwaited;
+  }
+
+  /** A signed message that cannot attach is evidence of a backlog, until a peer has its history. */
+  private void recordDetachedHead(FloorPoll finished, int index, FloorQuery query) {
+    FeedPosition head = finished.getRequest().positions().get(index);
+    for (ChannelPeer peer : query.announcers) {
+      FloorResponse.Answer answer = finished.findAnswer(peer, index);
+      Consultation consultation = consultations.get(peer);
+      if (answer == null || !answer.isIncomplete() || log.isBelowFloor(head)) {
+        continue;
+      }
+      if (consultation != null && consultation.detachedHeads.size() < MAX_QUERY_COUNT) {
+        consultation.detachedHeads.put(head.author(), head);
+      }
+      if (answer.isHeld()) {
+        host.requestEvidence(peer, head);
+      }
     }
   }
 
@@ -468,7 +677,7 @@ public final class FloorNegotiator implements OfferFilter {
     }
   }
 
-  /** Returns whether {@code position} is a floor, or is known to precede one. */
+  /** Returns whether {@code position} is a floor, or its message is known to be pruned. */
   public boolean isExpired(FeedPosition position) {
     return expiredPositions.contains(position) || channel.isFloor(position);
   }

@@ -25,15 +25,17 @@ final class FloorPoll {
    * @param floor null for the feed's first message
    * @param clock the clock of the message at the polled position, if {@code isHeld}
    * @param timestampMillis its timestamp, likewise
-   * @param hasPruned whether retention has ended part of the feed at the peer
    */
   record Vote(
       ChannelPeer peer,
       boolean isHeld,
       @Nullable FeedFloor floor,
       long clock,
-      long timestampMillis,
-      boolean hasPruned) {
+      long timestampMillis) {
+    boolean isPruned() {
+      return floor != null && floor.isPruned();
+    }
+
     long getSequence() {
       return floor == null ? 0 : floor.sequence();
     }
@@ -72,9 +74,15 @@ final class FloorPoll {
     return awaitedPeers.contains(peer);
   }
 
-  boolean isHeldBy(ChannelPeer peer, int index) {
+  FloorResponse.@Nullable Answer findAnswer(ChannelPeer peer, int index) {
     List<FloorResponse.Answer> peerAnswers = answers.get(peer);
-    return peerAnswers != null && peerAnswers.get(index).isHeld();
+    return peerAnswers == null ? null : peerAnswers.get(index);
+  }
+
+  List<FloorResponse.Answer> getAnswers(int index) {
+    List<FloorResponse.Answer> positionAnswers = new ArrayList<>();
+    answers.values().forEach(peerAnswers -> positionAnswers.add(peerAnswers.get(index)));
+    return positionAnswers;
   }
 
   boolean hasAnswered(ChannelPeer peer) {
@@ -88,8 +96,7 @@ final class FloorPoll {
    *     timestamp precedes
    */
   boolean isCoveredBy(FeedFloor floor, int index, boolean isSinceFloor) {
-    return answers.values().stream()
-        .map(peerAnswers -> peerAnswers.get(index))
+    return getAnswers(index).stream()
         .allMatch(
             answer ->
                 floor.coversTimes(answer.clock(), answer.timestampMillis())
@@ -109,23 +116,18 @@ final class FloorPoll {
           FeedFloor floor = answer.floor();
           boolean isValid =
               floor == null
-                  ? answer.isHeld()
+                  ? answer.isHeld() && !answer.isIncomplete()
                   : floor.credential().getMemberId().equals(position.author())
                       && (answer.isHeld()
                           ? floor.sequence() <= position.sequence()
-                          : isCoveredBy(floor, index, !answer.hasPruned()));
+                          : isCoveredBy(floor, index, !floor.isPruned()));
           if (isValid) {
             votes.add(
-                new Vote(
-                    peer,
-                    answer.isHeld(),
-                    floor,
-                    answer.clock(),
-                    answer.timestampMillis(),
-                    answer.hasPruned()));
+                new Vote(peer, answer.isHeld(), floor, answer.clock(), answer.timestampMillis()));
           }
         });
-    votes.sort(Comparator.comparingLong(Vote::getSequence).reversed());
+    votes.sort(
+        Comparator.comparingLong(Vote::getSequence).thenComparing(Vote::isPruned).reversed());
     return votes;
   }
 }

@@ -3,7 +3,6 @@ package io.balticrelay.protocol.retention;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A position whose floor is to be decided. */
 final class FloorQuery {
@@ -12,8 +11,20 @@ final class FloorQuery {
   /** The announcers that have refused a request for it as pruned. */
   final List<ChannelPeer> refusers = new ArrayList<>(0);
 
-  /** Not null if the position is itself a floor of the log. */
-  ProvisionalFloors.@Nullable Entry entry;
+  /** Whether the position is itself a floor of the log. */
+  boolean isOpenFloor;
+
+  /** Whether its announcers have all been asked about that floor before. */
+  boolean isRepeat;
+
+  /** Whether a peer waits for this device to acknowledge the position. */
+  boolean isAcknowledgementAwaited;
+
+  /** Whether only the {@link ReturnBarrier} has withheld the position. */
+  boolean isDeferredOffer;
+
+  /** The value in the request that the votes answer. */
+  long sinceMillis;
 
   /** Whether only a dependency names the position, whose hash is then unknown. */
   boolean isDependency;

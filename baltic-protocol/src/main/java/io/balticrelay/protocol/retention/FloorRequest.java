@@ -15,9 +15,15 @@ import java.util.List;
  *
  * @param sinceMillis the timestamp of the oldest history that the sender needs, or 0
  * @param sinceAgeMillis how long ago that was, by the sender's clock
+ * @param needsContentHashes whether the sender may have pruned one of the messages
  */
 public record FloorRequest(
-    ChannelId channel, long id, long sinceMillis, long sinceAgeMillis, List<FeedPosition> positions)
+    ChannelId channel,
+    long id,
+    long sinceMillis,
+    long sinceAgeMillis,
+    boolean needsContentHashes,
+    List<FeedPosition> positions)
     implements ChannelFrame {
   static final int MAX_POSITION_COUNT = 256;
 
@@ -28,6 +34,7 @@ public record FloorRequest(
         fields.getId(),
         MessageHeader.clampTimestamp(fields.getSinceMillis()),
         MessageHeader.clampTimestamp(fields.getSinceAgeMillis()),
+        fields.getNeedsContentHashes(),
         FeedPosition.decodeList(fields.getPositions(), MAX_POSITION_COUNT));
   }
 
@@ -43,6 +50,7 @@ public record FloorRequest(
             .setId(id)
             .setSinceMillis(sinceMillis)
             .setSinceAgeMillis(sinceAgeMillis)
+            .setNeedsContentHashes(needsContentHashes)
             .setPositions(FeedPosition.encodeList(positions))
             .build());
   }

@@ -6,6 +6,7 @@ import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -14,8 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Has one answer for each position of the {@link FloorRequest} with this {@code id}. */
-public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
+/**
+ * Has one answer for each position of the {@link FloorRequest} with this {@code id}.
+ *
+ * @param proof the sender's {@link RetentionProof}, if an answer has a pruned floor
+ */
+public record FloorResponse(
+    ChannelId channel, long id, List<Answer> answers, @Nullable Statement proof)
     implements ChannelFrame {
   /**
    * What a peer knows about one position.
@@ -24,17 +30,17 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
    * @param timestampMillis its timestamp
    * @param floor if the position is held, the last message before it that is pruned or older than
    *     the request needs; otherwise the floor at or above it to which the peer has pruned
-   * @param hasPruned whether the peer has a floor in the feed that its own {@code since} does not
-   *     explain
+   * @param isIncomplete whether the peer has excluded history that the request needs, and so has no
+   *     vote and no {@code floor}
+   * @param contentHash the held message's {@link Post#hashContent} if that was requested, or 0
    */
   public record Answer(
       boolean isHeld,
       long clock,
       long timestampMillis,
       @Nullable FeedFloor floor,
-      boolean hasPruned) {
-    static final Answer UNKNOWN = new Answer(false, 0, 0, null, false);
-  }
+      boolean isIncomplete,
+      long contentHash) {}
 
   public static FloorResponse readFrom(ChannelId channel, WireReader reader) {
     RetentionSchema.FloorResponse fields = reader.readProto(RetentionSchema.FloorResponse.parser());
@@ -42,25 +48,35 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
         "answerCount", fields.getAnswersCount(), FloorRequest.MAX_POSITION_COUNT);
     List<Answer> answers = new ArrayList<>();
     for (RetentionSchema.FloorResponse.Answer answer : fields.getAnswersList()) {
-      FeedFloor floor = answer.hasFloor() ? decodeFloor(answer.getFloor()) : null;
+      FeedFloor floor =
+          answer.hasFloor() ? decodeFloor(answer.getFloor(), answer.getHasPruned()) : null;
       answers.add(
           new Answer(
               answer.getIsHeld(),
               answer.getClock(),
               answer.getTimestampMillis(),
               floor,
-              answer.getHasPruned()));
+              answer.getIsIncomplete(),
+              answer.getContentHash()));
     }
-    return new FloorResponse(channel, fields.getId(), answers);
+    return new FloorResponse(
+        channel,
+        fields.getId(),
+        answers,
+        fields.getProof().isEmpty()
+            ? null
+            : WireReader.decodeField(fields.getProof(), Statement::readFrom));
   }
 
-  private static FeedFloor decodeFloor(RetentionSchema.FloorResponse.Floor fields) {
+  private static FeedFloor decodeFloor(
+      RetentionSchema.FloorResponse.Floor fields, boolean isPruned) {
     return new FeedFloor(
         WireReader.decodeField(fields.getCredential(), Credential::readFrom),
         WireReader.requireRange("sequence", fields.getSequence(), 1, MessageHeader.MAX_CLOCK),
         WireReader.decodeField(fields.getHash(), Hash::readFrom),
         WireReader.requireRange("clock", fields.getClock(), 0, MessageHeader.MAX_CLOCK),
-        MessageHeader.clampTimestamp(fields.getTimestampMillis()));
+        MessageHeader.clampTimestamp(fields.getTimestampMillis()),
+        isPruned ? FeedFloor.Reason.PRUNED : FeedFloor.Reason.EXCLUDED);
   }
 
   @Override
@@ -76,11 +92,13 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
       RetentionSchema.FloorResponse.Answer.Builder encoded =
           RetentionSchema.FloorResponse.Answer.newBuilder()
               .setIsHeld(answer.isHeld())
-              .setHasPruned(answer.hasPruned())
+              .setIsIncomplete(answer.isIncomplete())
+              .setContentHash(answer.contentHash())
               .setClock(answer.clock())
               .setTimestampMillis(answer.timestampMillis());
       FeedFloor floor = answer.floor();
       if (floor != null) {
+        encoded.setHasPruned(floor.isPruned());
         encoded.setFloor(
             RetentionSchema.FloorResponse.Floor.newBuilder()
                 .setCredential(WireWriter.encodeField(floor.credential()::writeTo))
@@ -90,6 +108,9 @@ public record FloorResponse(ChannelId channel, long id, List<Answer> answers)
                 .setTimestampMillis(floor.timestampMillis()));
       }
       fields.addAnswers(encoded);
+    }
+    if (proof != null) {
+      fields.setProof(WireWriter.encodeField(proof::writeTo));
     }
     writer.writeProto(fields.build());
   }

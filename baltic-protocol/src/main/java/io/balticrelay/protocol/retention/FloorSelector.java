@@ -7,12 +7,10 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.port.ChannelLog;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,150 +18,153 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns the votes of a poll into a floor of the log. It takes the second highest, so no single peer
  * can raise it. The lowest would not do: each new device would inherit the oldest copy and hold it
- * for another period. A floor that only one peer reports is provisional.
+ * for another period. A floor that only one peer reports is provisional, and so is one that the
+ * current policy would not have caused.
  */
 final class FloorSelector {
+  /** Leaves the other branches to forks and to pruned floors. */
+  private static final int MAX_SINCE_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT / 2;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelLog log;
   private final FloorNegotiator.Host host;
-  private final StatementSet statements;
+  private final RetentionProof proof;
   private final ProvisionalFloors provisionalFloors;
+  private final FloorGaps gaps;
+  private final ReturnBarrier barrier;
   private final Consumer<List<ChannelPeer>> staleListener;
 
-  /** The first sequence number to fetch, for each owed head that is not above the log's floors. */
-  private final Map<FeedPosition, Long> startSequences = new HashMap<>();
+  /** Where to start fetching each owed head that is not above the log's floors. */
+  private final Map<FeedPosition, Start> starts = new HashMap<>();
 
-  /** Pruned messages without a header leave no other trace than the log's position. */
-  private final boolean hadRecords;
-
-  private long sinceMillis;
+  /** With {@code isResumable}, a higher head of the log is presumed to be on the fetched chain. */
+  private record Start(long sequence, boolean isResumable) {}
 
   /** Takes the {@code staleListener} of the peers whose comparisons must be repeated. */
   FloorSelector(
       Channel channel,
-      StatementSet statements,
+      RetentionProof proof,
       ProvisionalFloors provisionalFloors,
+      FloorGaps gaps,
+      ReturnBarrier barrier,
       FloorNegotiator.Host host,
       Consumer<List<ChannelPeer>> staleListener) {
     this.channel = channel;
     this.context = channel.getContext();
     this.log = channel.getLog();
     this.host = host;
-    this.statements = statements;
-    this.hadRecords = log.getAppendPosition() > 0;
+    this.proof = proof;
     this.provisionalFloors = provisionalFloors;
+    this.gaps = gaps;
+    this.barrier = barrier;
     this.staleListener = staleListener;
-    if (RetentionPolicy.findPolicy(statements) != null) {
-      channel.markRetentionPolicy();
-    }
-    statements.addListener(
-        statement -> {
-          if (RetentionPolicy.fromStatement(statement) != null) {
-            channel.markRetentionPolicy();
-          }
-        });
   }
 
-  long getSinceMillis() {
-    return sinceMillis;
-  }
-
-  /** The own feed is never excluded: idempotent posts and acknowledgements need all of it. */
-  long getSinceMillis(FeedPosition position) {
-    return position.author().equals(context.getSelf()) ? 0 : sinceMillis;
-  }
-
-  void setSinceMillis(long newSinceMillis) {
-    sinceMillis = newSinceMillis;
+  /**
+   * Returns the {@code since} of a poll. One that is far ahead comes from a wrong clock, and starts
+   * no further feed.
+   */
+  long getSinceMillis(FeedPosition position, FloorQuery query) {
+    long sinceMillis = provisionalFloors.getSinceMillis(position.author());
+    long maxMillis =
+        context.getNetworkClock().correctTimestamp(context.getWallTimeMillis())
+            + RetentionPolicy.DAY_MILLIS;
+    return sinceMillis == 0
+            || (sinceMillis > maxMillis && !query.isOpenFloor)
+            || log.countBranches(position.author()) >= MAX_SINCE_BRANCH_COUNT
+        ? 0
+        : sinceMillis;
   }
 
   /** Returns where to start fetching an admitted head that is not above the log's floors, or 0. */
   long getStartSequence(FeedPosition head) {
-    return startSequences.getOrDefault(head, 0L);
+    Start start = starts.get(head);
+    if (start == null) {
+      return 0;
+    }
+    long sequence = start.sequence();
+    for (FeedPosition held : log.getHeads(head.author())) {
+      if (start.isResumable() && held.sequence() < head.sequence()) {
+        sequence = Math.max(sequence, held.sequence() + 1);
+      }
+    }
+    return sequence;
   }
 
   void removeFetchedHeads() {
-    startSequences.keySet().removeIf(log::contains);
+    starts.keySet().removeIf(log::contains);
   }
 
   /** Adds the floor to which {@code votes} have pruned the own feed, if it is beyond its end. */
   void raiseOwnFloor(List<FloorPoll.Vote> votes) {
-    FeedFloor floor = votes.isEmpty() ? null : selectVote(votes).floor();
-    if (floor != null
+    FloorPoll.Vote chosen = votes.isEmpty() ? null : selectVote(votes, false);
+    FeedFloor floor = chosen == null ? null : chosen.floor();
+    if (chosen != null
+        && floor != null
+        && floor.isPruned()
         && floor.sequence() > channel.getFeedEnd(context.getSelf())
         && context.getAuthenticator().isTrusted(floor.credential())) {
-      addFloor(selectVote(votes), votes.size() > 1 ? null : votes.get(0).peer().getId());
+      putFloor(floor, 0, findSoleWitness(chosen, votes, context.getSelf()));
     }
-  }
-
-  /** Returns the second highest of {@code votes}, or the only one. */
-  private static FloorPoll.Vote selectVote(List<FloorPoll.Vote> votes) {
-    return votes.get(Math.min(1, votes.size() - 1));
-  }
-
-  private void addFloor(FloorPoll.Vote vote, @Nullable MemberId soleWitness) {
-    FeedFloor floor = Objects.requireNonNull(vote.floor());
-    FeedPosition position = floor.getPosition();
-    long feedSinceMillis = getSinceMillis(position);
-    long feedEnd = channel.getFeedEnd(position.author());
-    provisionalFloors.putEntry(new ProvisionalFloors.Entry(position, feedSinceMillis, soleWitness));
-
-    // Below a known floor, readers have had the messages or have been told, unless none followed
-    // it.
-    FeedFloor known = channel.findHighestFloor(position.author());
-    boolean isNew =
-        known == null
-            || floor.sequence() >= known.sequence()
-            || !known.coversTimes(floor.clock(), floor.timestampMillis())
-            || channel.getFeedLength(position.author()) == 0;
-    boolean isUnread = isNew && (feedEnd > 0 || hasHadMessages());
-    log.addFloor(
-        floor, isUnread && (vote.hasPruned() || !isExcluded(position, floor.timestampMillis())));
-    host.onFloorAdded(position.author());
-  }
-
-  private boolean isExcluded(FeedPosition position, long timestampMillis) {
-    return timestampMillis > 0 && timestampMillis < getSinceMillis(position);
   }
 
   /**
-   * Returns whether a holder of the floor's own message shows that it is not owed. Fetching it then
-   * would only deliver old messages after newer ones.
+   * Returns the second highest of {@code votes}, or the only one. A holder's lower vote takes
+   * precedence over floors that an earlier policy has caused.
    */
-  private boolean isShownOld(ProvisionalFloors.Entry entry, FloorPoll.Vote vote) {
-    if (!vote.isHeld() || entry.sinceMillis() > sinceMillis) {
-      return false;
+  private FloorPoll.Vote selectVote(List<FloorPoll.Vote> votes, boolean hasSuccessor) {
+    FloorPoll.Vote chosen = votes.get(Math.min(1, votes.size() - 1));
+    for (FloorPoll.Vote vote : votes) {
+      FeedFloor floor = chosen.floor();
+      if (floor != null
+          && floor.isPruned()
+          && vote.isHeld()
+          && vote.getSequence() < floor.sequence()
+          && proof.isPeriodExtended()
+          && !proof.hasEnded(floor.clock(), hasSuccessor)) {
+        chosen = vote;
+      }
     }
-    RetentionPolicy policy = RetentionPolicy.findPolicy(statements);
-    if (policy == null || isExcluded(entry.position(), vote.timestampMillis())) {
-      return isExcluded(entry.position(), vote.timestampMillis());
-    }
-    long periodMillis = policy.getPeriodMillis();
-    long ageMillis =
-        context.getNetworkClock().correctTimestamp(context.getWallTimeMillis()) - vote.clock();
-    return periodMillis > 0
-        && context.getNetworkClock().isSettled()
-        && vote.clock() > 0
-        && ageMillis >= periodMillis;
+    return chosen;
   }
 
-  /** Floors that precede a log's first message are the start of its history, and no gaps. */
-  private boolean hasHadMessages() {
-    return hadRecords || log.getMessageCount() > 0 || log.getNewestHeader() != null;
+  /** Returns the peer of {@code chosen}, or null if that is the author or another one agrees. */
+  private static @Nullable MemberId findSoleWitness(
+      FloorPoll.Vote chosen, List<FloorPoll.Vote> votes, MemberId author) {
+    long witnessCount =
+        votes.stream()
+            .filter(vote -> vote.getSequence() >= chosen.getSequence())
+            .filter(vote -> vote.isPruned() || !chosen.isPruned())
+            .count();
+    return witnessCount > 1 || chosen.peer().getId().equals(author) ? null : chosen.peer().getId();
+  }
+
+  private void putFloor(FeedFloor floor, long sinceMillis, @Nullable MemberId soleWitness) {
+    gaps.addFloor(
+        floor,
+        isGap ->
+            provisionalFloors.putFloor(
+                floor, isGap, floor.isPruned() ? 0 : sinceMillis, soleWitness));
+    host.onFloorAdded(floor.credential().getMemberId());
+  }
+
+  private static boolean isExcluded(FloorQuery query, long timestampMillis) {
+    return timestampMillis > 0 && timestampMillis < query.sinceMillis;
   }
 
   /**
    * Returns whether {@code vote} agrees with its peer's refusals, and with the policy or `since`.
    */
-  boolean isValidVote(FloorPoll.Vote vote, FloorQuery query, FeedPosition position) {
+  boolean isValidVote(FloorPoll.Vote vote, FloorQuery query) {
     if (query.refusers.contains(vote.peer()) && isAttachable(vote.floor())) {
       return false;
     }
     FeedFloor floor = vote.floor();
     return floor == null
-        || channel.hasRetentionPolicy()
-        || (!vote.hasPruned() && isExcluded(position, floor.timestampMillis()));
+        || (floor.isPruned()
+            ? channel.hasRetentionPolicy()
+            : isExcluded(query, floor.timestampMillis()));
   }
 
   private boolean isAttachable(@Nullable FeedFloor floor) {
@@ -181,19 +182,14 @@ final class FloorSelector {
     if (!votes.stream().allMatch(vote -> host.isPenalized(vote.peer()))) {
       votes.removeIf(vote -> host.isPenalized(vote.peer()));
     }
-    if (query.entry == null && (log.contains(position) || channel.isFloor(position))) {
-      return; // Another poll has decided meanwhile.
+    FeedFloor openFloor = provisionalFloors.findFloor(position);
+    if (log.contains(position) || query.isOpenFloor != (openFloor != null)) {
+      return; // Another poll or an append has decided meanwhile.
     }
-    FloorPoll.Vote chosen = selectVote(votes);
-    MemberId voter = chosen.peer().getId();
-    ProvisionalFloors.Entry entry = query.entry;
-    boolean isConfirmed = votes.size() > 1 || voter.equals(position.author());
-    if (entry != null
-        && (chosen.getSequence() >= position.sequence() || isShownOld(entry, chosen))) {
-      isConfirmed |= entry.sinceMillis() <= sinceMillis && !voter.equals(entry.soleWitness());
-      provisionalFloors.putEntry(
-          new ProvisionalFloors.Entry(
-              position, getSinceMillis(position), isConfirmed ? null : voter));
+    FloorPoll.Vote chosen =
+        selectVote(votes, openFloor != null && provisionalFloors.hasSuccessor(openFloor));
+    MemberId soleWitness = findSoleWitness(chosen, votes, position.author());
+    if (openFloor != null && confirmFloor(openFloor, query, chosen, soleWitness)) {
       return;
     }
     FeedFloor floor = chosen.floor();
@@ -204,7 +200,7 @@ final class FloorSelector {
         staleListener.accept(query.announcers);
         return;
       }
-      addFloor(chosen, isConfirmed ? null : voter);
+      putFloor(floor, query.sinceMillis, soleWitness);
       if (query.isDependency) {
         // The floor has voided any offers of a shorter branch.
         staleListener.accept(query.announcers);
@@ -215,18 +211,72 @@ final class FloorSelector {
     }
     if (log.isBelowFloor(position)
         || position.sequence() <= channel.getFeedLength(position.author())) {
-      startSequences.put(position, chosen.getSequence() + 1);
+      starts.put(
+          position,
+          new Start(chosen.getSequence() + 1, query.isOpenFloor && query.refusers.isEmpty()));
     }
-    Set<ChannelPeer> sources = new LinkedHashSet<>(entry == null ? query.announcers : List.of());
+    Set<ChannelPeer> sources =
+        new LinkedHashSet<>(query.isOpenFloor ? List.of() : query.announcers);
     sources.removeAll(query.refusers);
     for (FloorPoll.Vote vote : votes) {
       if (vote.isHeld() && vote.getSequence() <= chosen.getSequence()) {
         sources.add(vote.peer());
-      } else if (getSinceMillis(position) == 0) {
+      } else if (query.sinceMillis == 0) {
         sources.remove(vote.peer());
       }
     }
-    sources.forEach(peer -> host.addAdmittedOffer(peer, position));
+    sources.forEach(peer -> barrier.addOffer(peer, position));
+  }
+
+  /** Records what {@code vote} shows of {@code floor}. Returns false if it is to be lowered. */
+  private boolean confirmFloor(
+      FeedFloor floor, FloorQuery query, FloorPoll.Vote vote, @Nullable MemberId soleWitness) {
+    FeedPosition position = floor.getPosition();
+    boolean isCovered = vote.getSequence() >= floor.sequence();
+    boolean mayBeOwed = provisionalFloors.mayBeOwed(floor);
+    MemberId witness =
+        vote.peer().getId().equals(provisionalFloors.getSoleWitness(floor)) ? soleWitness : null;
+    FeedFloor pruned = floor.withReason(FeedFloor.Reason.PRUNED);
+    FeedFloor excluded = floor.withReason(FeedFloor.Reason.EXCLUDED);
+    if (provisionalFloors.isPruned(floor)) {
+      if ((isCovered && vote.isPruned()) || isShownEnded(floor, vote)) {
+        provisionalFloors.putFloor(pruned, false, 0, witness);
+      } else if (vote.isHeld()) {
+        putFloor(excluded, isCovered ? query.sinceMillis : 0, null);
+        return isCovered;
+      }
+    } else if (isCovered && vote.isPruned() && (mayBeOwed || soleWitness == null)) {
+      starts.remove(position);
+      putFloor(pruned, 0, soleWitness);
+    } else if (isCovered
+        || (!mayBeOwed
+            && provisionalFloors.isExcludedBySince(position.author(), vote.timestampMillis()))) {
+      // A holder that received old messages late votes lower. They would follow newer ones.
+      provisionalFloors.putFloor(
+          excluded,
+          false,
+          provisionalFloors.getSinceMillis(position.author()),
+          mayBeOwed ? soleWitness : witness);
+      if (provisionalFloors.isOwed(excluded)) {
+        // The voter has a lower bound on the timestamps than the floor.
+        provisionalFloors.forgetFloor(position);
+      }
+    } else {
+      return !mayBeOwed && channel.getRole() != Channel.Role.FOLLOWER;
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether a holder of the message at {@code floor} shows that it is not owed. Fetching it
+   * then would only deliver old messages after newer ones.
+   */
+  private boolean isShownEnded(FeedFloor floor, FloorPoll.Vote vote) {
+    boolean isConfirmed = provisionalFloors.getSoleWitness(floor) == null;
+    return vote.isHeld()
+        && (isConfirmed || (vote.clock() > 0 && context.getNetworkClock().isSettled()))
+        && ((isConfirmed && !proof.isPeriodExtended())
+            || proof.hasEnded(vote.clock(), provisionalFloors.hasSuccessor(floor)));
   }
 
   /** A floor within the log's length is needed only for another branch, or for older history. */
@@ -239,7 +289,7 @@ final class FloorSelector {
             && floor.sequence() > length
             && query.refusers.isEmpty()
             && !query.isDependency
-            && isExcluded(position, floor.timestampMillis());
+            && !floor.isPruned();
     return !isAttachable(floor)
         && !isStale
         && (floor.sequence() > length

@@ -5,23 +5,34 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.RangeQuery;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers peers' requests for floors, one request of each peer at a time. */
 final class FloorServer {
   private final Channel channel;
   private final ChannelLog log;
   private final ProvisionalFloors provisionalFloors;
+  private final RetentionProof proof;
   private final HoldingTimes holdingTimes;
   private final Set<ChannelPeer> waitingPeers = new HashSet<>();
 
-  FloorServer(Channel channel, ProvisionalFloors provisionalFloors, HoldingTimes holdingTimes) {
+  FloorServer(
+      Channel channel,
+      ProvisionalFloors provisionalFloors,
+      RetentionProof proof,
+      HoldingTimes holdingTimes) {
+    this.proof = proof;
     this.holdingTimes = holdingTimes;
     this.channel = channel;
     this.log = channel.getLog();
@@ -43,56 +54,106 @@ final class FloorServer {
       int answerIndex = index;
       findAnswer(
           request.positions().get(index),
-          request.sinceMillis(),
+          request,
           endPosition,
           answer -> {
             answers.put(answerIndex, answer);
             if (answers.size() == request.positions().size()) {
               waitingPeers.remove(peer);
-              peer.sendFrame(
-                  new FloorResponse(
-                      channel.getId(), request.id(), new ArrayList<>(answers.values())));
+              peer.sendFrame(createResponse(request, new ArrayList<>(answers.values())));
             }
           });
     }
   }
 
+  private FloorResponse createResponse(FloorRequest request, List<FloorResponse.Answer> answers) {
+    boolean needsProof =
+        answers.stream()
+            .map(FloorResponse.Answer::floor)
+            .anyMatch(floor -> floor != null && floor.isPruned());
+    return new FloorResponse(
+        channel.getId(), request.id(), answers, needsProof ? proof.getStatement() : null);
+  }
+
   /** Excludes only messages that were appended before {@code endPosition}. */
   private void findAnswer(
       FeedPosition position,
-      long sinceMillis,
+      FloorRequest request,
       long endPosition,
       Consumer<FloorResponse.Answer> callback) {
-    long excludedMillis = provisionalFloors.getSinceMillis(position.author());
-    boolean hasPruned =
-        log.getFloors(position.author()).stream()
-            .anyMatch(
-                floor -> floor.timestampMillis() >= excludedMillis || floor.timestampMillis() == 0);
-    if (excludedMillis > sinceMillis) {
-      // This device has excluded history that the requester needs.
-      callback.accept(FloorResponse.Answer.UNKNOWN);
-    } else if (log.contains(position)) {
-      log.findFloor(
-          position,
-          Long.MAX_VALUE,
-          Long.MAX_VALUE,
-          message -> {
-            FeedFloor held =
-                message != null && message.getPosition().equals(position) ? message : null;
-            long clock = held == null ? MessageHeader.MAX_CLOCK : held.clock();
-            long timestampMillis = held == null ? MessageHeader.MAX_CLOCK : held.timestampMillis();
+    if (!log.contains(position)) {
+      callback.accept(findUnheldAnswer(position, request.sinceMillis()));
+      return;
+    }
+    readContentHash(
+        position,
+        request,
+        contentHash ->
             log.findFloor(
                 position,
-                sinceMillis,
-                endPosition,
-                floor ->
-                    callback.accept(
-                        new FloorResponse.Answer(true, clock, timestampMillis, floor, hasPruned)));
-          });
-    } else {
-      FeedFloor floor =
-          log.isBelowFloor(position) ? channel.findHighestFloor(position.author()) : null;
-      callback.accept(new FloorResponse.Answer(false, 0, 0, floor, hasPruned));
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                message -> {
+                  FeedFloor held =
+                      message != null && message.getPosition().equals(position) ? message : null;
+                  long clock = held == null ? MessageHeader.MAX_CLOCK : held.clock();
+                  long timestampMillis =
+                      held == null ? MessageHeader.MAX_CLOCK : held.timestampMillis();
+                  log.findFloor(
+                      position,
+                      request.sinceMillis(),
+                      endPosition,
+                      found -> {
+                        FeedFloor floor =
+                            found == null ? null : describeFloor(found, request.sinceMillis());
+                        boolean isIncomplete = found != null && floor == null;
+                        callback.accept(
+                            new FloorResponse.Answer(
+                                true, clock, timestampMillis, floor, isIncomplete, contentHash));
+                      });
+                }));
+  }
+
+  private FloorResponse.Answer findUnheldAnswer(FeedPosition position, long sinceMillis) {
+    FeedFloor highest = null;
+    for (FeedFloor floor : log.getFloors(position.author())) {
+      FeedFloor usable = describeFloor(floor, sinceMillis);
+      if (usable != null
+          && usable.sequence() >= (highest == null ? position.sequence() : highest.sequence())) {
+        highest = usable;
+      }
     }
+    return new FloorResponse.Answer(
+        false, 0, 0, highest, highest == null && log.isBelowFloor(position), 0);
+  }
+
+  /**
+   * Returns {@code floor} with its reason, or null if it excludes more than {@code sinceMillis}.
+   */
+  private @Nullable FeedFloor describeFloor(FeedFloor floor, long sinceMillis) {
+    if (log.contains(floor.getPosition()) && !floor.isPruned()) {
+      return floor.withReason(FeedFloor.Reason.EXCLUDED);
+    }
+    if (provisionalFloors.isPruned(floor)) {
+      return floor.withReason(FeedFloor.Reason.PRUNED);
+    }
+    return provisionalFloors.getConfirmedSinceMillis(floor) <= sinceMillis
+        ? floor.withReason(FeedFloor.Reason.EXCLUDED)
+        : null;
+  }
+
+  /** Passes 0 to {@code callback} if the hash is not requested, or if the read fails. */
+  private void readContentHash(FeedPosition position, FloorRequest request, LongConsumer callback) {
+    if (!request.needsContentHashes()) {
+      callback.accept(0);
+      return;
+    }
+    log.readRanges(
+        List.of(new RangeQuery(position, position.sequence(), position.sequence())),
+        1,
+        results -> {
+          List<MessageRange> ranges = results.get(0).ranges();
+          callback.accept(ranges.isEmpty() ? 0 : ranges.get(0).posts().get(0).hashContent());
+        });
   }
 }

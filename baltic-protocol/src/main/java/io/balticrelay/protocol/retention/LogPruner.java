@@ -210,6 +210,7 @@ public final class LogPruner {
     times.recordPosition(log.getAppendPosition());
     long expiredPosition = periodMillis == 0 ? 0 : times.findPositionHeldFor(periodMillis);
     if (expiredPosition > 0 && !deferPruning(channel)) {
+      RetentionProof.storeCurrentPolicy(log, new StatementSet(channel, context));
       log.pruneBefore(expiredPosition);
     }
     Runnable write = times.prepareWrite();

@@ -1,34 +1,58 @@
 package io.balticrelay.protocol.retention;
 
 import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The floors of a log below which history may still exist: those that exclude it by time, and those
- * that rest on the word of one peer. They are stored with the log.
+ * Decides below which of a log's open floors history may be owed. The log has each floor's reason.
+ * The channel's state only caches what polls have confirmed: an excluded floor without an entry is
+ * polled again.
  */
 final class ProvisionalFloors {
   private static final String KEY_PREFIX = "floor-";
+  private static final String FORGOTTEN_KEY_PREFIX = "forgotten-floor-";
 
   private final Channel channel;
+  private final NodeContext context;
+  private final ChannelLog log;
   private final StateStore state;
-  private final Map<MemberId, List<Entry>> entriesByAuthor = new TreeMap<>();
+  private final RetentionProof proof;
+  private final Map<FeedPosition, Entry> entries = new HashMap<>();
+
+  /** The owed floors that an operator has told the device not to wait for. */
+  private final Set<String> forgottenKeys;
+
+  /** A snapshot, which may still have floors that appends have closed or pruning has raised. */
+  private List<FeedFloor> openFloors = List.of();
+
+  private final List<FeedFloor> owedFloors = new ArrayList<>();
+
+  /** The role for which the snapshot was taken, or null if it is out of date. */
+  private Channel.@Nullable Role snapshotRole;
+
+  private long sinceMillis;
 
   /**
-   * Why the log has a floor at {@code position}.
+   * What a poll has confirmed of the floor at {@code position}.
    *
-   * @param sinceMillis the time before which it excludes messages, or 0 if peers have pruned them
+   * @param sinceMillis the time before which it excludes messages; 0 if peers have pruned them, or
+   *     if a holder has refuted that
    * @param soleWitness the only peer that has reported it, if no second one has
    */
   record Entry(FeedPosition position, long sinceMillis, @Nullable MemberId soleWitness) {
@@ -46,68 +70,240 @@ final class ProvisionalFloors {
     }
   }
 
-  ProvisionalFloors(Channel channel) {
+  ProvisionalFloors(Channel channel, RetentionProof proof) {
     this.channel = channel;
-    state = channel.getContext().getStore().getChannelState(channel.getId());
+    this.context = channel.getContext();
+    this.log = channel.getLog();
+    this.proof = proof;
+    state = context.getStore().getChannelState(channel.getId());
     for (String key : state.listKeys(KEY_PREFIX)) {
       ByteBuffer value = ByteBuffer.wrap(Objects.requireNonNull(state.readValue(key)));
-      indexEntry(WireReader.decodeValue(value, Entry::readFrom));
+      Entry entry = WireReader.decodeValue(value, Entry::readFrom);
+      entries.put(entry.position(), entry);
     }
+    forgottenKeys = new HashSet<>(state.listKeys(FORGOTTEN_KEY_PREFIX));
   }
 
-  /** Returns the time before which the log excludes messages of {@code author}, or 0. */
-  long getSinceMillis(MemberId author) {
-    long sinceMillis = 0;
-    for (Entry entry : entriesByAuthor.getOrDefault(author, List.of())) {
-      if (channel.isFloor(entry.position())) {
-        sinceMillis = Math.max(sinceMillis, entry.sinceMillis());
-      }
-    }
+  long getSinceMillis() {
     return sinceMillis;
   }
 
-  List<Entry> getEntries() {
-    List<Entry> entries = new ArrayList<>();
-    entriesByAuthor.values().forEach(entries::addAll);
-    return entries;
+  /** The own feed is never excluded: idempotent posts and acknowledgements need all of it. */
+  long getSinceMillis(MemberId author) {
+    return author.equals(context.getSelf()) ? 0 : sinceMillis;
+  }
+
+  void setSinceMillis(long newSinceMillis) {
+    sinceMillis = newSinceMillis;
+    invalidateSnapshot();
+  }
+
+  void invalidateSnapshot() {
+    snapshotRole = null;
+  }
+
+  /** Format 3 has an entry with a {@code since} for each floor that peers have not pruned. */
+  boolean isPruned(FeedFloor floor) {
+    if (floor.reason() != FeedFloor.Reason.UNKNOWN) {
+      return floor.isPruned();
+    }
+    Entry entry = entries.get(floor.getPosition());
+    return channel.hasRetentionPolicy() && (entry == null || entry.sinceMillis() == 0);
+  }
+
+  /** Returns the lowest {@code since} for which the excluded {@code floor} is known to be right. */
+  long getConfirmedSinceMillis(FeedFloor floor) {
+    Entry entry = entries.get(floor.getPosition());
+    return entry == null || entry.sinceMillis() == 0 ? Long.MAX_VALUE : entry.sinceMillis();
+  }
+
+  @Nullable MemberId getSoleWitness(FeedFloor floor) {
+    Entry entry = entries.get(floor.getPosition());
+    return entry == null ? null : entry.soleWitness();
+  }
+
+  boolean hasSuccessor(FeedFloor floor) {
+    return channel.getFeedLength(floor.credential().getMemberId()) > floor.sequence();
+  }
+
+  boolean isExcludedBySince(MemberId author, long timestampMillis) {
+    return timestampMillis > 0 && timestampMillis < getSinceMillis(author);
   }
 
   /**
-   * Replaces the entry of a floor. One that two peers have pruned to needs none.
+   * Returns whether the device must fetch the message at {@code floor}. A replica fetches none that
+   * an application has excluded and read beyond: it would reach that one's stream out of order.
+   */
+  boolean isOwed(FeedFloor floor) {
+    Entry entry = entries.get(floor.getPosition());
+    return !isPruned(floor)
+        && !isExcludedBySince(floor.credential().getMemberId(), floor.timestampMillis())
+        && (channel.getRole() == Channel.Role.FOLLOWER
+            || (entry != null && entry.sinceMillis() == 0)
+            || (channel.getRole() == Channel.Role.REPLICA && !hasSuccessor(floor)));
+  }
+
+  /**
+   * Returns whether history below {@code floor} is owed, or may be after a lowered {@code since}.
+   */
+  boolean mayBeOwed(FeedFloor floor) {
+    Entry entry = entries.get(floor.getPosition());
+    return isOwed(floor)
+        || (!isPruned(floor)
+            && channel.getRole() == Channel.Role.FOLLOWER
+            && entry != null
+            && entry.sinceMillis() > sinceMillis);
+  }
+
+  /** Returns whether the vote of {@code peer} could change {@code floor} or its entry. */
+  boolean isUnconfirmed(FeedFloor floor, MemberId peer) {
+    MemberId witness = getSoleWitness(floor);
+    boolean isNewWitness = witness != null && !witness.equals(peer);
+    if (isPruned(floor)) {
+      return isNewWitness
+          || (proof.isPeriodExtended() && !proof.hasEnded(floor.clock(), hasSuccessor(floor)));
+    }
+    return mayBeOwed(floor)
+        || (channel.getRole() == Channel.Role.FOLLOWER
+            && (isNewWitness || !entries.containsKey(floor.getPosition())));
+  }
+
+  /** Returns the floor at {@code position}, or null if the log has none or holds that message. */
+  @Nullable FeedFloor findFloor(FeedPosition position) {
+    for (FeedFloor floor : log.getFloors(position.author())) {
+      if (floor.getPosition().equals(position) && !log.contains(position)) {
+        return floor;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the log lacks messages of {@code author} that retention has not ended. */
+  boolean isHistoryExcluded(MemberId author) {
+    return log.getFloors(author).stream()
+        .anyMatch(floor -> !isPruned(floor) && !log.contains(floor.getPosition()));
+  }
+
+  /** Returns whether a signed message in the log shows that owed ones are missing. */
+  boolean hasOwedHistory() {
+    refreshSnapshot();
+    for (int index = owedFloors.size() - 1; index >= 0; index--) {
+      FeedFloor floor = owedFloors.get(index);
+      if (hasSuccessor(floor)) {
+        if (findFloor(floor.getPosition()) != null) {
+          return true;
+        }
+        owedFloors.remove(index);
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Ends the wait for the owed history. Polls go on, so a holder that returns still supplies it.
+   */
+  void forgetOwedHistory() {
+    refreshSnapshot();
+    new ArrayList<>(owedFloors).forEach(floor -> forgetFloor(floor.getPosition()));
+  }
+
+  /**
+   * Keeps the owed floor at {@code position} from counting as evidence.
    *
    * @throws StoreException if the write fails
    */
-  void putEntry(Entry entry) {
-    if (entry.sinceMillis() == 0 && entry.soleWitness() == null) {
+  void forgetFloor(FeedPosition position) {
+    String key = FORGOTTEN_KEY_PREFIX + formatPosition(position);
+    if (!forgottenKeys.contains(key)) {
+      state.writeValue(key, new byte[1]);
+      forgottenKeys.add(key);
+      invalidateSnapshot();
+    }
+  }
+
+  /** Returns the time from which the device has all messages, once it is current. */
+  long getHistoryStartMillis() {
+    long startMillis = sinceMillis;
+    if (channel.getRole() != Channel.Role.FOLLOWER) {
+      for (FeedFloor floor : getOpenFloors()) {
+        if (!isPruned(floor) && !isOwed(floor)) {
+          startMillis = Math.max(startMillis, floor.timestampMillis() + 1);
+        }
+      }
+    }
+    return startMillis;
+  }
+
+  List<FeedFloor> getOpenFloors() {
+    refreshSnapshot();
+    return openFloors;
+  }
+
+  /**
+   * Adds {@code floor} to the log or changes its reason, and replaces its entry. One that two peers
+   * have pruned to needs none.
+   *
+   * @throws StoreException if a write fails
+   */
+  void putFloor(FeedFloor floor, boolean isGap, long floorSinceMillis, @Nullable MemberId witness) {
+    invalidateSnapshot();
+    Entry entry = new Entry(floor.getPosition(), floorSinceMillis, witness);
+    boolean needsEntry = !floor.isPruned() || witness != null;
+    if (needsEntry && !entry.equals(entries.get(entry.position()))) {
+      state.writeValue(
+          KEY_PREFIX + formatPosition(entry.position()), WireWriter.encodeValue(entry::writeTo));
+      entries.put(entry.position(), entry);
+    }
+    log.addFloor(floor, isGap);
+    proof.storeProof();
+    if (!needsEntry) {
       removeEntry(entry.position());
-    } else {
-      state.writeValue(getKey(entry.position()), WireWriter.encodeValue(entry::writeTo));
-      unindexEntry(entry.position());
-      indexEntry(entry);
     }
   }
 
-  void removeEntry(FeedPosition position) {
-    if (unindexEntry(position)) {
-      state.removeValue(getKey(position));
+  /** Records the reasons of the pruned floors of format 3, and removes the obsolete entries. */
+  void updateStoredFloors() {
+    Set<FeedPosition> obsoletePositions = new HashSet<>(entries.keySet());
+    Set<String> obsoleteKeys = new HashSet<>(forgottenKeys);
+    for (FeedFloor floor : log.getOpenFloors()) {
+      obsoletePositions.remove(floor.getPosition());
+      obsoleteKeys.remove(FORGOTTEN_KEY_PREFIX + formatPosition(floor.getPosition()));
+      if (!floor.isPruned() && isPruned(floor)) {
+        log.addFloor(floor.withReason(FeedFloor.Reason.PRUNED), false);
+      }
+    }
+    obsoletePositions.forEach(this::removeEntry);
+    for (String key : obsoleteKeys) {
+      state.removeValue(key);
+      forgottenKeys.remove(key);
+    }
+    invalidateSnapshot();
+  }
+
+  /** After a failed read, the previous snapshot stays and the next call reads again. */
+  private void refreshSnapshot() {
+    if (snapshotRole != channel.getRole()
+        && context.tryStoreOperation(() -> openFloors = log.getOpenFloors())) {
+      snapshotRole = channel.getRole();
+      owedFloors.clear();
+      for (FeedFloor floor : openFloors) {
+        if (isOwed(floor)
+            && !forgottenKeys.contains(
+                FORGOTTEN_KEY_PREFIX + formatPosition(floor.getPosition()))) {
+          owedFloors.add(floor);
+        }
+      }
     }
   }
 
-  private void indexEntry(Entry entry) {
-    entriesByAuthor
-        .computeIfAbsent(entry.position().author(), unused -> new ArrayList<>(1))
-        .add(entry);
+  private void removeEntry(FeedPosition position) {
+    if (entries.containsKey(position)) {
+      state.removeValue(KEY_PREFIX + formatPosition(position));
+      entries.remove(position);
+    }
   }
 
-  private boolean unindexEntry(FeedPosition position) {
-    List<Entry> entries = entriesByAuthor.get(position.author());
-    boolean isRemoved =
-        entries != null && entries.removeIf(entry -> entry.position().equals(position));
-    entriesByAuthor.remove(position.author(), List.of());
-    return isRemoved;
-  }
-
-  private static String getKey(FeedPosition position) {
-    return KEY_PREFIX + position.author() + "-" + Long.toHexString(position.hashHigh());
+  private static String formatPosition(FeedPosition position) {
+    return position.author() + "-" + Long.toHexString(position.hashHigh());
   }
 }

@@ -19,7 +19,7 @@ public record RetentionPolicy(long version, int dayCount) {
   public static final int MAX_DAY_COUNT = 36_500;
 
   private static final String KIND = "retention 1";
-  private static final long DAY_MILLIS = 86_400_000;
+  static final long DAY_MILLIS = 86_400_000;
 
   public RetentionPolicy {
     if (version < 1 || version > MessageHeader.MAX_CLOCK) {

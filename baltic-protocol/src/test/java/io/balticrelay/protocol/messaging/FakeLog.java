@@ -11,6 +11,7 @@ import io.balticrelay.protocol.message.HeadIndex;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.PrefixIndex;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
@@ -42,6 +43,9 @@ final class FakeLog implements ChannelLog {
   /** The number of floors that were added as gaps. */
   int gapCount;
 
+  /** The number of held messages when the last gap was added. */
+  int messageCountAtGap;
+
   private final ChannelId channel;
   private final MemberId self;
   private final BooleanSupplier isDiskFull;
@@ -53,6 +57,8 @@ final class FakeLog implements ChannelLog {
   private final Map<MemberId, Credential> credentials = new HashMap<>();
   private final Map<FeedPosition, FeedFloor> floors = new LinkedHashMap<>();
   private final Set<FeedPosition> prunedPositions = new HashSet<>();
+  private final Map<MemberId, Integer> floorCounts = new HashMap<>();
+  private byte[] retentionProof = {};
   private MessageHeader newestHeader;
   private long payloadBytes;
 
@@ -64,6 +70,7 @@ final class FakeLog implements ChannelLog {
     Post post;
     byte[] signature;
     int rangeIndex;
+    boolean isDelivered;
 
     ConversationPosition getOrder() {
       return ConversationPosition.of(position.author(), position.sequence(), post.header(), hash);
@@ -77,9 +84,12 @@ final class FakeLog implements ChannelLog {
     this.callbackExecutor = callbackExecutor;
   }
 
-  /** Returns the post ids in append order. */
+  /** Returns the ids of the delivered posts in append order. */
   List<Long> getPostIds() {
-    return messages.values().stream().map(message -> message.post.id()).toList();
+    return messages.values().stream()
+        .filter(message -> message.isDelivered)
+        .map(message -> message.post.id())
+        .toList();
   }
 
   List<VerifiedRange> getRanges() {
@@ -147,11 +157,14 @@ final class FakeLog implements ChannelLog {
           new FeedPosition(author, range.firstSequence() + index - 1, message.previousHash);
       message.post = range.posts().get(index);
       message.rangeIndex = ranges.size();
-      if (!contains(message.position) && !prunedPositions.contains(message.position)) {
+      message.isDelivered = !isEnded(message);
+      if (floors.containsKey(message.position) && prunedPositions.contains(message.position)) {
+        newMessages.clear();
+      } else if (!contains(message.position)) {
         newMessages.add(message);
       }
     }
-    if (newMessages.isEmpty() || prunedPositions.contains(verified.getEnd())) {
+    if (newMessages.isEmpty()) {
       return AppendResult.DUPLICATE;
     }
     FeedPosition previous = newMessages.get(0).previous;
@@ -171,8 +184,57 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
-  public boolean canAddBranch(MemberId author) {
-    return getHeads(author).size() < MAX_BRANCH_COUNT;
+  public int countBranches(MemberId author) {
+    return Math.max(
+        getHeads(author).size(), floorCounts.getOrDefault(author, getFloors(author).size()));
+  }
+
+  @Override
+  public PrefixIndex<FeedPosition> getFloorEnds() {
+    Map<MemberId, FeedPosition> ends = new HashMap<>();
+    for (FeedPosition floor : floors.keySet()) {
+      if (getHeads(floor.author()).stream().allMatch(head -> head.sequence() < floor.sequence())) {
+        ends.merge(
+            floor.author(),
+            floor,
+            (left, right) -> left.sequence() < right.sequence() ? right : left);
+      }
+    }
+    HeadIndex index = new HeadIndex();
+    ends.values().forEach(index::addItem);
+    return index;
+  }
+
+  @Override
+  public List<FeedFloor> getOpenFloors() {
+    return floors.values().stream()
+        .filter(floor -> !prunedPositions.contains(floor.getPosition()))
+        .toList();
+  }
+
+  @Override
+  public TombstoneResult findTombstone(FeedPosition position, long contentHash) {
+    if (prunedPositions.contains(position)) {
+      return TombstoneResult.PRUNED;
+    }
+    return floorCounts.containsKey(position.author())
+        ? TombstoneResult.UNKNOWN
+        : TombstoneResult.NEVER_HELD;
+  }
+
+  @Override
+  public long getLastOffset() {
+    return (long) messages.size() + prunedPositions.size() + gapCount;
+  }
+
+  @Override
+  public void storeRetentionProof(byte[] proof) {
+    retentionProof = proof;
+  }
+
+  @Override
+  public byte[] getRetentionProof() {
+    return retentionProof;
   }
 
   @Override
@@ -269,13 +331,19 @@ final class FakeLog implements ChannelLog {
     if (!canAddBranch(position.author())) {
       return false;
     }
-    if (!contains(position) && !floors.containsKey(position)) {
+    FeedFloor previous = floors.get(position);
+    if (!contains(position)
+        && (previous == null
+            || (previous.reason() != floor.reason() && !prunedPositions.contains(position)))) {
       requireSpace();
       floors.put(position, floor);
+      floorCounts.merge(position.author(), previous == null ? 1 : 0, Integer::sum);
       gapCount += isGap ? 1 : 0;
+      messageCountAtGap = isGap ? messages.size() : messageCountAtGap;
       credentials.put(position.author(), floor.credential());
       updateHeads(
-          position.author(), list -> list.removeIf(head -> head.sequence() < floor.sequence()));
+          position.author(),
+          list -> list.removeIf(head -> floor.isPruned() && head.sequence() < floor.sequence()));
     }
     return true;
   }
@@ -290,7 +358,7 @@ final class FakeLog implements ChannelLog {
             .takeWhile(message -> message.post.header() != null || sinceMillis == Long.MAX_VALUE)
             .takeWhile(message -> message.getOrder().timestampMillis() < sinceMillis)
             .reduce((earlier, later) -> later)
-            .map(this::toFloor)
+            .map(message -> toFloor(message).withReason(FeedFloor.Reason.EXCLUDED))
             .orElse(chain.isEmpty() ? null : floors.get(chain.getFirst().previous));
     callbackExecutor.execute(() -> callback.accept(floor));
   }
@@ -311,7 +379,7 @@ final class FakeLog implements ChannelLog {
         payloadBytes -= message.post.payload().remaining();
         prunedPositions.add(message.position);
         floors.remove(message.previous);
-        floors.put(message.position, toFloor(message));
+        floors.put(message.position, toFloor(message).withReason(FeedFloor.Reason.PRUNED));
         updateHeads(message.position.author(), list -> list.remove(message.position));
       }
     }
@@ -325,6 +393,19 @@ final class FakeLog implements ChannelLog {
   @Override
   public long getPayloadBytes() {
     return payloadBytes;
+  }
+
+  private boolean isEnded(Message message) {
+    TombstoneResult tombstone = findTombstone(message.position, 0);
+    ConversationPosition order = message.getOrder();
+    return tombstone == TombstoneResult.PRUNED
+        || (tombstone == TombstoneResult.UNKNOWN
+            && getFloors(message.position.author()).stream()
+                .filter(floor -> message.position.sequence() <= floor.sequence())
+                .filter(floor -> floor.coversTimes(order.clock(), order.timestampMillis()))
+                .min(Comparator.comparingLong(FeedFloor::sequence))
+                .filter(FeedFloor::isPruned)
+                .isPresent());
   }
 
   private void addMessage(Message message) {

@@ -202,7 +202,7 @@ class FloorNegotiatorTest extends RetentionFleet {
     FakeDevice phone = addLinkedPhone();
     phone.service.requestFloor(author.id, new Dependency(CHANNEL, 4, 0));
     fleet.advanceTime(3_000);
-    assertThat(phone.getLog().getFloors(author.id)).isEmpty();
+    assertThat(phone.getLog().getFloors(author.id)).noneMatch(floor -> floor.sequence() >= 4);
 
     phone.service.requestFloor(author.id, new Dependency(CHANNEL, 3, 0));
     fleet.advanceTime(3_000);
@@ -422,9 +422,10 @@ class FloorNegotiatorTest extends RetentionFleet {
     FakeAuthenticator oldAuthor = FakeAuthenticator.createForIndex(99, fleet.scheduler);
     List<VerifiedRange> untimed = fleet.extendFeed(oldAuthor, null, 3, 10);
     FakeFleet.storeRanges(laptops, untimed);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
     skipDays(1);
     skipDays(8);
-    FakeDevice phone = addLinkedPhone();
+    fleet.linkToAll(phone, laptops);
     phone.service.setSince(CHANNEL, getWallTimeMillis());
     postMessages(1);
 
@@ -463,7 +464,10 @@ class FloorNegotiatorTest extends RetentionFleet {
                 ? new FloorResponse(
                     CHANNEL,
                     response.id(),
-                    List.of(new FloorResponse.Answer(false, 0, 0, forged, true)))
+                    List.of(
+                        new FloorResponse.Answer(
+                            false, 0, 0, forged.withReason(FeedFloor.Reason.PRUNED), false, 0)),
+                    response.proof())
                 : frame;
 
     long postId = postMessages(1).get(0);
@@ -484,7 +488,7 @@ class FloorNegotiatorTest extends RetentionFleet {
   }
 
   @Test
-  void marksFloorAsGapUnlessItPrecedesFirstMessageOfLog() {
+  void marksOneGapForAllFeedsUnlessPruningPrecedesFollow() {
     FakeDevice absent = addLinkedPhone();
     setRetention(1, 7);
     postMessages(1);
@@ -499,9 +503,9 @@ class FloorNegotiatorTest extends RetentionFleet {
     laptops.get(1).postMessage();
     fleet.advanceTime(5_000);
 
-    assertThat(absent.getLog().gapCount).isEqualTo(2);
+    assertThat(absent.getLog().gapCount).isEqualTo(1);
     assertThat(newcomer.getLog().getMessageCount()).isEqualTo(3);
-    assertThat(newcomer.getLog().gapCount).isEqualTo(1);
+    assertThat(newcomer.getLog().gapCount).isZero();
   }
 
   @ParameterizedTest

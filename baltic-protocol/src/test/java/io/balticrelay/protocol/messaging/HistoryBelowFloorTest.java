@@ -15,6 +15,7 @@ import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.retention.FloorRequest;
+import io.balticrelay.protocol.retention.FloorResponse;
 import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,15 +80,13 @@ class HistoryBelowFloorTest extends RetentionFleet {
   @Test
   void takesPrunedFloorOnlyWithThePolicyAndMarksItAsGap() {
     long sinceMillis = getWallTimeMillis();
-    createPrunedHistory();
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    createPrunedHistory();
     FakeFleet.storeRanges(List.of(phone), fleet.createFeed(1, 10));
     phone.service.setSince(CHANNEL, sinceMillis);
 
     fleet.linkToAll(phone, laptops);
-    phone.links.forEach(
-        link ->
-            link.reverse.filter = frame -> frame instanceof SetStepFrame.Statements ? null : frame);
+    phone.links.forEach(link -> link.reverse.filter = HistoryBelowFloorTest::removePolicy);
     fleet.advanceTime(10_000);
     assertThat(phone.getLog().getFloors(author.id)).isEmpty();
 
@@ -95,6 +94,13 @@ class HistoryBelowFloorTest extends RetentionFleet {
     fleet.advanceTime(40_000);
 
     assertThat(phone.getLog().gapCount).isEqualTo(1);
+  }
+
+  private static Frame removePolicy(Frame frame) {
+    if (frame instanceof FloorResponse response) {
+      return new FloorResponse(CHANNEL, response.id(), response.answers(), null);
+    }
+    return frame instanceof SetStepFrame.Statements ? null : frame;
   }
 
   @Test
@@ -169,11 +175,12 @@ class HistoryBelowFloorTest extends RetentionFleet {
 
   @Test
   void marksLoweredFloorAsGapIfNothingFollowedTheHigherOne() {
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    skipDays(1);
     setRetention(1, 7);
     postMessages(2);
     laptops.get(2).getLog().pruneBefore(laptops.get(2).getLog().getAppendPosition());
     postMessages(2);
-    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
     FakeFleet.storeRanges(List.of(phone), fleet.createFeed(1, 10));
     laptops.get(1).getLog().pruneBefore(laptops.get(1).getLog().getAppendPosition());
     phone.service.requestFloor(author.id, new Dependency(CHANNEL, 4, 0));

@@ -10,6 +10,7 @@ import io.balticrelay.protocol.message.HeadIndex;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.PrefixIndex;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.RangeQuery;
@@ -46,6 +47,9 @@ abstract class ReadableLog implements ChannelLog {
   /** Built on first use, since most simulated devices are offline. */
   private @Nullable HeadIndex headIndex;
 
+  /** Null after a change of a feed with floors. */
+  private @Nullable HeadIndex floorEnds;
+
   @Nullable MessageHeader newestHeader;
 
   long messageCount;
@@ -58,8 +62,12 @@ abstract class ReadableLog implements ChannelLog {
   /** The floors of each feed that has ever had one. Other feeds hold all that leads to a head. */
   final Map<Feed, List<StoredMessage>> floors = new HashMap<>();
 
-  // Covers only the feeds in floors.
+  // These cover only the feeds in floors.
   BitSet heldMessages = new BitSet(0);
+  BitSet prunedMessages = new BitSet(0);
+
+  /** The reasons of the floors that {@link #addFloor} has added. */
+  final Map<StoredMessage, FeedFloor.Reason> floorReasons = new HashMap<>();
 
   ReadableLog(ChannelArchive archive, MemberId owner, Executor callbackExecutor) {
     this.archive = archive;
@@ -111,8 +119,8 @@ abstract class ReadableLog implements ChannelLog {
   }
 
   @Override
-  public boolean canAddBranch(MemberId author) {
-    return getFeedHeads(author).size() < MAX_BRANCH_COUNT;
+  public int countBranches(MemberId author) {
+    return getFeedHeads(author).size();
   }
 
   @Override
@@ -202,7 +210,60 @@ abstract class ReadableLog implements ChannelLog {
     Feed feed = floors.isEmpty() ? null : archive.findFeed(author);
     return feed == null
         ? List.of()
-        : getFloorMessages(feed).stream().map(StoredMessage::toFloor).toList();
+        : getFloorMessages(feed).stream().map(this::describeFloor).toList();
+  }
+
+  @Override
+  public List<FeedFloor> getOpenFloors() {
+    return floors.values().stream()
+        .flatMap(List::stream)
+        .filter(floor -> !prunedMessages.get(floor.bitIndex))
+        .map(this::describeFloor)
+        .sorted(Comparator.comparing(floor -> floor.credential().getMemberId()))
+        .toList();
+  }
+
+  @Override
+  public PrefixIndex<FeedPosition> getFloorEnds() {
+    if (floorEnds != null) {
+      return floorEnds;
+    }
+    HeadIndex ends = new HeadIndex();
+    floorEnds = ends;
+    floors.forEach(
+        (feed, feedFloors) ->
+            feedFloors.stream()
+                .max(Comparator.comparingInt(floor -> floor.sequence))
+                .filter(
+                    floor ->
+                        heads.getHeads(feed.slot).stream()
+                            .allMatch(head -> head.sequence < floor.sequence))
+                .ifPresent(floor -> ends.addItem(floor.position)));
+    return ends;
+  }
+
+  @Override
+  public TombstoneResult findTombstone(FeedPosition position, long contentHash) {
+    Feed feed = archive.findFeed(position.author());
+    boolean isPruned =
+        feed != null
+            && getFloorMessages(feed).stream()
+                .filter(floor -> position.sequence() <= floor.sequence)
+                .map(floor -> floor.getAncestor(position.sequence()))
+                .anyMatch(
+                    message ->
+                        message.position.equals(position) && prunedMessages.get(message.bitIndex));
+    return isPruned ? TombstoneResult.PRUNED : TombstoneResult.UNKNOWN;
+  }
+
+  private FeedFloor describeFloor(StoredMessage message) {
+    FeedFloor.Reason reason =
+        isHeld(message)
+            ? FeedFloor.Reason.EXCLUDED
+            : prunedMessages.get(message.bitIndex)
+                ? FeedFloor.Reason.PRUNED
+                : floorReasons.getOrDefault(message, FeedFloor.Reason.UNKNOWN);
+    return message.toFloor().withReason(reason);
   }
 
   @Override
@@ -220,7 +281,7 @@ abstract class ReadableLog implements ChannelLog {
       }
       floor = message;
     }
-    FeedFloor result = floor == null ? null : floor.toFloor();
+    FeedFloor result = floor == null ? null : describeFloor(floor);
     callbackExecutor.execute(() -> callback.accept(result));
   }
 
@@ -280,6 +341,7 @@ abstract class ReadableLog implements ChannelLog {
   }
 
   void setHeads(Feed feed, List<StoredMessage> feedHeads) {
+    floorEnds = floors.isEmpty() ? floorEnds : null;
     HeadIndex index = headIndex;
     if (index != null) {
       heads.getHeads(feed.slot).forEach(head -> index.removeItem(head.position));

@@ -27,8 +27,7 @@ final class SimulatedLog extends ReadableLog {
   /** The messages that were lost through damage after their delivery. */
   private final List<StoredMessage> damagedMessages = new ArrayList<>();
 
-  /** Covers only the feeds in floors. */
-  private BitSet prunedMessages = new BitSet(0);
+  private byte[] retentionProof = {};
 
   // A position counts the preloaded messages, and then the appends.
   private int preloadedCount;
@@ -56,6 +55,8 @@ final class SimulatedLog extends ReadableLog {
     unsignedMessages = (BitSet) source.unsignedMessages.clone();
     damagedMessages.addAll(source.damagedMessages);
     floors.putAll(source.floors);
+    floorReasons.putAll(source.floorReasons);
+    retentionProof = source.retentionProof;
     heldMessages = (BitSet) source.heldMessages.clone();
     prunedMessages = (BitSet) source.prunedMessages.clone();
     preloadedCount = source.preloadedCount;
@@ -173,18 +174,37 @@ final class SimulatedLog extends ReadableLog {
     if (feed == null || message == null || !canAddBranch(feed.getAuthor())) {
       return false; // The archive cannot represent a message that its author has never stored.
     }
-    if (!isHeld(message) && !getFloorMessages(feed).contains(message)) {
+    if (!isHeld(message)
+        && (!getFloorMessages(feed).contains(message)
+            || floorReasons.get(message) != floor.reason())) {
       writeCache.requireSpace();
+      floorReasons.put(message, floor.reason());
       trackHeldMessages(feed);
       writeCache.add(new FeedWrite(feed));
-      updateFloors(feed, other -> false, message);
+      updateFloors(feed, other -> other == message, message);
       setHeads(
           feed,
           heads.getHeads(feed.slot).stream()
-              .filter(head -> head.sequence >= message.sequence)
+              .filter(head -> head.sequence >= message.sequence || !floor.isPruned())
               .toList());
     }
     return true;
+  }
+
+  @Override
+  public void storeRetentionProof(byte[] proof) {
+    retentionProof = proof;
+  }
+
+  @Override
+  public byte[] getRetentionProof() {
+    return retentionProof;
+  }
+
+  /** The simulator has no offsets, and reports no gaps. */
+  @Override
+  public long getLastOffset() {
+    return getAppendPosition();
   }
 
   @Override

@@ -1,0 +1,85 @@
+package io.balticrelay.protocol.retention;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.StateStore;
+import java.util.function.Consumer;
+
+/**
+ * Decides which pruned floors readers are told of. A pruned message is at least a day old, so a
+ * recent gap covers further feeds too, and so does a recent first opening of the channel.
+ */
+final class FloorGaps {
+  private static final String OPENED_KEY = "opened";
+  private static final long COVER_MILLIS = RetentionPolicy.DAY_MILLIS / 2;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final ChannelLog log;
+
+  /** The wall time of the last gap or of the first opening, or -1. */
+  private long lastGapMillis = -1;
+
+  /** The log's end, if only floors follow the last gap within a known feed, or else -1. */
+  private long innerGapPosition = -1;
+
+  FloorGaps(Channel channel) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.log = channel.getLog();
+    StateStore state = context.getStore().getChannelState(channel.getId());
+    if (channel.getRole() == Channel.Role.FOLLOWER
+        && log.getAppendPosition() == 0
+        && state.readValue(OPENED_KEY) == null) {
+      lastGapMillis = context.getWallTimeMillis();
+      context.tryStoreOperation(() -> state.writeValue(OPENED_KEY, new byte[1]));
+    }
+  }
+
+  /** Forgets the last gap, which the log may have lost. */
+  void reset() {
+    lastGapMillis = -1;
+  }
+
+  /** Returns whether peers may have pruned messages that the log lacks, and no gap covers them. */
+  boolean mayNeedGap() {
+    MessageHeader newest = log.getNewestHeader();
+    return !isRecent(lastGapMillis) && (newest == null || !isRecent(newest.clock()));
+  }
+
+  private boolean isRecent(long wallTimeMillis) {
+    return wallTimeMillis >= 0
+        && Math.abs(context.getWallTimeMillis() - wallTimeMillis) < COVER_MILLIS;
+  }
+
+  /** Runs {@code writer}, which adds {@code floor} and takes whether that is a gap. */
+  void addFloor(FeedFloor floor, Consumer<Boolean> writer) {
+    MemberId author = floor.credential().getMemberId();
+    boolean isInner = log.countBranches(author) > 0;
+    boolean isRecent = isRecent(lastGapMillis);
+    boolean followsInnerGap = isRecent && innerGapPosition == log.getAppendPosition();
+    boolean isGap = floor.isPruned() && isUnread(floor) && !(isInner ? followsInnerGap : isRecent);
+    long previousOffset = log.getLastOffset();
+    writer.accept(isGap);
+    boolean isAdded = log.getLastOffset() > previousOffset;
+    lastGapMillis = isAdded ? context.getWallTimeMillis() : lastGapMillis;
+    innerGapPosition = followsInnerGap || (isAdded && isInner) ? log.getAppendPosition() : -1;
+  }
+
+  /**
+   * Below a known floor, readers have had the messages or have been told, unless none followed it.
+   */
+  private boolean isUnread(FeedFloor floor) {
+    MemberId author = floor.credential().getMemberId();
+    FeedFloor known = channel.findHighestFloor(author);
+    return known == null
+        || floor.sequence() > known.sequence()
+        || (floor.sequence() == known.sequence() && !floor.hash().equals(known.hash()))
+        || !known.coversTimes(floor.clock(), floor.timestampMillis())
+        || channel.getFeedLength(author) <= known.sequence();
+  }
+}

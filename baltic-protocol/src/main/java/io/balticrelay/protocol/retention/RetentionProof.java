@@ -1,0 +1,142 @@
+package io.balticrelay.protocol.retention;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The signed policy with the shortest period that a device has seen. It is stored with the log and
+ * sent with floors, to show that the authority has allowed pruning. It never causes any.
+ */
+final class RetentionProof {
+  private final Channel channel;
+  private final NodeContext context;
+  private @Nullable Statement shortest;
+  private @Nullable RetentionPolicy current;
+
+  /** Takes a {@code policyListener} that runs when the current policy changes. */
+  RetentionProof(Channel channel, StatementSet statements, Runnable policyListener) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    shortest = readProof(channel.getLog());
+    if (shortest != null) {
+      channel.markRetentionPolicy();
+    }
+    statements.getItems(0, -1).forEach(this::setCurrentPolicy);
+    statements.addListener(
+        statement -> {
+          if (setCurrentPolicy(statement)) {
+            policyListener.run();
+          }
+        });
+  }
+
+  /**
+   * Makes the verified {@code policy} the proof of {@code log}, unless that has a shorter period.
+   */
+  private static void storePolicy(ChannelLog log, Statement policy) {
+    if (isShorter(policy, readProof(log))) {
+      log.storeRetentionProof(WireWriter.encodeValue(policy::writeTo));
+    }
+  }
+
+  /** Applies {@link #storePolicy} to the policy in {@code statements}, if there is one. */
+  static void storeCurrentPolicy(ChannelLog log, StatementSet statements) {
+    statements.getItems(0, -1).forEach(statement -> storePolicy(log, statement));
+  }
+
+  @Nullable Statement getStatement() {
+    return shortest;
+  }
+
+  /** Stores the proof with the log, unless that is empty and so has no floor. */
+  void storeProof() {
+    Statement proof = shortest;
+    if (proof != null && channel.getLog().getAppendPosition() > 0) {
+      context.tryStoreOperation(() -> storePolicy(channel.getLog(), proof));
+    }
+  }
+
+  /** Takes the proof of a peer. Returns false if it is forged. */
+  boolean addProof(Statement proof) {
+    if (!isShorter(proof, shortest)) {
+      return true;
+    }
+    if (!proof.isAuthentic(channel.getId(), context.getAuthenticator())) {
+      return false;
+    }
+    replaceProof(proof);
+    return true;
+  }
+
+  /** Returns whether devices may have pruned messages that the current policy keeps. */
+  boolean isPeriodExtended() {
+    return current != null
+        && (current.dayCount() == 0 || current.getPeriodMillis() > getPeriodMillis(shortest));
+  }
+
+  /**
+   * Returns whether a message with {@code clock} is not owed.
+   *
+   * @param hasSuccessor whether readers have had a later message of its author. Then it is owed
+   *     only if no policy can have ended it, or if retention was turned off before one did.
+   */
+  boolean hasEnded(long clock, boolean hasSuccessor) {
+    if (shortest == null) {
+      return false;
+    }
+    long ageMillis =
+        context.getNetworkClock().correctTimestamp(context.getWallTimeMillis()) - clock;
+    long shortestMillis = Math.max(getPeriodMillis(shortest), RetentionPolicy.DAY_MILLIS);
+    if (current != null && current.dayCount() == 0) {
+      // The command line takes a policy's version from the clock.
+      return hasSuccessor && current.version() - clock >= shortestMillis;
+    }
+    return ageMillis
+        >= (hasSuccessor || current == null ? shortestMillis : current.getPeriodMillis());
+  }
+
+  private boolean setCurrentPolicy(Statement statement) {
+    RetentionPolicy policy = RetentionPolicy.fromStatement(statement);
+    if (policy != null) {
+      current = policy;
+      if (isShorter(statement, shortest)) {
+        replaceProof(statement);
+      }
+    }
+    return policy != null;
+  }
+
+  private void replaceProof(Statement proof) {
+    shortest = proof;
+    channel.markRetentionPolicy();
+    storeProof();
+  }
+
+  private static @Nullable Statement readProof(ChannelLog log) {
+    byte[] bytes = log.getRetentionProof();
+    return bytes.length == 0
+        ? null
+        : WireReader.decodeValue(ByteBuffer.wrap(bytes), Statement::readFrom);
+  }
+
+  /** A policy that turns retention off is a proof only for lack of an earlier one. */
+  private static boolean isShorter(Statement statement, @Nullable Statement proof) {
+    long periodMillis = getPeriodMillis(statement);
+    long proofMillis = getPeriodMillis(proof);
+    return RetentionPolicy.fromStatement(statement) != null
+        && (proof == null
+            || (periodMillis > 0 && (proofMillis == 0 || periodMillis < proofMillis)));
+  }
+
+  private static long getPeriodMillis(@Nullable Statement statement) {
+    RetentionPolicy policy = statement == null ? null : RetentionPolicy.fromStatement(statement);
+    return policy == null ? 0 : policy.getPeriodMillis();
+  }
+}

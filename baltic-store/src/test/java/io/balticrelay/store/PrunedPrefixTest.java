@@ -1,0 +1,131 @@
+package io.balticrelay.store;
+
+import static io.balticrelay.store.TestMessage.BOB;
+import static io.balticrelay.store.TestMessage.CAROL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Forks, damage and gaps at and below floors with a reason. */
+class PrunedPrefixTest extends SmallStoreFixture {
+  private final List<TestMessage> feed = TestMessage.createTimedFeed(CAROL, 20);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attachesForkWhosePrunedPrefixTakesSeveralRanges(boolean wasHeld) throws IOException {
+    if (wasHeld) {
+      store.appendSingly(feed.subList(0, 10));
+      store.pruneBefore(store.getLog().getAppendPosition());
+    } else {
+      store.getLog().addFloor(createPrunedFloor(10), false);
+    }
+
+    store.appendChain(feed.subList(0, 4));
+    store.appendChain(feed.subList(4, 8));
+    store.appendSingly(List.of(TestMessage.createAt(CAROL, feed.get(7), 100, 100)));
+    store.rebuildIndex();
+
+    assertThat(readPostIds(store.getReader().getFloorOffset())).containsExactly(100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversBackdatedPostOnlyIfTombstonesShowThatItIsNew(boolean hasTombstones)
+      throws IOException {
+    store.appendSingly(feed.subList(0, 10));
+    store.pruneBefore(store.getLog().getAppendPosition());
+    store.close();
+    for (Path file : TestStore.listFiles(store.directory, hasTombstones ? "" : ".*tombstones")) {
+      Files.delete(file);
+    }
+    store.openStore();
+
+    store.appendSingly(List.of(feed.get(0), TestMessage.createAt(CAROL, feed.get(0), 100, 2)));
+
+    assertThat(readPostIds(10)).isEqualTo(hasTombstones ? List.of(100L) : List.of());
+  }
+
+  @Test
+  void keepsHeadInVectorUnlessFloorAboveItIsPruned() throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    for (boolean isPruned : List.of(false, true, false)) {
+      store.getLog().addFloor(isPruned ? createPrunedFloor(10) : createExcludedFloor(10), false);
+      store.rebuildIndex();
+
+      assertThat(store.getLog().getHeads()).hasSize(isPruned ? 0 : 1);
+      assertThat(store.getLog().getFloors(CAROL))
+          .containsExactly(isPruned ? createPrunedFloor(10) : createExcludedFloor(10));
+    }
+  }
+
+  @Test
+  void assignsOffsetToGapAtOnceAndKeepsItThroughPruning() throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    store.getLog().addFloor(createPrunedFloor(10), true);
+    assertThat(store.syncStore()).isNull();
+    assertThat(listGaps()).containsExactly(4L);
+    store.pruneBefore(store.getLog().getAppendPosition());
+
+    store.appendSingly(List.of(TestMessage.createAt(BOB, null, 99, 99), feed.get(10)));
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(store.getReader().getFloorOffset()).isEqualTo(4);
+      assertThat(readPostIds(4)).containsExactly(99L, 11L);
+      store.rebuildIndex();
+    }
+  }
+
+  @Test
+  void replacesLostMessageBelowFloorWithGapAndAppendsItsSuccessorsOnce() throws IOException {
+    store.appendSingly(feed.subList(0, 5));
+    store.close();
+    Path segment = store.listSegments().getSegmentPath(0);
+    String payload =
+        StandardCharsets.ISO_8859_1.decode(feed.get(1).post().payload().duplicate()).toString();
+    TestStore.flipByte(
+        segment, Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(payload));
+    store.openStore();
+    store.readMessages();
+    store.runTasks();
+    assertThat(store.getLog().contains(feed.get(4).getPosition())).isFalse();
+
+    store.getLog().addFloor(createPrunedFloor(3), true);
+    store.appendSingly(feed.subList(3, 6));
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(store.appendChain(feed.subList(3, 6))).isEqualTo(AppendResult.DUPLICATE);
+      assertThat(listGaps()).containsExactly(2L);
+      assertThat(store.getReader().isLeadingGap(2)).isFalse();
+      assertThat(readPostIds(2)).containsExactly(3L, 4L, 5L, 6L);
+      store.rebuildIndex();
+    }
+  }
+
+  private FeedFloor createPrunedFloor(int sequence) {
+    return feed.get(sequence - 1).toFloor().withReason(FeedFloor.Reason.PRUNED);
+  }
+
+  private FeedFloor createExcludedFloor(int sequence) {
+    return feed.get(sequence - 1).toFloor().withReason(FeedFloor.Reason.EXCLUDED);
+  }
+
+  private List<Long> readPostIds(long afterOffset) {
+    return store.getReader().read(afterOffset, 99, 99_999).stream()
+        .map(StoredMessage::postId)
+        .toList();
+  }
+
+  private List<Long> listGaps() {
+    return LongStream.rangeClosed(1, 30).filter(store.getReader()::isGap).boxed().toList();
+  }
+}
