@@ -3,6 +3,7 @@ package io.balticrelay.node;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -39,6 +40,12 @@ final class FollowedChannels {
     Map<String, Long> storedSinceMillis = new TreeMap<>(configuration.readSinceMillis());
     storedSinceMillis.values().removeIf(millis -> millis > MAX_STORED_SINCE_MILLIS);
     sinceMillisByName = storedSinceMillis;
+    try {
+      removeUnfollowedOptions();
+    } catch (StoreException e) {
+      // Every follow repeats it first.
+      LoggerFactory.getLogger(BalticNode.class).warn("{}", e.getMessage());
+    }
   }
 
   /** Returns a snapshot, ordered by name. */
@@ -80,12 +87,33 @@ final class FollowedChannels {
   }
 
   synchronized void addChannel(String name, ChannelOptions options) {
+    boolean isNew = !idsByName.containsKey(name);
+    if (isNew) {
+      checkCount(idsByName.size() + 1);
+      removeUnfollowedOptions();
+    }
     if (options.sinceMillis != null) {
       setSinceMillis(name, options.sinceMillis);
     }
-    addAll(List.of(name));
     if (options.priority != null) {
       setPriority(name, options.priority);
+    }
+    if (isNew) {
+      writeNames(List.of(name));
+    }
+  }
+
+  /** A failed call, a crash or an edit of the files can leave options without their channel. */
+  private void removeUnfollowedOptions() {
+    Map<String, Long> newSinceMillis = new TreeMap<>(sinceMillisByName);
+    if (newSinceMillis.keySet().retainAll(idsByName.keySet())) {
+      configuration.writeSinceMillis(newSinceMillis);
+      sinceMillisByName = newSinceMillis;
+    }
+    Map<String, FetchPriority> newPriorities = new TreeMap<>(priorities);
+    if (newPriorities.keySet().retainAll(idsByName.keySet())) {
+      configuration.writePriorities(newPriorities);
+      priorities = newPriorities;
     }
   }
 
@@ -134,12 +162,18 @@ final class FollowedChannels {
   }
 
   synchronized void addAll(Collection<String> names) {
-    Set<String> allNames = new TreeSet<>(idsByName.keySet());
-    if (allNames.addAll(names)) {
-      checkCount(allNames.size());
-      configuration.writeChannels(allNames);
-      names.forEach(this::indexName);
+    if (!idsByName.keySet().containsAll(names)) {
+      removeUnfollowedOptions();
+      writeNames(names);
     }
+  }
+
+  private void writeNames(Collection<String> addedNames) {
+    Set<String> allNames = new TreeSet<>(idsByName.keySet());
+    allNames.addAll(addedNames);
+    checkCount(allNames.size());
+    configuration.writeChannels(allNames);
+    addedNames.forEach(this::indexName);
   }
 
   synchronized void removeChannel(String name) {

@@ -37,7 +37,9 @@ final class StatusChecks {
     findings.add(checkContacts(status));
     findings.add(checkNat(status));
     findings.addAll(StorageChecks.checkStorage(status.path("storage")));
-    if (status.path("counters").path("own_feed_losses").asLong() > 0) {
+    JsonNode counters = status.path("counters");
+    if (counters.path("own_feed_losses").asLong()
+        > counters.path("own_feed_losses_ended").asLong()) {
       findings.add(
           Finding.createWarning(
               "own-feed",

@@ -67,6 +67,15 @@ class DoctorChecksTest {
         .isEqualTo(access != ChannelAccess.READABLE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void warnsAboutLostOwnPostsUntilTheyReturn(int endedCount, boolean isWarningExpected) {
+    String status =
+        "{\"counters\":{\"own_feed_losses\":2,\"own_feed_losses_ended\":" + endedCount + "}}";
+    assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status))).contains("own-feed"))
+        .isEqualTo(isWarningExpected);
+  }
+
   @Test
   void warnsAboutUnsavedPosts() {
     String status = "{\"channels\":{\"crew\":{\"caughtUp\":true,\"unsavedCount\":2}}}";

@@ -160,6 +160,9 @@ public final class Channel {
   }
 
   public void setOwnFeedIncomplete(boolean isOwnFeedIncomplete) {
+    if (this.isOwnFeedIncomplete && !isOwnFeedIncomplete) {
+      context.incrementCounter(Counter.OWN_FEED_LOSSES_ENDED);
+    }
     this.isOwnFeedIncomplete = isOwnFeedIncomplete;
   }
 

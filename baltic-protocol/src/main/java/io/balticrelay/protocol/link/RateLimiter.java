@@ -22,4 +22,9 @@ public final class RateLimiter {
     tokenCount--;
     return true;
   }
+
+  /** Takes back the token of a request that has turned out not to count. */
+  public void refundToken() {
+    tokenCount = Math.min(capacity, tokenCount + 1);
+  }
 }

@@ -66,6 +66,8 @@ public enum Counter {
   STORE_FAILURES,
   /** Times that the log was found to lack own messages, for which new posts then wait. */
   OWN_FEED_LOSSES,
+  /** Those of {@link #OWN_FEED_LOSSES} that are repaired, or whose channel has been closed. */
+  OWN_FEED_LOSSES_ENDED,
   POSTS_SAVED,
   REPLICAS_ACCEPTED,
   REPLICAS_REFUSED,

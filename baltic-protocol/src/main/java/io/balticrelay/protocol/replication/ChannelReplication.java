@@ -113,6 +113,10 @@ public final class ChannelReplication {
     return channel;
   }
 
+  ReplicaPlacement getPlacement() {
+    return placement;
+  }
+
   ArchiveClient getArchives() {
     return archives;
   }

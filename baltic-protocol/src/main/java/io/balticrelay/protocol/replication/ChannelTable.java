@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The channels whose logs a device holds, its role in each, and the quota of those that it does not
@@ -38,6 +39,9 @@ public final class ChannelTable implements LogPruner.Host {
 
   private static final Quota LAPTOP_QUOTA = new Quota(64, 4L << 30);
   private static final Quota PHONE_QUOTA = new Quota(16, 256L << 20);
+
+  /** Keeps more active channels than slots from displacing each other without a pause. */
+  private static final int MIN_EVICTION_IDLE_MILLIS = 15_000;
 
   /** The delay before the next attempt to open an archive whose own messages are unchecked. */
   private static final int CHECK_RETRY_MILLIS = 10_000;
@@ -311,7 +315,12 @@ public final class ChannelTable implements LogPruner.Host {
   }
 
   public void onRecruit(Link link, RecruitFrame recruit) {
-    runRequest(link, recruit, () -> answerRecruit(link, recruit));
+    ChannelReplication channel = openChannels.get(recruit.channel());
+    if (recruit.kind() != RecruitFrame.Kind.REFUSAL) {
+      runRequest(link, recruit, () -> answerRecruit(link, recruit));
+    } else if (channel != null) {
+      channel.getPlacement().onRefusal(link);
+    }
   }
 
   private void answerRecruit(Link link, RecruitFrame recruit) {
@@ -320,9 +329,13 @@ public final class ChannelTable implements LogPruner.Host {
       long newBytes = Math.max(0, recruit.payloadBytes() - archivedBytes.getOrDefault(id, 0L));
       if (newBytes >= getFreeQuotaBytes()
           || !canCarry(id)
-          || (recruiters.size() >= getQuota().replicaCount() && !evictReplica(link.getId()))
+          || (recruiters.size() >= getQuota().replicaCount()
+              && !evictReplica(link.getId(), recruit.kind()))
           || !trySetRole(id, Channel.Role.REPLICA)) {
         context.incrementCounter(Counter.REPLICAS_REFUSED);
+        if (!link.isLiveLaneFull()) {
+          link.sendFrame(new RecruitFrame(id, 0, RecruitFrame.Kind.REFUSAL));
+        }
         return;
       }
       context.incrementCounter(Counter.REPLICAS_ACCEPTED);
@@ -335,9 +348,10 @@ public final class ChannelTable implements LogPruner.Host {
 
   /**
    * Shares the replica slots fairly: archives the oldest replica of the member that has recruited
-   * the most, if that is at least two more than {@code requester} has.
+   * the most, if that is at least two more than {@code requester} has. Failing that, a post that
+   * waits for holders displaces an idle replica.
    */
-  private boolean evictReplica(MemberId requester) {
+  private boolean evictReplica(MemberId requester, RecruitFrame.Kind kind) {
     ChannelId evicted = null;
     int highestCount = Collections.frequency(recruiters.values(), requester) + 1;
     for (Map.Entry<ChannelId, MemberId> replica : recruiters.entrySet()) {
@@ -347,10 +361,26 @@ public final class ChannelTable implements LogPruner.Host {
         evicted = replica.getKey();
       }
     }
+    if (evicted == null && kind == RecruitFrame.Kind.SAVING) {
+      evicted = findIdleReplica();
+    }
     if (evicted != null) {
       setRole(evicted, Channel.Role.FORMER_FOLLOWER);
     }
     return evicted != null;
+  }
+
+  private @Nullable ChannelId findIdleReplica() {
+    ChannelId idlest = null;
+    long longestMillis = MIN_EVICTION_IDLE_MILLIS;
+    for (ChannelId id : recruiters.keySet()) {
+      long idleMillis = Objects.requireNonNull(openChannels.get(id)).getPlacement().getIdleMillis();
+      if (idleMillis > longestMillis) {
+        longestMillis = idleMillis;
+        idlest = id;
+      }
+    }
+    return idlest;
   }
 
   /** Called once a second. A full quota stops the growth of all replicas, and evicts no message. */

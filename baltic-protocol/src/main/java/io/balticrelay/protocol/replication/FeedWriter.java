@@ -425,6 +425,7 @@ final class FeedWriter {
 
   void close() {
     watermark.flush();
+    channel.setOwnFeedIncomplete(false);
     sequenceAlarm.cancel();
     savedLengths.close();
     saves.removePosts();

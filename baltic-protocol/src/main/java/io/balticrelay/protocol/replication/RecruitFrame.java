@@ -12,11 +12,28 @@ import io.balticrelay.protocol.wire.schema.ReplicationSchema;
  *
  * @param payloadBytes the size of the channel's history, for the receiver's quota
  */
-public record RecruitFrame(ChannelId channel, long payloadBytes) implements ChannelFrame {
+public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind)
+    implements ChannelFrame {
+  /** The reason for a request, or the answer to one. */
+  public enum Kind {
+    /** The channel has too few online laptops. */
+    AVAILABILITY,
+    /** A post waits for holders. */
+    SAVING,
+    /** The sender has no capacity, and is asked again after 15 s at the earliest. */
+    REFUSAL
+  }
+
+  public RecruitFrame(ChannelId channel, long payloadBytes) {
+    this(channel, payloadBytes, Kind.AVAILABILITY);
+  }
+
   public static RecruitFrame readFrom(ChannelId channel, WireReader reader) {
-    long payloadBytes = reader.readProto(ReplicationSchema.Recruit.parser()).getPayloadBytes();
+    ReplicationSchema.Recruit fields = reader.readProto(ReplicationSchema.Recruit.parser());
     return new RecruitFrame(
-        channel, WireReader.requireRange("payloadBytes", payloadBytes, 0, Long.MAX_VALUE));
+        channel,
+        WireReader.requireRange("payloadBytes", fields.getPayloadBytes(), 0, Long.MAX_VALUE),
+        WireReader.decodeEnum(fields.getKindValue(), Kind.values()));
   }
 
   @Override
@@ -26,6 +43,10 @@ public record RecruitFrame(ChannelId channel, long payloadBytes) implements Chan
 
   @Override
   public void writeFields(WireWriter writer) {
-    writer.writeProto(ReplicationSchema.Recruit.newBuilder().setPayloadBytes(payloadBytes).build());
+    writer.writeProto(
+        ReplicationSchema.Recruit.newBuilder()
+            .setPayloadBytes(payloadBytes)
+            .setKindValue(WireWriter.encodeEnum(kind))
+            .build());
   }
 }

@@ -32,6 +32,9 @@ final class ReplicaPlacement {
   /** How long a replica carries a channel in which it sees no follower and no new message. */
   private static final int IDLE_MILLIS = 3_600_000;
 
+  /** How long a neighbor that has not accepted a request ranks behind the others. */
+  private static final int REQUEST_MEMORY_MILLIS = 600_000;
+
   /** More laptops than replicas alone would provide, so that the channel has many followers. */
   private static final int LARGE_LAPTOP_COUNT = Publisher.HOLDER_COUNT + 2;
 
@@ -44,6 +47,11 @@ final class ReplicaPlacement {
   private final ArchiveClient archives;
   private final RateLimiter rateLimiter;
   private final Map<MemberId, Long> requestedMillis = new HashMap<>();
+
+  /** The unanswered requests that have taken a token, and whether an acceptance refunds it. */
+  private final Map<Link, Boolean> chargedRequests = new HashMap<>();
+
+  private long lastAppendMillis;
   private long laptopDeadlineMillis;
   private long neededMillis;
   private long activeMillis;
@@ -65,16 +73,45 @@ final class ReplicaPlacement {
     this.rateLimiter = rateLimiter;
     this.neededMillis = context.getTimeMillis();
     this.activeMillis = neededMillis;
+    this.lastAppendMillis = neededMillis;
     this.laptopDeadlineMillis = neededMillis + SHORTAGE_MILLIS;
   }
 
-  /** Returns the limit on requests that are unlikely to help: 6 at once, then 2 a minute. */
+  /**
+   * Returns the limit on requests that are unlikely to help: 6 at once, then 2 a minute. A refusal
+   * refunds its token, and so does an acceptance that fills a shortage.
+   */
   static RateLimiter createRateLimiter() {
     return new RateLimiter(2.0 / 60, 6);
   }
 
   void onAppended() {
     activeMillis = context.getTimeMillis();
+    lastAppendMillis = activeMillis;
+  }
+
+  /** Returns the time since the channel was opened or its log last grew. */
+  long getIdleMillis() {
+    return context.getTimeMillis() - lastAppendMillis;
+  }
+
+  void onRefusal(Link link) {
+    if (chargedRequests.remove(link) != null) {
+      rateLimiter.refundToken();
+    }
+  }
+
+  /** A neighbor accepts by carrying the channel. */
+  private void recordAcceptances() {
+    chargedRequests.keySet().retainAll(context.getLinks());
+    for (ChannelPeer peer : channel.getPeers()) {
+      if (!archives.isArchive(peer.getLink())) {
+        requestedMillis.remove(peer.getId());
+        if (Boolean.TRUE.equals(chargedRequests.remove(peer.getLink()))) {
+          rateLimiter.refundToken();
+        }
+      }
+    }
   }
 
   /** Returns whether a replica should stop carrying the channel. */
@@ -86,6 +123,7 @@ final class ReplicaPlacement {
   /** Called once a second. */
   void runMaintenance() {
     long nowMillis = context.getTimeMillis();
+    recordAcceptances();
     boolean isEmpty = channel.getLog().getMessageCount() == 0;
     boolean isReplica = channel.getRole() == Channel.Role.REPLICA;
     int successorCount =
@@ -120,7 +158,7 @@ final class ReplicaPlacement {
     } else if (nowMillis > laptopDeadlineMillis && nowMillis - activeMillis < IDLE_MILLIS / 2) {
       // Idle replicas recruit no successors, or an abandoned channel would be carried for ever.
       isLarge = false;
-      recruitNeighbors(1, true);
+      recruitNeighbors(1, RecruitFrame.Kind.AVAILABILITY, true);
       laptopDeadlineMillis = nowMillis + context.addJitter(SHORTAGE_MILLIS);
     }
   }
@@ -134,7 +172,7 @@ final class ReplicaPlacement {
       if (isLarge
           ? stallMillis > SHORTAGE_MILLIS
           : stallMillis > SEARCH_MILLIS || (carrierCount == 0 && channel.isSettled())) {
-        recruitNeighbors(shortage, false);
+        recruitNeighbors(shortage, RecruitFrame.Kind.SAVING, true);
       }
     } else if (stallMillis > SHORTAGE_MILLIS / 3
         && carrierCount < UNTHROTTLED_REQUEST_COUNT
@@ -142,7 +180,7 @@ final class ReplicaPlacement {
       // The carriers may have full disks.
       context.getOverlay().requestLink(channel.getId());
       if (stallMillis > SHORTAGE_MILLIS) {
-        recruitNeighbors(1, false);
+        recruitNeighbors(1, RecruitFrame.Kind.SAVING, false);
       }
     }
   }
@@ -172,15 +210,21 @@ final class ReplicaPlacement {
     return laptopCount;
   }
 
-  /** Prefers laptops, then those that have part of the history, then those with few channels. */
-  private void recruitNeighbors(int count, boolean isLaptopRequired) {
+  /**
+   * Prefers the neighbors that were asked least recently, then laptops, then those that have part
+   * of the history, then those with few channels.
+   *
+   * @param isShortage false if the channel has enough carriers, but they do not acknowledge
+   */
+  private void recruitNeighbors(int count, RecruitFrame.Kind kind, boolean isShortage) {
+    boolean isLaptopRequired = kind == RecruitFrame.Kind.AVAILABILITY;
     long nowMillis = context.getTimeMillis();
-    requestedMillis.values().removeIf(millis -> nowMillis - millis > SHORTAGE_MILLIS);
+    requestedMillis.values().removeIf(millis -> nowMillis - millis > REQUEST_MEMORY_MILLIS);
     List<Link> candidates = new ArrayList<>();
     for (Link link : context.getLinks()) {
       if ((channel.findPeer(link) == null || archives.isArchive(link))
           && !link.getNeighbor().isSuspected()
-          && !requestedMillis.containsKey(link.getId())
+          && getRequestedMillis(link) < nowMillis - SHORTAGE_MILLIS
           && (link.isLaptop() || !isLaptopRequired)) {
         candidates.add(link);
       }
@@ -189,16 +233,23 @@ final class ReplicaPlacement {
       context.getOverlay().requestNonCarrier(channel.getId());
     }
     candidates.sort(
-        Comparator.comparing((Link link) -> !link.isLaptop())
+        Comparator.comparingLong(this::getRequestedMillis)
+            .thenComparing(link -> !link.isLaptop())
             .thenComparing(link -> !archives.isArchive(link))
             .thenComparingInt(link -> link.getNeighbor().getDescriptor().channels().size()));
     for (Link link : candidates.subList(0, Math.min(count, candidates.size()))) {
-      if ((isLarge || ++requestCount > UNTHROTTLED_REQUEST_COUNT)
-          && !rateLimiter.tryAcquire(nowMillis, true)) {
-        return;
+      if (isLarge || ++requestCount > UNTHROTTLED_REQUEST_COUNT) {
+        if (!rateLimiter.tryAcquire(nowMillis, isShortage)) {
+          return;
+        }
+        chargedRequests.put(link, isShortage);
       }
       requestedMillis.put(link.getId(), nowMillis);
-      link.sendFrame(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes()));
+      link.sendFrame(new RecruitFrame(channel.getId(), channel.getLog().getPayloadBytes(), kind));
     }
+  }
+
+  private long getRequestedMillis(Link link) {
+    return requestedMillis.getOrDefault(link.getId(), Long.MIN_VALUE);
   }
 }

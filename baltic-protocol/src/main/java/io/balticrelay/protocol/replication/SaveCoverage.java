@@ -215,7 +215,8 @@ final class SaveCoverage {
         : sequences.get(Publisher.HOLDER_COUNT - 1);
   }
 
-  private boolean isOnChain(FeedPosition position, FeedPosition end) {
+  /** Returns whether {@code position}, which the log holds, is {@code end} or a predecessor. */
+  boolean isOnChain(FeedPosition position, FeedPosition end) {
     return position.sequence() <= end.sequence()
         && log.contains(end)
         && isCommonSequence(position, end, position.sequence());

@@ -294,13 +294,14 @@ final class SaveTracker {
     Map<FeedPosition, Batch> acknowledged = new LinkedHashMap<>();
     Set<FeedPosition> ends = new HashSet<>(acknowledgement.positions());
     ends.removeIf(end -> !batches.containsKey(end));
-    long lastSequence = ends.stream().mapToLong(FeedPosition::sequence).max().orElse(0);
+    List<FeedPosition> heldEnds = new ArrayList<>(ends);
     for (Map.Entry<FeedPosition, Batch> entry : batches.entrySet()) {
       if (ends.isEmpty()) {
         break;
       }
-      if ((ends.remove(entry.getKey()) || isPredecessor(entry.getKey(), lastSequence))
-          && entry.getValue().needsHolder(holder)) {
+      boolean isNamed = ends.remove(entry.getKey());
+      if (entry.getValue().needsHolder(holder)
+          && (isNamed || isPredecessor(entry.getKey(), heldEnds))) {
         acknowledged.put(entry.getKey(), entry.getValue());
       }
     }
@@ -318,11 +319,10 @@ final class SaveTracker {
         });
   }
 
-  /** Returns whether {@code end} precedes the own message at {@code sequence}, on its branch. */
-  private boolean isPredecessor(FeedPosition end, long sequence) {
-    return end.sequence() < sequence
-        && !channel.getLog().isBelowFloor(end)
-        && channel.getLog().getHeads(context.getSelf()).size() == 1;
+  /** Returns whether {@code end} precedes one of {@code heldEnds} on its branch. */
+  private boolean isPredecessor(FeedPosition end, List<FeedPosition> heldEnds) {
+    return !channel.getLog().isBelowFloor(end)
+        && heldEnds.stream().anyMatch(heldEnd -> coverage.isOnChain(end, heldEnd));
   }
 
   private void saveIfHeld(FeedPosition end) {

@@ -150,9 +150,11 @@ class OwnFeedRecoveryTest {
     fleet.advanceTime(600_000);
     assertThat(author.getLog().getMessageCount()).isZero();
     assertThat(author.getCounter("own_feed_losses")).isEqualTo(1);
+    assertThat(author.getCounter("own_feed_losses_ended")).isZero();
 
     fleet.linkToAll(author, laptops);
     fleet.advanceTime(1_000);
+    assertThat(author.getCounter("own_feed_losses_ended")).isEqualTo(1);
     assertThat(author.getHolders(secondPostId)).hasSize(3);
     assertThat(author.getLog().getPostIds()).containsExactly(firstPostId, secondPostId);
   }

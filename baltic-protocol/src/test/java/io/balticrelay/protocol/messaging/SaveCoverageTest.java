@@ -7,6 +7,7 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.replication.Acknowledgement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -179,6 +180,30 @@ class SaveCoverageTest {
     author.restartProcess();
     assertThat(author.getHolders(postId)).hasSize(3);
     assertThat(author.getHolders(-1)).isNull();
+  }
+
+  @Test
+  void acknowledgementSavesPredecessorInForkedFeed() {
+    FakeFleet.storeRanges(List.of(author), fleet.extendFeed(author.authenticator, null, 2, 10));
+    FakeFleet.storeRanges(List.of(author), fleet.extendFeed(author.authenticator, null, 3, 10));
+    savePosts(fleet.addMesh(3), 1);
+    for (FakeLink link : author.links) {
+      link.reverse.filter =
+          frame ->
+              frame instanceof Acknowledgement acknowledgement
+                      && acknowledgement.positions().stream().anyMatch(end -> end.sequence() == 5)
+                  ? null
+                  : frame;
+    }
+    long firstId = author.postMessage();
+    fleet.advanceTime(500);
+    assertThat(author.getHolders(firstId)).isEmpty();
+
+    long secondId = author.postMessage();
+    fleet.advanceTime(500);
+
+    assertThat(author.getHolders(secondId)).hasSize(3);
+    assertThat(author.getHolders(firstId)).hasSize(3);
   }
 
   @Test
