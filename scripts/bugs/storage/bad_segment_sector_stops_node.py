@@ -5,7 +5,8 @@ Kind: crash
 Trigger: ordinary fault
 Promise: S18, S21
 Got: The node exited at each start with "cannot open the log of channel", although the `.index` file describes every record
-and three peers have the messages. c5910364 starts, and has all messages again within seconds.
+and three peers have the messages. c5910364 starts, and has all messages again within seconds. Since 809257e3 the node
+starts, but that channel never opens.
 Cause: Since 381ca3c2, LogRecovery.replayLog first asks whether the segment is deflated (SegmentDirectory.ensurePlainEnd,
 scanSegment). DeflatedSegment.readDescriptor throws if both ends of the file are unreadable, as for any segment within one
 sector, or one whose inode or extent is bad. So the rule "after 10 s the messages count as damaged" never applies.
@@ -15,6 +16,7 @@ Fix: If the `.index` file explains the whole segment, open the log without knowi
 import sys
 import time
 
+from audit_client import post_text
 from bad_sector_support import SECTOR_BYTES, add_bad_sector
 from cluster import read_log_tail
 from netlab import CHANNEL, IS_CONTROL, Lab, start_connected, wait_until_connected
@@ -39,9 +41,10 @@ def run_scenario(lab: Lab) -> str:
     require_promise(try_start(device) or try_start(device), f"the node does not start: {read_log_tail(device.log_path)[-330:]}")
     wait_until_connected(lab.nodes)
     texts += ["x" * SECTOR_BYTES, "last"]
-    save_texts(author, CHANNEL, texts[-2:])
+    for text in texts[-2:]:
+        post_text(author, CHANNEL, text, wait="stored")  # `saved` would need the device as the third holder.
     is_complete = poll_until(lambda: read_stream(device).texts == texts, TIMEOUT_S)
-    summary = f"a read of {len(texts)} saved messages has {read_stream(device).describe_result()}"
+    summary = f"a read of {len(texts)} messages has {read_stream(device).describe_result()}"
     require_promise(is_complete, f"{summary} after {TIMEOUT_S} s")
     return summary
 
