@@ -157,7 +157,11 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
                 author,
                 (feed, records) ->
                     new FeedMatcher(feed, records)
-                        .planAppend(channel, verified, log.getTombstones())));
+                        .planAppend(
+                            channel,
+                            verified,
+                            log.getTombstones(),
+                            getRetentionProof().length > 0)));
     RecordHeader header = plan.header();
     if (header != null) {
       ChannelIndex index = log.getIndex();

@@ -36,7 +36,9 @@ final class FeedMatcher {
   /** The outcome of an append, and for {@link AppendResult#APPENDED} the record to write. */
   record AppendPlan(AppendResult result, VerifiedRange range, @Nullable RecordHeader header) {}
 
-  AppendPlan planAppend(ChannelId channel, VerifiedRange verified, Tombstones tombstones)
+  /** With {@code hasRetention}, the author may have pruned messages that this log still holds. */
+  AppendPlan planAppend(
+      ChannelId channel, VerifiedRange verified, Tombstones tombstones, boolean hasRetention)
       throws IOException {
     int skippedCount = countSkippedMessages(verified);
     if (skippedCount == verified.hashes().size()) {
@@ -52,7 +54,7 @@ final class FeedMatcher {
     RecordHeader header =
         RecordHeader.fromRange(
             missing, previous == null ? Placement.NO_BRANCH : previous.getIndex());
-    int branchCount = placeMessages(header, previous, missing, tombstones);
+    int branchCount = placeMessages(header, previous, missing, tombstones, hasRetention);
     return branchCount > Math.max(feed.getBranches().size(), ChannelLog.MAX_BRANCH_COUNT)
         ? new AppendPlan(AppendResult.TOO_MANY_BRANCHES, missing, null)
         : new AppendPlan(
@@ -82,7 +84,7 @@ final class FeedMatcher {
     boolean isValid =
         (previous != null || previousSequence == 0)
             && (header.format() == 2
-                ? placeMessages(header, previous, null, null) <= Placement.MAX_BRANCH_COUNT
+                ? placeMessages(header, previous, null, null, false) <= Placement.MAX_BRANCH_COUNT
                 : hasValidPlacements(header, previous));
     return !isValid
         ? null
@@ -290,7 +292,8 @@ final class FeedMatcher {
       RecordHeader header,
       @Nullable Branch previous,
       @Nullable VerifiedRange verified,
-      @Nullable Tombstones tombstones)
+      @Nullable Tombstones tombstones,
+      boolean hasRetention)
       throws IOException {
     int branchCount = feed.getBranches().size();
     int branchIndex = previous == null ? Placement.NO_BRANCH : previous.getIndex();
@@ -298,7 +301,7 @@ final class FeedMatcher {
     // Below a floor, a message may be the original of a repeat that the log already has.
     boolean mayRepeat =
         verified != null
-            && (hasPossibleRepeat(verified.range().posts())
+            && (hasPossibleRepeat(verified.range().posts(), hasRetention)
                 || precedesDetachedBranch(header.firstSequence()));
     if (!mayRepeat
         && (branchCount == 0 || (branchCount == 1 && branchEnd == header.firstSequence() - 1))) {
@@ -359,10 +362,12 @@ final class FeedMatcher {
   }
 
   /** A post of release 0.1.0 has no header to mark. */
-  private boolean hasPossibleRepeat(List<Post> posts) {
+  private boolean hasPossibleRepeat(List<Post> posts, boolean hasRetention) {
     for (int index = 0; index < posts.size(); index++) {
       MessageHeader header = posts.get(index).header();
-      if (header == null ? !feed.getFloors().isEmpty() : HeaderExtension.isPossibleRepeat(header)) {
+      if (header == null
+          ? hasRetention || !feed.getFloors().isEmpty()
+          : HeaderExtension.isPossibleRepeat(header)) {
         return true;
       }
     }

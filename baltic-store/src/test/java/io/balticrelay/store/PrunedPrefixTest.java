@@ -111,6 +111,17 @@ class PrunedPrefixTest extends SmallStoreFixture {
     }
   }
 
+  @Test
+  void deliversNoRepeatOfUntimedPostUnderRetentionPolicy() {
+    List<TestMessage> untimed = TestMessage.createChain(CAROL, null, 1, 2, 20);
+    store.appendSingly(untimed);
+    store.getLog().storeRetentionProof(new byte[] {1});
+
+    store.appendSingly(List.of(TestMessage.create(CAROL, untimed.get(1), untimed.get(1).post())));
+
+    assertThat(readPostIds(0)).containsExactly(1L, 2L);
+  }
+
   private FeedFloor createPrunedFloor(int sequence) {
     return feed.get(sequence - 1).toFloor().withReason(FeedFloor.Reason.PRUNED);
   }

@@ -359,6 +359,7 @@ public final class FloorNegotiator implements OfferFilter {
   /** Asks the peers for the history below those provisional floors that may be too high. */
   public void runMaintenance() {
     holdingTimes.recordPosition(log.getAppendPosition());
+    proof.storeProof();
     selector.removeFetchedHeads();
     barrier.updateState(queries.values());
     awaitedMessages
@@ -480,6 +481,8 @@ public final class FloorNegotiator implements OfferFilter {
       }
       context.requestSync();
     }
+    queries.values().forEach(query -> query.announcers.removeIf(peer -> !peer.isOpen()));
+    queries.values().removeIf(query -> query.announcers.isEmpty());
     barrier.updateState(queries.values());
     long waitMillis = firstPeerMillis + PEER_TIMEOUT_MILLIS - context.getTimeMillis();
     if (queries.isEmpty()) {
@@ -502,11 +505,6 @@ public final class FloorNegotiator implements OfferFilter {
 
   /** Polls about the oldest query, and about those that one of the same peers has announced. */
   private void startPoll() {
-    queries.values().forEach(query -> query.announcers.removeIf(peer -> !peer.isOpen()));
-    queries.values().removeIf(query -> query.announcers.isEmpty());
-    if (queries.isEmpty()) {
-      return;
-    }
     Map.Entry<FeedPosition, FloorQuery> oldest =
         Collections.min(
             queries.entrySet(),

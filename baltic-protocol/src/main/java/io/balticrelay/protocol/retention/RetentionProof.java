@@ -19,6 +19,7 @@ final class RetentionProof {
   private final NodeContext context;
   private @Nullable Statement shortest;
   private @Nullable RetentionPolicy current;
+  private boolean isStored;
 
   /** Takes a {@code policyListener} that runs when the current policy changes. */
   RetentionProof(Channel channel, StatementSet statements, Runnable policyListener) {
@@ -58,8 +59,8 @@ final class RetentionProof {
   /** Stores the proof with the log, unless that is empty and so has no floor. */
   void storeProof() {
     Statement proof = shortest;
-    if (proof != null && channel.getLog().getAppendPosition() > 0) {
-      context.tryStoreOperation(() -> storePolicy(channel.getLog(), proof));
+    if (proof != null && !isStored && channel.getLog().getAppendPosition() > 0) {
+      isStored = context.tryStoreOperation(() -> storePolicy(channel.getLog(), proof));
     }
   }
 
@@ -115,6 +116,7 @@ final class RetentionProof {
 
   private void replaceProof(Statement proof) {
     shortest = proof;
+    isStored = false;
     channel.markRetentionPolicy();
     storeProof();
   }

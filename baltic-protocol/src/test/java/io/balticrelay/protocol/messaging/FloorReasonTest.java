@@ -2,14 +2,21 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.broadcast.IHaveFrame;
+import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.reconciliation.FeedSpan;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
+import io.balticrelay.protocol.retention.FloorResponse;
+import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -366,6 +373,40 @@ class FloorReasonTest extends RetentionFleet {
     fleet.advanceTime(10_000);
 
     assertThat(author.getLog().findOwnPost(postId).sequence()).isEqualTo(4);
+  }
+
+  @Test
+  void becomesCurrentAfterLastQueryHasLostItsAnnouncer() {
+    setRetention(1, 7);
+    FakeDevice phone = addLinkedPhone();
+    FakeDevice announcer = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(phone, announcer);
+    FakeDevice holder = addFollowerOf(phone);
+    List<VerifiedRange> feed = fleet.createFeed(3, 10);
+    FakeFleet.storeRanges(List.of(holder), feed);
+    holder.getLog().pruneBefore(holder.getLog().getAppendPosition());
+    List<Frame> responses = new ArrayList<>();
+    FakeLink link = holder.findLink(phone);
+    // Without a status, no comparison brings the floor first.
+    link.filter =
+        frame ->
+            frame instanceof StatusFrame || (frame instanceof FloorResponse && responses.add(frame))
+                ? null
+                : frame;
+    laptops.forEach(FakeDevice::disconnect);
+    phone.service.requestFloor(feed.get(0).range().author(), new Dependency(CHANNEL, 3, 0));
+    fleet.advanceTime(1_500);
+    assertThat(responses).hasSize(1);
+
+    FeedPosition unknownHead = new FeedPosition(new MemberId(77), 9, 1, 1);
+    announcer.findLink(phone).sendFrame(new IHaveFrame(CHANNEL, List.of(unknownHead), 0));
+    fleet.advanceTime(100);
+    announcer.disconnect();
+    link.filter = frame -> frame;
+    responses.forEach(link::sendFrame);
+    fleet.advanceTime(30_000);
+
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 
   /** Returns an unlinked device that has excluded three messages and holds the next two. */
