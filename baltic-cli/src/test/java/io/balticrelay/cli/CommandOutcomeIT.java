@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.balticrelay.cli.ProcessFleet.Node;
 import io.balticrelay.cli.ProcessFleet.Result;
 import java.io.File;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -184,6 +185,74 @@ class CommandOutcomeIT {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.output()).doesNotContain("saved");
+  }
+
+  @Test
+  void linesAreNotSavedIfTheNodeHasLostEarlierOnes() throws Exception {
+    Node contact = fleet.startCrew();
+    Node phone = fleet.startNode("phone", "--offline", "--follow", CHANNEL);
+    Path outputFile = directory.resolve("output");
+    Process process =
+        fleet.startProcess(
+            new ProcessBuilder(
+                    System.getProperty("baltic.launcher"),
+                    "post",
+                    "--data",
+                    "phone",
+                    CHANNEL,
+                    "--lines",
+                    "--timeout-ms",
+                    "60000")
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(outputFile.toFile()));
+    try (OutputStream input = process.getOutputStream()) {
+      input.write("first\n".getBytes(UTF_8));
+      input.flush();
+      TestClient.waitUntil(
+          "a line is stored", () -> ProcessFleet.readText(outputFile).contains("stored"));
+      phone.killProcess();
+      Files.move(directory.resolve("phone/store"), directory.resolve("lost-store"));
+      fleet.startFollower("phone", contact);
+      input.write("second\n".getBytes(UTF_8));
+    }
+
+    assertThat(process.waitFor()).isEqualTo(1);
+    assertThat(outputFile).content().contains("may be lost");
+  }
+
+  @Test
+  void theRosterNeitherAnticipatesNorPreventsARevocation() throws Exception {
+    Node phone = fleet.startNode("phone", "--offline");
+    fleet.runSuccessfully("deployment", "create", "foreign");
+    String foreignId =
+        TestClient.parseJson(
+                fleet.runSuccessfully(
+                    "device",
+                    "enroll",
+                    "--deployment",
+                    "foreign",
+                    "--data",
+                    "other",
+                    "--class",
+                    "phone",
+                    "--json"))
+            .path("id")
+            .asText();
+
+    Result refused =
+        fleet.runCommand(
+            "device", "revoke", "--deployment", "foreign", "--data", "phone", foreignId);
+    // No file can replace this directory, as on a read-only medium.
+    Files.createDirectories(
+        directory.resolve("authority/devices/" + phone.id() + ".revoked/entry"));
+    Result unrecorded =
+        fleet.runCommand("device", "revoke", "--deployment", "authority", phone.id());
+
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(fleet.runSuccessfully("device", "list", "--deployment", "foreign"))
+        .contains("active");
+    assertThat(unrecorded.output()).isNotBlank();
   }
 
   @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,11 +21,37 @@ class LauncherIT {
         .doesNotContain("preparing");
   }
 
-  /** Returns the standard output and error. */
+  @Test
+  void ignoresTheLockOfAnEarlierBootAndRebuildsATruncatedArchive(@TempDir Path directory)
+      throws Exception {
+    Path javaHome = Path.of(System.getProperty("java.home"));
+    Path home = Path.of(System.getProperty("baltic.launcher")).getParent().getParent();
+    for (String name : List.of("bin", "lib")) {
+      ProcessBuilder copy =
+          new ProcessBuilder("cp", "-Rp", home.resolve(name).toString(), directory.toString());
+      assertThat(copy.start().waitFor()).isZero();
+    }
+    String launcher = directory.resolve("bin/baltic").toString();
+    Path cache = Files.createDirectory(directory.resolve("cache"));
+    // The id of the lock's dead owner now belongs to a running process.
+    Files.createSymbolicLink(cache.resolve("lock"), Path.of(ProcessHandle.current().pid() + ""));
+    assertThat(printVersion(launcher, javaHome)).contains("preparing");
+
+    Path archive = cache.resolve("client.jsa");
+    byte[] bytes = Files.readAllBytes(archive);
+    Files.delete(archive);
+    Files.write(archive, Arrays.copyOf(bytes, bytes.length / 2));
+
+    assertThat(printVersion(launcher, javaHome)).contains("preparing");
+  }
+
   private static String printVersion(Path javaHome) throws Exception {
-    ProcessBuilder builder =
-        new ProcessBuilder(System.getProperty("baltic.launcher"), "--version")
-            .redirectErrorStream(true);
+    return printVersion(System.getProperty("baltic.launcher"), javaHome);
+  }
+
+  /** Returns the standard output and error. */
+  private static String printVersion(String launcher, Path javaHome) throws Exception {
+    ProcessBuilder builder = new ProcessBuilder(launcher, "--version").redirectErrorStream(true);
     builder.environment().put("JAVA_HOME", javaHome.toString());
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

@@ -4,6 +4,7 @@ import static io.balticrelay.cli.ProcessFleet.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.node.Addresses;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -14,8 +15,12 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.store.DiskStore;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +44,9 @@ class PrunedStreamIT {
         assertThat(refusal.statusCode()).isEqualTo(410);
         assertThat(error.path("code").asText()).isEqualTo("pruned");
 
+        assertThat(readRawResponse(directory.resolve("phone"), path))
+            .endsWith("0\r\nBaltic-Resume-Cursor: " + error.path("cursor").asText() + "\r\n\r\n");
+
         String name = path.contains(CHANNEL) ? "after" : "cursor";
         String rest =
             client.sendRequest("GET", path + "?" + name + "=" + error.get(name).asText()).body();
@@ -52,6 +60,22 @@ class PrunedStreamIT {
       assertThat(
               fleet.runSuccessfully("tail", "--data", "phone", CHANNEL, "--cursor", resumeCursor))
           .startsWith("3");
+    }
+  }
+
+  /** The JDK's clients do not expose trailers. */
+  private static String readRawResponse(Path dataDirectory, String path) throws IOException {
+    InetSocketAddress address =
+        Addresses.parse(Files.readString(dataDirectory.resolve("identity/api-address")).strip());
+    String request =
+        "GET "
+            + path
+            + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer "
+            + DeviceIdentity.readApiToken(dataDirectory)
+            + "\r\n\r\n";
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 

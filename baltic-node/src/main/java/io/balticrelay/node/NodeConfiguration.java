@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,16 +16,20 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 
 /**
- * The files {@code channels}, {@code priorities}, {@code since} and {@code contacts} in {@code
- * identity/}, which survive the loss of the store. Each is UTF-8 text with one entry per line.
+ * The files {@code channels}, {@code priorities}, {@code since}, {@code contacts} and {@code
+ * added-contacts} in {@code identity/}, which survive the loss of the store. Each is UTF-8 text
+ * with one entry per line.
  */
 public final class NodeConfiguration {
   private final Path channelsFile;
   private final Path prioritiesFile;
   private final Path sinceFile;
   private final Path contactsFile;
+  private final Path addedContactsFile;
 
   public NodeConfiguration(Path dataDirectory) {
     Path identityDirectory = DeviceIdentity.getDirectory(dataDirectory);
@@ -32,6 +37,7 @@ public final class NodeConfiguration {
     prioritiesFile = identityDirectory.resolve("priorities");
     sinceFile = identityDirectory.resolve("since");
     contactsFile = identityDirectory.resolve("contacts");
+    addedContactsFile = identityDirectory.resolve("added-contacts");
   }
 
   /** Returns the exact names of the followed channels, without normalizing them. */
@@ -68,7 +74,7 @@ public final class NodeConfiguration {
 
   private static <T> Map.Entry<String, T> parseOptionLine(
       String line, Function<String, T> parser, List<String> channels) {
-    String[] fields = line.split("\\h+", 2);
+    String[] fields = line.split("[ \\t]+|\\h[ \\t]*", 2);
     T value = parser.apply(fields[0]);
     String name = fields.length == 2 ? fields[1] : "";
     return Map.entry(channels.contains(name) ? name : ChannelNames.normalizeName(name), value);
@@ -107,6 +113,28 @@ public final class NodeConfiguration {
   /** Replaces the configured contacts, each {@code HOST:PORT}. A running node does not notice. */
   public void writeContacts(Collection<String> addresses) {
     writeEntries(contactsFile, addresses);
+  }
+
+  /**
+   * Records and returns {@code added}, or if that is empty, returns the last that were recorded.
+   * They replace the earlier ones, so that obsolete addresses do not accumulate. No failure of the
+   * file keeps the node from starting.
+   */
+  Collection<InetSocketAddress> updateAddedContacts(Collection<InetSocketAddress> added) {
+    try {
+      if (added.isEmpty()) {
+        return readEntries(addedContactsFile, Addresses::parseContact);
+      }
+      List<String> lines = added.stream().map(Addresses::format).collect(Collectors.toList());
+      if (Files.notExists(addedContactsFile)
+          || !lines.equals(Files.readAllLines(addedContactsFile))) {
+        writeEntries(addedContactsFile, lines);
+      }
+    } catch (IOException | StoreException | IllegalArgumentException e) {
+      LoggerFactory.getLogger(BalticNode.class)
+          .warn("cannot use {}: {}", addedContactsFile, e.getMessage());
+    }
+    return added;
   }
 
   private static <T> List<T> readEntries(Path file, Function<String, T> parser) throws IOException {

@@ -51,6 +51,7 @@ final class NodeEngine {
   final ApplicationFutures futures;
   final Subscriptions subscriptions;
   final ContactResolver contactResolver;
+  final EventDispatcher events;
   final ProtocolNode protocol;
   final PostTracker posts;
   final StoreMonitor storeMonitor;
@@ -135,7 +136,8 @@ final class NodeEngine {
     NodeConfiguration configuration = new NodeConfiguration(settings.dataDirectory);
     followedChannels = new FollowedChannels(configuration);
 
-    List<InetSocketAddress> configuredContacts = new ArrayList<>(settings.contacts);
+    List<InetSocketAddress> configuredContacts =
+        new ArrayList<>(configuration.updateAddedContacts(settings.contacts));
     configuredContacts.addAll(configuration.readContacts());
     Set<String> channelNames = new HashSet<>(followedChannels.getAll().keySet());
     settings.channels.forEach(
@@ -170,7 +172,7 @@ final class NodeEngine {
     incompleteChannels = new IncompleteChannels(store.getState());
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
-    EventDispatcher events =
+    events =
         new EventDispatcher(
             identity.getMemberId(), settings.listeners, followedChannels, scheduler, this);
     protocol =

@@ -17,7 +17,9 @@ public interface NodeListener {
   /** Reports that a followed channel has caught up with its neighbors, or has fallen behind. */
   default void onCaughtUpChanged(String channel, boolean isCaughtUp) {}
 
-  /** Reports that {@link BalticNode#readHistory} has new messages to preview. */
+  /**
+   * Reports that {@link BalticNode#readHistory} has new messages to preview, or may decrypt more.
+   */
   default void onPreviewChanged(String channel) {}
 
   /** Reports a new revocation. {@code member} may be this device. */

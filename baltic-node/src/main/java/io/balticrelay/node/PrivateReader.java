@@ -199,6 +199,7 @@ final class PrivateReader {
   void onKeyRingChanged() {
     blockingEpochId = null;
     engine.subscriptions.onChannelChanged(id);
+    engine.events.onPreviewChanged(id);
   }
 
   ChannelAccess getAccess() {

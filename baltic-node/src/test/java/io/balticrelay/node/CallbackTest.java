@@ -177,6 +177,25 @@ class CallbackTest {
     awaitResult(node.postMessage(CHANNEL, new byte[1]).stored());
   }
 
+  @Test
+  void aReadCallbacksInterruptFlagDoesNotFailTheNextRead() {
+    Subscription subscription = node.subscribe(CHANNEL, 1);
+    subscription.setMaxBatchBytes(0);
+    CompletableFuture<List<Message>> secondRead =
+        subscription
+            .readNext()
+            .thenCompose(
+                messages -> {
+                  Thread.currentThread().interrupt();
+                  return subscription.readNext();
+                });
+
+    awaitResult(node.postAll(CHANNEL, Collections.nCopies(200, new byte[60_000])).last().stored());
+
+    assertThat(awaitResult(secondRead)).hasSize(1);
+    assertThat(awaitResult(node.getStatus()).storage().recentFailure()).isNull();
+  }
+
   private void failListener() {
     listenerTask.set(this::failListener);
     Thread.currentThread().interrupt();

@@ -3,6 +3,7 @@ package io.balticrelay.examples;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.balticrelay.node.Addresses;
+import io.balticrelay.node.BalticException;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.History;
@@ -126,9 +127,21 @@ public final class Chat {
             })
         .exceptionally(
             failure -> {
-              System.err.println("reading has ended: " + failure.getCause().getMessage());
+              subscription.close();
+              resumeReading(failure.getCause());
               return null;
             });
+  }
+
+  private void resumeReading(Throwable failure) {
+    if (failure instanceof BalticException refusal && refusal.getResumeCursor() != null) {
+      System.out.println("(retention has removed messages that this device has missed)");
+      printNewMessages(node.subscribe(channel, refusal.getResumeCursor()));
+    } else if (!(failure instanceof BalticException refusal)
+        || refusal.getReason() != BalticException.Reason.CLOSED) {
+      System.err.println("reading has ended: " + failure.getMessage());
+      System.exit(1);
+    }
   }
 
   private void printMessage(Message message) {

@@ -30,8 +30,19 @@ final class DirectoryChecks {
         checkIdentity(dataDirectory),
         checkPermissions(DeviceIdentity.getDirectory(dataDirectory)),
         checkConfiguration(new NodeConfiguration(dataDirectory)),
-        checkFreeSpace(Files.getFileStore(dataDirectory).getUsableSpace()),
+        checkFreeSpace(measureFreeBytes(dataDirectory)),
         checkStoreAccess(dataDirectory));
+  }
+
+  /** Either directory may be a volume of its own. */
+  static long measureFreeBytes(Path dataDirectory) throws IOException {
+    long freeBytes = Long.MAX_VALUE;
+    for (Path path :
+        List.of(dataDirectory.resolve("store"), DeviceIdentity.getDirectory(dataDirectory))) {
+      Path existing = Files.exists(path) ? path : dataDirectory;
+      freeBytes = Math.min(freeBytes, Files.getFileStore(existing).getUsableSpace());
+    }
+    return freeBytes;
   }
 
   private static Finding checkIdentity(Path dataDirectory) throws IOException {

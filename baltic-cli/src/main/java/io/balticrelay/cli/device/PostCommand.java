@@ -107,10 +107,16 @@ public final class PostCommand implements Callable<Integer> {
     Deque<Batch> awaitedBatches = new ArrayDeque<>();
     long awaitedBytes = 0;
     long messageCount = 0;
+    String previousId = null;
+    boolean hasAllLines = true;
     for (byte[] body = batcher.readBatch(); body.length > 0; body = batcher.readBatch()) {
       Batch batch = new Batch("/lines?first_index=" + messageCount + "&", body);
       JsonNode ids = sendPost(client, batch.target(), body, baseKey, State.STORED).path("ids");
       printStoredIds(ids);
+      if (previousId != null && key == null && awaitedState == State.SAVED) {
+        hasAllLines &= checkEarlierLines(client, previousId, messageCount);
+      }
+      previousId = ids.path(ids.size() - 1).asText();
       messageCount += ids.size();
       if (key == null || awaitedState == State.STORED) {
         awaitedBatches.clear();
@@ -127,6 +133,9 @@ public final class PostCommand implements Callable<Integer> {
         }
       }
     }
+    if (!hasAllLines) {
+      return ExitCodes.FAILURE;
+    }
     while (awaitedState == State.SAVED && !awaitedBatches.isEmpty()) {
       JsonNode reply = awaitBatch(client, awaitedBatches.remove(), baseKey);
       if (!isSaved(reply) || awaitedBatches.isEmpty()) {
@@ -134,6 +143,18 @@ public final class PostCommand implements Callable<Integer> {
       }
     }
     return ExitCodes.SUCCESS;
+  }
+
+  /** A node whose store was lost or restored between two requests lacks the earlier lines. */
+  private boolean checkEarlierLines(ApiClient client, String lastId, long lineCount) {
+    try {
+      client.sendRequest("GET", ApiClient.getChannelPath(channel) + "/messages/" + lastId);
+      return true;
+    } catch (IOException e) {
+      System.err.println(
+          "baltic: some of the first " + lineCount + " lines may be lost: " + e.getMessage());
+      return false;
+    }
   }
 
   private void printStoredIds(JsonNode ids) {

@@ -65,8 +65,9 @@ final class ApiException extends RuntimeException {
     };
   }
 
-  boolean isPruned() {
-    return resumeCursor != null;
+  /** Returns null unless messages have been pruned. */
+  @Nullable Cursor getResumeCursor() {
+    return resumeCursor;
   }
 
   FullHttpResponse toResponse() {

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 import java.util.Map;
@@ -151,15 +152,17 @@ final class MessageStream {
 
   /**
    * After the head, only a missing last chunk can tell the client that the stream is incomplete. At
-   * pruned messages it ends normally, and the next request gets the error.
+   * pruned messages it ends normally, with a trailer, and the next request gets the error.
    */
   private void sendFailure(Throwable failure) {
     releaseResources();
     ApiException error = ApiException.fromFailure(failure);
     if (!hasSentHead) {
       exchange.sendLast(error.toResponse(isChannelStream));
-    } else if (error.isPruned()) {
-      exchange.sendLast(LastHttpContent.EMPTY_LAST_CONTENT);
+    } else if (error.getResumeCursor() != null) {
+      LastHttpContent last = new DefaultLastHttpContent();
+      last.trailingHeaders().set("Baltic-Resume-Cursor", error.getResumeCursor().toString());
+      exchange.sendLast(last);
     } else {
       connection.close();
     }

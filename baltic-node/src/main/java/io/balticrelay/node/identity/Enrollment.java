@@ -9,6 +9,7 @@ import io.balticrelay.protocol.wire.TokenText;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -76,7 +77,8 @@ public final class Enrollment {
   }
 
   /**
-   * Completes the enrollment, after which a node can start on {@code dataDirectory}.
+   * Completes the enrollment, after which a node can start on {@code dataDirectory}. A repeat with
+   * the same approval succeeds.
    *
    * @throws IllegalArgumentException if the approval is invalid or is for another device
    */
@@ -85,7 +87,9 @@ public final class Enrollment {
     Approval parsed =
         TokenText.parseToken("approval", APPROVAL_PREFIX, approval, Approval::readFrom);
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
-    byte[] privateKey = readPendingKey(directory);
+    Path identityDirectory = DeviceIdentity.getDirectory(dataDirectory);
+    boolean isInstalled = Files.exists(identityDirectory.resolve(KEY_FILE));
+    byte[] privateKey = readPendingKey(isInstalled ? identityDirectory : directory);
     byte[] publicKey = PortableProvider.derivePublicKey(privateKey);
     if (!Arrays.equals(publicKey, parsed.credential().getPublicKey())) {
       throw new IllegalArgumentException(
@@ -99,10 +103,21 @@ public final class Enrollment {
         || (!parsed.nameCertificate().isEmpty() && identity.getDisplayName() == null)) {
       throw new IllegalArgumentException("malformed approval: its signature is invalid");
     }
-    identity.saveIdentity(dataDirectory);
-    Files.delete(directory.resolve(KEY_FILE));
-    Files.delete(directory);
-    return identity;
+    if (!isInstalled) {
+      identity.saveIdentity(dataDirectory);
+    }
+    DeviceIdentity installed = DeviceIdentity.loadIdentity(dataDirectory);
+    if (!installed.getDeploymentId().equals(identity.getDeploymentId())) {
+      throw new IllegalArgumentException(
+          dataDirectory + " is already enrolled in deployment " + installed.getDeploymentId());
+    }
+    Files.deleteIfExists(directory.resolve(KEY_FILE));
+    try {
+      Files.deleteIfExists(directory);
+    } catch (DirectoryNotEmptyException e) {
+      // The operator keeps other files there.
+    }
+    return installed;
   }
 
   private static byte[] readPendingKey(Path directory) throws IOException {

@@ -37,6 +37,20 @@ class AuthorityDirectoryTest {
   }
 
   @Test
+  void installsAnApprovalTwiceAndBesideOtherFiles(@TempDir Path directory) throws IOException {
+    String request = Enrollment.createRequest(directory, DeviceClass.PHONE);
+    String approval = Enrollment.approveRequest(Authority.fromSeed(1), request, null);
+    Files.writeString(directory.resolve("enrollment/approval.txt"), approval);
+
+    for (int callCount = 0; callCount < 2; callCount++) {
+      assertThat(Enrollment.installApproval(directory, approval).getMemberId())
+          .isEqualTo(Enrollment.getMemberId(request));
+    }
+
+    assertThat(directory.resolve("enrollment").toFile().list()).containsExactly("approval.txt");
+  }
+
+  @Test
   void refusesASecondApprovalWithAnotherName(@TempDir Path directory) throws IOException {
     Authority authority = Authority.createKey(directory.resolve("authority"));
     String request = Enrollment.createRequest(directory.resolve("phone"), DeviceClass.PHONE);

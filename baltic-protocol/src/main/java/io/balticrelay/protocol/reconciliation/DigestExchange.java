@@ -33,6 +33,9 @@ public final class DigestExchange {
   private static final int MISSING_TIMEOUT_MILLIS = 1_000;
   private static final int RESPONSE_TIMEOUT_MILLIS = 10_000;
 
+  /** How long the catch-up waits for a peer whose state keeps changing. */
+  private static final int BUSY_STATE_TIMEOUT_MILLIS = 15_000;
+
   /** The interval at which changes that the application has not announced are looked for. */
   private static final int POLL_INTERVAL_MILLIS = 5_000;
 
@@ -57,6 +60,7 @@ public final class DigestExchange {
 
   private final Set<ChannelPeer> peersWithoutDigest = new HashSet<>();
   private final DigestGate gate;
+  private final SummaryPacer pacer;
   private final Runnable pushTask = this::pushSummary;
   private final Runnable answerTask = this::answerRequests;
   private @Nullable Digest attachedDigest;
@@ -69,6 +73,7 @@ public final class DigestExchange {
   private @Nullable ByteString announcedSummary;
   private long requestDeadlineMillis;
   private long queryDeadlineMillis;
+  private long busyStateDeadlineMillis;
   private long nextPollMillis;
   private long nextQueryMillis;
   private boolean isCatchingUp;
@@ -101,6 +106,7 @@ public final class DigestExchange {
     this.context = channel.getContext();
     this.listener = listener;
     gate = new DigestGate(channel, this::updateDigest);
+    pacer = new SummaryPacer(context);
     pushTimer = context.createAlarm(this::pushChange);
     answerTimer = context.createAlarm(() -> gate.runAfterCheck(answerTask));
     fetchTimer = context.createAlarm(this::advanceExchange);
@@ -127,6 +133,7 @@ public final class DigestExchange {
 
   private void activateDigest(@Nullable Digest newDigest) {
     digest = newDigest;
+    pacer.discardFrames();
     offers.clear();
     awaitedSummaries.clear();
     requestedOffer = null;
@@ -161,6 +168,7 @@ public final class DigestExchange {
   }
 
   public void removePeer(ChannelPeer peer) {
+    pacer.removePeer(peer);
     queriedPeers.remove(peer);
     peersWithoutDigest.remove(peer);
     receivedRequests.keySet().removeIf(route -> route.peer == peer);
@@ -289,6 +297,10 @@ public final class DigestExchange {
           sendStep(route, Step.NOTICE, route.peer.isEager() ? ByteString.EMPTY : null);
         }
       }
+      case REJECTED -> {
+        completeRequest(route);
+        awaitedSummaries.remove(route);
+      }
       case NOTICE -> sendStep(route, Step.QUERY, summarizeState());
       case UNKNOWN -> {}
     }
@@ -299,7 +311,11 @@ public final class DigestExchange {
     for (RelayPath route : new ArrayList<>(receivedRequests.keySet())) {
       if (hasCapacity(route.peer, Lane.BULK)) {
         byte[] request = Objects.requireNonNull(receivedRequests.remove(route)).toByteArray();
-        sendStep(route, Step.DELTA, callDigest(state -> state.fetch(request)));
+        ByteString delta = callDigest(state -> state.fetch(request));
+        sendStep(
+            route,
+            delta == null ? Step.REJECTED : Step.DELTA,
+            delta == null ? ByteString.EMPTY : delta);
       } else {
         answerTimer.scheduleWithin(PUSH_DELAY_MILLIS);
       }
@@ -309,6 +325,9 @@ public final class DigestExchange {
   private void addOffer(RelayPath route, ByteString summary, boolean isLazy) {
     boolean isFirst = route.remainingMembers.isEmpty() && queriedPeers.remove(route.peer);
     if (isFirst && isCatchingUp) {
+      if (awaitedSummaries.isEmpty()) {
+        busyStateDeadlineMillis = context.getTimeMillis() + BUSY_STATE_TIMEOUT_MILLIS;
+      }
       awaitedSummaries.put(route, summary);
     }
     long dueMillis = context.getTimeMillis() + (isLazy ? MISSING_TIMEOUT_MILLIS : 0);
@@ -369,6 +388,13 @@ public final class DigestExchange {
       requestedOffer = null;
       awaitedSummaries.remove(requested.route);
     }
+    if (nowMillis >= busyStateDeadlineMillis) {
+      for (OfferedSummary offer : offers.values()) {
+        if (!offer.summary.equals(awaitedSummaries.get(offer.route))) {
+          awaitedSummaries.remove(offer.route);
+        }
+      }
+    }
     if (requestedOffer == null) {
       requestNextOffer(nowMillis);
     }
@@ -413,11 +439,12 @@ public final class DigestExchange {
             "a digest may return at most " + Digest.MAX_BYTES + " bytes, got " + body.length);
       }
       return body == null ? null : ByteString.copyFrom(body);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       context.incrementCounter(Counter.APPLICATION_DIGEST_FAILURES);
       if (!hasFailed) {
         hasFailed = true;
-        listener.onDigestFailed(e);
+        listener.onDigestFailed(
+            e instanceof RuntimeException failure ? failure : new IllegalStateException(e));
       }
       return null;
     }
@@ -432,8 +459,8 @@ public final class DigestExchange {
     }
   }
 
-  private static void sendFrame(ChannelPeer peer, DigestFrame frame) {
-    if (hasCapacity(peer, frame.getLane())) {
+  private void sendFrame(ChannelPeer peer, DigestFrame frame) {
+    if (!pacer.deferFrame(peer, frame) && hasCapacity(peer, frame.getLane())) {
       peer.sendFrame(frame);
     }
   }

@@ -41,7 +41,9 @@ public record DigestFrame(
     /** No body: the sender has no digest to answer with. */
     ABSENT,
     /** No body: members without a digest pass it along the tree, and one with a digest queries. */
-    NOTICE
+    NOTICE,
+    /** No body: the sender's digest has failed to answer a request. */
+    REJECTED
   }
 
   public static DigestFrame readFrom(ChannelId channel, WireReader reader) {

@@ -19,8 +19,10 @@ public interface Digest {
 
   /**
    * Returns the data that a neighbor's {@code request} asks for. A part is enough, provided that it
-   * changes the neighbor's state: the exchange then repeats. While the local state keeps changing,
-   * a neighbor that catches up takes less than half of {@link #MAX_BYTES} for the last part.
+   * changes the neighbor's state: the exchange then repeats. Put first what the neighbor has lacked
+   * longest, or busy data keeps the rest from ever being sent. While the local state keeps
+   * changing, a neighbor that catches up takes less than half of {@link #MAX_BYTES} for the last
+   * part, and waits for that for at most 15 s.
    */
   byte[] fetch(byte[] request);
 

@@ -6,9 +6,11 @@ import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -21,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A write always beats the value that it replaces in this map. Writes that have not seen each
  * other, such as those before and after a restart, are ordered by their devices' wall clocks.
  *
+ * <p>{@link #put} adds no key to a map of {@link #MAX_ENTRY_COUNT}, but concurrent writers may
+ * exceed that together. Merges keep up to twice as many; beyond that, every map keeps the keys that
+ * sort first.
+ *
  * <p>The summary has a hash for each of a fixed number of key buckets. A request lists the
  * requester's versions in the buckets that differ, and the delta holds the entries that beat them.
  */
@@ -30,8 +36,19 @@ public final class LastWriterWinsMap implements Digest {
   public static final int MAX_VALUE_BYTES = 65_536;
   private static final int BUCKET_COUNT = Long.SIZE;
 
-  private final Map<String, Entry> entries = new TreeMap<>();
+  private static final int MAX_MERGED_COUNT = 2 * MAX_ENTRY_COUNT;
+
+  /** The year 3111. It leaves room for successors below the limit of a varint, 2^56. */
+  private static final long MAX_WALL_CLOCK_MICROS = 1L << 55;
+
+  /** A key's hash, a clock and a fingerprint each take up to 8 bytes, and so do mask and count. */
+  private static final int MAX_LISTED_COUNT = (MAX_BYTES - 2 * Long.BYTES) / (3 * Long.BYTES);
+
+  private final NavigableMap<String, Entry> entries = new TreeMap<>();
   private final LongSupplier wallClock;
+
+  /** The bucket with which the next request starts, so that those that do not fit take turns. */
+  private int firstBucketIndex;
 
   /** Creates an empty map that reads the system's wall clock. */
   public LastWriterWinsMap() {
@@ -114,11 +131,19 @@ public final class LastWriterWinsMap implements Digest {
               + value.length);
     }
     Entry current = entries.get(key);
-    long clock =
-        Math.max(wallClock.getAsLong(), current == null ? 0 : Math.addExact(current.clock, 1));
-    if (!applyEntry(new Entry(key, clock, value.clone()))) {
+    if (current == null && entries.size() >= MAX_ENTRY_COUNT) {
       throw new IllegalArgumentException("the map already has " + MAX_ENTRY_COUNT + " keys");
     }
+    long nowMicros = wallClock.getAsLong();
+    if (nowMicros > MAX_WALL_CLOCK_MICROS) {
+      throw new IllegalArgumentException(
+          "wallClock must give epoch microseconds of at most "
+              + MAX_WALL_CLOCK_MICROS
+              + ", got "
+              + nowMicros);
+    }
+    long clock = Math.max(nowMicros, current == null ? 0 : current.clock + 1);
+    entries.put(key, new Entry(key, clock, value.clone()));
   }
 
   public synchronized byte @Nullable [] get(String key) {
@@ -144,7 +169,27 @@ public final class LastWriterWinsMap implements Digest {
     for (int index = 0; index < BUCKET_COUNT; index++) {
       differing |= local.getLong() == remote.readLong() ? 0 : 1L << index;
     }
-    return differing == 0 ? null : encodeRequest(differing);
+    return differing == 0 ? null : encodeRequest(selectBuckets(differing));
+  }
+
+  /** Returns as many of the buckets in {@code bucketMask} as one request can list. */
+  private long selectBuckets(long bucketMask) {
+    int[] entryCounts = new int[BUCKET_COUNT];
+    entries.values().forEach(entry -> entryCounts[entry.getBucketIndex()]++);
+    long selectedMask = 0;
+    int listedCount = 0;
+    for (int step = 0; step < BUCKET_COUNT; step++) {
+      int index = (firstBucketIndex + step) % BUCKET_COUNT;
+      if ((bucketMask >>> index & 1) != 0 && entryCounts[index] <= MAX_LISTED_COUNT) {
+        listedCount += entryCounts[index];
+        if (listedCount > MAX_LISTED_COUNT) {
+          firstBucketIndex = index;
+          break;
+        }
+        selectedMask |= 1L << index;
+      }
+    }
+    return selectedMask;
   }
 
   private byte[] encodeRequest(long bucketMask) {
@@ -169,45 +214,56 @@ public final class LastWriterWinsMap implements Digest {
     WireReader reader = new WireReader(ByteBuffer.wrap(request));
     long bucketMask = reader.readLong();
     Map<Long, long[]> versions = new HashMap<>();
-    for (int count = reader.readCount(MAX_ENTRY_COUNT); count > 0; count--) {
+    for (int count = reader.readCount(MAX_LISTED_COUNT); count > 0; count--) {
       versions.put(reader.readLong(), new long[] {reader.readVarint(), reader.readLong()});
     }
-    List<Entry> delta = new ArrayList<>();
-    int byteCount = Integer.BYTES;
+    List<Entry> missing = new ArrayList<>();
     for (Entry entry : entries.values()) {
       long[] version = versions.get(entry.keyHash);
       if (entry.isInBuckets(bucketMask)
           && (version == null || entry.isNewerThan(version[0], version[1]))) {
-        byteCount += WireWriter.countBytes(entry::writeTo);
-        if (byteCount > MAX_BYTES) {
-          break;
-        }
-        delta.add(entry);
+        missing.add(entry);
       }
+    }
+    // The requester's stalest keys go first, so that busy keys starve no other.
+    long[] absentVersion = {-1};
+    missing.sort(
+        Comparator.comparingLong(entry -> versions.getOrDefault(entry.keyHash, absentVersion)[0]));
+    List<Entry> delta = new ArrayList<>();
+    int byteCount = Integer.BYTES;
+    for (Entry entry : missing) {
+      byteCount += WireWriter.countBytes(entry::writeTo);
+      if (byteCount > MAX_BYTES) {
+        break;
+      }
+      delta.add(entry);
     }
     return WireWriter.encodeValue(writer -> writer.writeList(delta, Entry::writeTo));
   }
 
   @Override
   public synchronized boolean merge(byte[] delta) {
+    // The limit rises with time, so the successor of any accepted clock is soon accepted too.
+    long maxClock =
+        MAX_WALL_CLOCK_MICROS + Math.min(wallClock.getAsLong(), MAX_WALL_CLOCK_MICROS / 2);
     boolean isChanged = false;
     for (Entry entry :
         WireReader.decodeValue(
-            ByteBuffer.wrap(delta), reader -> reader.readList(MAX_ENTRY_COUNT, Entry::readFrom))) {
-      isChanged |= applyEntry(entry);
+            ByteBuffer.wrap(delta), reader -> reader.readList(MAX_MERGED_COUNT, Entry::readFrom))) {
+      isChanged |= entry.clock <= maxClock && applyEntry(entry);
     }
     return isChanged;
   }
 
   private boolean applyEntry(Entry entry) {
     Entry current = entries.get(entry.key);
-    boolean isAccepted =
-        current == null
-            ? entries.size() < MAX_ENTRY_COUNT
-            : entry.isNewerThan(current.clock, current.fingerprint);
-    if (isAccepted) {
-      entries.put(entry.key, entry);
+    if (current != null && !entry.isNewerThan(current.clock, current.fingerprint)) {
+      return false;
     }
-    return isAccepted;
+    entries.put(entry.key, entry);
+    if (entries.size() > MAX_MERGED_COUNT) {
+      entries.remove(entries.lastKey());
+    }
+    return entries.containsKey(entry.key);
   }
 }

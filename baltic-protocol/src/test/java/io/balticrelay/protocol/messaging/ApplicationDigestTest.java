@@ -7,8 +7,10 @@ import io.balticrelay.protocol.broadcast.GraftFrame;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.reconciliation.DigestFrame;
+import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +74,108 @@ class ApplicationDigestTest {
 
     for (int index = 0; index < 20; index++) {
       assertThat(phoneMap.get("large" + index)).isNotNull();
+    }
+  }
+
+  /** A counter whose summary is padded to {@code summaryBytes}. */
+  private static class LevelDigest implements Digest {
+    final int summaryBytes;
+    byte level;
+
+    LevelDigest(int summaryBytes) {
+      this.summaryBytes = summaryBytes;
+    }
+
+    @Override
+    public byte[] summarize() {
+      return Arrays.copyOf(new byte[] {level}, summaryBytes);
+    }
+
+    @Override
+    public byte[] compare(byte[] remoteSummary) {
+      return remoteSummary[0] > level ? new byte[1] : null;
+    }
+
+    @Override
+    public byte[] fetch(byte[] request) {
+      return new byte[] {level};
+    }
+
+    @Override
+    public boolean merge(byte[] delta) {
+      boolean isChanged = delta[0] > level;
+      level = isChanged ? delta[0] : level;
+      return isChanged;
+    }
+  }
+
+  @Test
+  void queuesOneLargeSummaryAtATimeAndSendsTheLatest() {
+    List<FakeDevice> laptops = fleet.addMesh(2);
+    LevelDigest writer = new LevelDigest(100_000);
+    LevelDigest reader = new LevelDigest(100_000);
+    laptops.get(0).service.attachDigest(FakeFleet.CHANNEL, writer);
+    laptops.get(1).service.attachDigest(FakeFleet.CHANNEL, reader);
+    fleet.advanceTime(5_000);
+    FakeLink link = laptops.get(0).findLink(laptops.get(1));
+    link.filter =
+        frame -> {
+          link.queuedLiveBytes += frame instanceof DigestFrame step ? step.body().size() : 0;
+          return frame;
+        };
+
+    for (int index = 0; index < 10; index++) {
+      writer.level++;
+      laptops.get(0).service.announceDigest(FakeFleet.CHANNEL);
+      fleet.advanceTime(250);
+    }
+    assertThat(link.queuedLiveBytes).isLessThan(2 * 100_000);
+    link.queuedLiveBytes = 0;
+    fleet.advanceTime(3_000);
+
+    assertThat(reader.level).isEqualTo(writer.level);
+  }
+
+  @Test
+  void rejectedRequestsDoNotDelayTheCatchUp() {
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    for (FakeDevice laptop : laptops) {
+      LevelDigest digest =
+          new LevelDigest(1) {
+            @Override
+            public byte[] fetch(byte[] request) {
+              throw new AssertionError("an unknown format");
+            }
+          };
+      digest.level = 5;
+      laptop.service.attachDigest(FakeFleet.CHANNEL, digest);
+    }
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.attachDigest(FakeFleet.CHANNEL, new LevelDigest(1));
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(5_000);
+
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void catchesUpWhileLargeValuesKeepChanging() {
+    FakeDevice laptop = fleet.addMesh(2).get(0);
+    LastWriterWinsMap map = attachMap(laptop);
+    map.put("camera0", new byte[50_000]);
+    map.put("camera1", new byte[50_000]);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    attachMap(phone);
+    fleet.linkDevices(phone, laptop);
+    laptop.findLink(phone).bulkBytesPerMilli = 125;
+
+    for (int elapsedMillis = 0; !phone.getStatus().isCaughtUp(); elapsedMillis += 250) {
+      assertThat(elapsedMillis).isLessThan(30_000);
+      map.put("camera0", new byte[50_000]);
+      map.put("camera1", new byte[50_000]);
+      laptop.service.announceDigest(FakeFleet.CHANNEL);
+      fleet.advanceTime(250);
     }
   }
 
