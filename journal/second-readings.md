@@ -285,3 +285,46 @@ limit for each seed in cf0a75e4.
 | `PathTest`'s relay test took a median of offered bytes in place of the estimate | Refused. It now also asserts the estimate's median within the original bounds, and the total. In 60 runs the medians were 247 to 253 kB/s, and the means of offered bytes 249 to 303. |
 | The audit's exemption `only_copy_in_damaged_log` | Refused, and removed |
 | `ExperimentTest`'s limit for seed 1, a quarter in place of a third | **Refused, and not restored**: the seed gives 29%, and the cause is not found. |
+
+## After c5910364
+
+Model-reviewed, by a model that wrote none of these changes, and by reading unless a row names a run.
+
+### Restored
+
+| Check | State |
+| --- | --- |
+| `ExperimentTest`'s third for each seed | Restored as an expected failure, beside the quarter and the pooled third. Seeds 1 and 3 give 74 repairs where 84 are needed, and 79 where 86 are. The cause is still not found. |
+| `ReleasedFramesTest` | The fuzzer's class already decoded the fixture and compared the bytes. The test is a class again, and also compares each frame's type. The fixture has no floor, statement or revocation frame. |
+| The resumed session | `ResumedSessionTest`. The transport's engines resume no session by default, so the test enables tickets. It shows that TLS then checks no credential, and that `verifyPeer` does. |
+| Damage in feeds with floors | Still not simulated. |
+
+### Refused
+
+| Change | Evidence | Required |
+| --- | --- | --- |
+| `findsFloorOfAwaitedDependencyOnlyIfItIsPruned` allows floor 3 before its request | The comparison now brings that floor. With both calls of `requestFloor` deleted the test passes, so it no longer tests the request. | A case in which only the request can bring the floor. |
+| `check_record.py`: a node with any injected disk error holds no copy within reach | Also for failing writes, and for errors of `outbox`, `state` or `holders` alone. Promise 1 binds a holder whose log is intact, whatever its other files and its free space. It also moves the deadline of `false_caught_up`. | Only read errors of the log's files. |
+| The same: such a node need not receive, and may fail to start | An error of one side file excuses every channel, and the check of channel isolation. A failed start is the bug `unopenable_file_stops_node`. | Receiving: only errors of files that an append needs. No excuse for a start. |
+| The same: `saved` may become `stored` if any holder that was ever named is revoked | Right until the post is saved again, but the excuse never ends. | Only the holders of the last `saved` reply. |
+| The same: with `--survivor`, an author with any erased post may be held in the device stream | Computing the set for each phase is right. But after the erasure it can have every author, and it excuses the posts before the erased one too. | Only posts that follow an erased post. |
+| The same: the excuses for revocations and disk errors | Every exemption must be counted, and these are not. | A count for each. |
+
+### Accepted
+
+| Change | Reason |
+| --- | --- |
+| `authorityReplacesTheAdministrator` expects a former member | An addition by the replaced administrator cannot be told from one that the appointment missed, whose posts are saved. The device is still no member and reads nothing. The cost: a replaced administrator can again make a device's posts deliverable. |
+| `administratorCannotExhaustItsSuccessorsVersions`, `postsOfAFaultyNonMemberAreSkipped`, `deviceStreamWaitsForTheKeyAndHeadersUseAnAlias` | Only the setup changed. The last one had expected `saved` for a post that no other member could read, which promise 1 forbids. |
+| `PrivatePostTest`: no required time online, and a filter that strips only the statements | The times and assertions are unchanged, and `RosterCheckTest` has the default. |
+| The histories excuse an unsaved private post while no other member can get its key | Promise 1 forbids `saved` then. The excuse ends with any online or announced member, and a directed test checks both sides. |
+| `hot_backup_compressed_segment`, `CompressionTest` | The wait is for the same event, under either name. The assertions are unchanged. |
+| The simulated history is preloaded as saved | A workload defines it so. The real fleet's preload has no such record, so its authors save again in the warm-up and the two runners differ. |
+| `SavingTest`, `RetentionTest`, `onePeerCannotRaiseOwnFloor`, the format markers | They follow an interface or a version. |
+| `FloorTest`: `DUPLICATE` for the range that ends at the floor; floors with the reason `PRUNED` | The old result for a lower range was a bug. `PrunedPrefixTest` requires that such a range is not delivered. |
+| `marksOneGapForAllFeedsUnlessPruningPrecedesFollow`, and three tests whose phone follows earlier | One gap precedes the later messages of all authors, which another test asserts. No gap for a pruning before the follow is the documented rule for a reader from the start. **Promise 3's text has no such exemption.** |
+| `check_record.py`: a revocation restarts the 60 s of `slow_save`, and a post may have been saved between two `stored` replies | A record cannot show otherwise. A run has at most two revocations, and `never_saved` is unchanged. Two checks of revocations are new. |
+| The same: a pruned predecessor that began before the reader's first message of its feed was confirmed | Concurrent posts have no known order. It must still have expired, and it is counted. |
+| The same: `store_failure` and `damaged` during an injected error | An error is no wrong answer. |
+| The same: a conflicting payload stays in its stream, and a post may have any id that it was confirmed with | `conflict_accepted` and `key_changed_id` still report both. |
+| The same: no timestamp, history order or order across channels for posts of 0.1.0 | They have neither clocks nor dependencies, so no reader can order them. The last is counted. **Promise 3 has no such exemption, and names migrated stores,** so it is a limit to state. |

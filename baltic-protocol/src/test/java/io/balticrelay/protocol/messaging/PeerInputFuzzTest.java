@@ -16,11 +16,8 @@ import io.balticrelay.protocol.wire.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -32,7 +29,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PeerInputFuzzTest {
   static Stream<byte[]> createFrames() throws IOException {
     List<byte[]> frames = new ArrayList<>(new LinkedPair().local.receivedFrames);
-    for (byte[] bytes : readSeedFrames()) {
+    for (ReleasedFramesTest.EncodedFrame frame : ReleasedFramesTest.readFrames()) {
+      byte[] bytes = frame.parseBytes();
       if (bytes[0] >= FrameTypes.CONTROL_LIMIT) {
         // A node ignores the frames of a channel that it does not carry.
         ByteBuffer.wrap(bytes).putLong(1, FakeFleet.CHANNEL.value());
@@ -137,21 +135,5 @@ class PeerInputFuzzTest {
             .peek(bytes -> bytes[random.nextInt(bytes.length)] = (byte) random.nextInt())
             .limit(100);
     return Stream.concat(validInputs.stream(), mutations);
-  }
-
-  private static List<byte[]> readSeedFrames() throws IOException {
-    return Files.readAllLines(Path.of("src/test/fixtures/seed-frames.txt")).stream()
-        .map(line -> HexFormat.of().parseHex(line.split(" ", 2)[1]))
-        .toList();
-  }
-
-  @Test
-  void decodesEachSeedFrameAndEncodesTheSameBytes() throws IOException {
-    assertThat(readSeedFrames())
-        .isNotEmpty()
-        .allSatisfy(
-            bytes ->
-                assertThat(LinkedPair.encodeFrame(FrameCodec.decodeFrame(ByteBuffer.wrap(bytes))))
-                    .isEqualTo(bytes));
   }
 }

@@ -5,11 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.simulator.Problems;
 import io.balticrelay.testbed.simulator.TreeMode;
+import io.balticrelay.testing.ExpectedFailure;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExperimentTest {
   private static final PaperFleet FLEET = new PaperFleet(100, 1, 1);
+  private static final Map<Integer, RepairExperiment.Result> REPAIR_RESULTS = new HashMap<>();
+
+  /** Runs each seed once, for all tests. */
+  private static RepairExperiment.Result getRepairResult(int seed) {
+    return REPAIR_RESULTS.computeIfAbsent(
+        seed, key -> RepairExperiment.runExperiment(200, key, 1, true));
+  }
 
   @Test
   void paperTreeIsPerfectForOneSenderAndRedundantUnderOverlap() {
@@ -51,7 +63,7 @@ class ExperimentTest {
     long totalLinkCount = 0;
     long totalShuffledCount = 0;
     for (int seed = 1; seed <= 3; seed++) {
-      RepairExperiment.Result result = RepairExperiment.runExperiment(200, seed, 1, true);
+      RepairExperiment.Result result = getRepairResult(seed);
 
       assertThat(result.violations()).isEmpty();
       assertThat(result.minChannelDegree()).isGreaterThanOrEqualTo(4);
@@ -67,5 +79,15 @@ class ExperimentTest {
       totalShuffledCount += shuffledCount;
     }
     assertThat(totalShuffledCount).isGreaterThan(totalLinkCount / 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  @ExpectedFailure("shuffles give less than a third of the repairs of some seeds")
+  void shufflesGiveAThirdOfEachSeedsRepairs(int seed) {
+    List<Long> counts = getRepairResult(seed).repairLinkCounts();
+
+    assertThat(counts.get(RepairExperiment.ORIGIN_COUNTERS.indexOf("links_from_shuffles")))
+        .isGreaterThan(counts.stream().mapToLong(count -> count).sum() / 3);
   }
 }

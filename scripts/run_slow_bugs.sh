@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Runs the cases of open bugs that are too slow for CI, or those named, and prints one result line for each.
+# Like the other expected failures, no result changes the exit code. A loaded machine distorts the real fleets.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+all_cases=(histories slow-uplink burst mass-return hubs field)
+output_directory=target/slow-bugs
+
+run_case() {
+  local workload=$output_directory/$1.jsonl results=$output_directory/$1
+  case $1 in
+    histories)
+      mvn -B -q -Dquick -pl baltic-testbed -am test -Dtest=OpenHistoryBugsTest -Dbaltic.slowBugs=true -Dsurefire.failIfNoSpecifiedTests=false |
+        grep -E 'EXPECTED' >"$results.txt"
+      cat "$results.txt"
+      ! grep -qv 'UNEXPECTED PASS' "$results.txt"
+      ;;
+    slow-uplink | burst)
+      scripts/generate_overload_workload.py "$1" 1 >"$workload" &&
+        taskset -c 0-7 ./baltic fleet run "$workload" --nodes-per-process 16 --out "$results"
+      ;;
+    mass-return)
+      scripts/generate_overload_workload.py mass-return 4 >"$workload" && ./baltic simulate "$workload" --out "$results"
+      ;;
+    hubs | field)
+      ./baltic workload generate "$1" --devices 20000 --seed 63 -o "$workload" && ./baltic simulate "$workload" --out "$results"
+      ;;
+  esac
+}
+
+(($#)) || set -- "${all_cases[@]}"
+for name in "$@"; do
+  if [[ " ${all_cases[*]} " != *" $name "* ]]; then
+    echo "unknown case '$name', expected one of: ${all_cases[*]}" >&2
+    exit 2
+  fi
+done
+./baltic --version
+mkdir -p "$output_directory"
+for name in "$@"; do
+  if run_case "$name" >"$output_directory/$name.log" 2>&1; then
+    echo "UNEXPECTED PASS $name"
+  else
+    echo "FAILURE $name: $(grep -m1 -E '^violations|EXPECTED FAILURE' "$output_directory/$name.log" || echo "no result; see $output_directory/$name.log")"
+  fi
+done
