@@ -21,8 +21,7 @@ ends an epoch's exclusion only with a later addition, or a member that still lac
   removal at the next stale appointment. They are ordered by their signer's term first.
 
 **Cost.** A replaced administrator can remove each copied member until its successor adds it. An upgrade reinstates the removals
-that an appointment had undone, and rotates the key once. A device that is reappointed from a node that lacks its future-dated
-changes still revives them; a node that has them now signs a later term.
+that an appointment had undone, and rotates the key once.
 
-**Tests.** `RosterChangeTest#omittedMemberKeepsItsPostsAndEpochs`, `#replacedAdministratorAddsNobody`,
-`#reappointmentRevivesNoChangeWithAFutureVersion` and the two `#laterAppointment...` tests.
+**Tests.** `RosterChangeTest#omittedMemberKeepsItsPostsAndEpochs`, `#replacedAdministratorAddsNobody`. The two
+`#laterAppointment...` tests pass without the fix too; they guard against the rejected variants.

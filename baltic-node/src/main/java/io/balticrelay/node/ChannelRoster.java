@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * count only to reduce access: a listed device stays listed, and only an addition ends a removal.
  */
 final class ChannelRoster {
-  /** The key is the member's id. The body is {@link #ADDITION}, or empty for a removal. */
+  /** The key is the member's id. The body is the result of {@link #encodeChange}. */
   static final String MEMBER_KIND = StatementSet.PRIVATE_KIND_PREFIX + "member 1";
 
   /** The authority's statement. The key is the administrator's id; the body lists members. */
@@ -36,6 +36,7 @@ final class ChannelRoster {
   /** Each follower's statement. The body is the key for which its grants are encrypted. */
   static final String PUBLIC_KEY_KIND = StatementSet.PRIVATE_KIND_PREFIX + "public key 1";
 
+  /** The start of an addition's body. Earlier builds wrote only this, or nothing for a removal. */
   static final ByteString ADDITION = ByteString.copyFrom(new byte[] {1});
 
   /** 557 years of milliseconds. Keeps an administrator from exhausting its successor's versions. */
@@ -55,7 +56,7 @@ final class ChannelRoster {
   /**
    * An addition or a removal.
    *
-   * @param signerTerm the version of its signer's latest appointment, or 0
+   * @param signerTerm the term in which it was signed, or else its signer's latest term
    */
   private record Entry(long signerTerm, long version, boolean isMember) {
     /** A replaced administrator's changes precede its successor's, whatever their versions. */
@@ -68,7 +69,11 @@ final class ChannelRoster {
 
     /** Returns whether this change follows one with {@code otherVersion} in {@code otherTerm}. */
     boolean isLaterThan(long otherTerm, long otherVersion) {
-      return version > otherVersion || (signerTerm > otherTerm && version >= signerTerm);
+      // A version up to the term is that of a change that the term has inherited.
+      boolean isInSameOrLaterTerm =
+          otherVersion <= otherTerm || Math.min(signerTerm, version) >= otherTerm;
+      return (version > otherVersion && isInSameOrLaterTerm)
+          || (signerTerm > otherTerm && version >= signerTerm);
     }
   }
 
@@ -103,12 +108,14 @@ final class ChannelRoster {
     changes.removeIf(change -> !termsByAdministrator.containsKey(change.getSignerId()));
     long latestVersion = term;
     for (Statement change : changes) {
-      long signerTerm = Objects.requireNonNull(termsByAdministrator.get(change.getSignerId()));
       statements.add(change);
       MemberId member = new MemberId(change.key());
-      Entry entry = new Entry(signerTerm, change.version(), change.body().equals(ADDITION));
+      Entry entry =
+          parseChange(
+              change, Objects.requireNonNull(termsByAdministrator.get(change.getSignerId())));
       boolean isInPresentTerm =
           administrator.equals(change.getSignerId())
+              && entry.signerTerm == term
               && change.version() > term
               && change.version() - term <= MAX_VERSIONS_PER_TERM;
       (isInPresentTerm ? entries : earlierEntries).merge(member, entry, Entry::selectLater);
@@ -134,6 +141,22 @@ final class ChannelRoster {
         publicKeys.put(signer, publicKey.body());
       }
     }
+  }
+
+  /** Returns 1 for an addition or 0, and the term, so that no reappointment revives the change. */
+  ByteString encodeChange(boolean isMember) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(1 + Long.BYTES).put((byte) (isMember ? 1 : 0)).putLong(term).array());
+  }
+
+  private static Entry parseChange(Statement change, long latestSignerTerm) {
+    ByteString body = change.body();
+    long signedTerm =
+        body.size() == 1 + Long.BYTES
+            ? body.substring(1).asReadOnlyByteBuffer().getLong()
+            : latestSignerTerm;
+    return new Entry(
+        Math.min(signedTerm, latestSignerTerm), change.version(), body.startsWith(ADDITION));
   }
 
   /** Limits the version of a removal to the term, so that each later addition exceeds it. */

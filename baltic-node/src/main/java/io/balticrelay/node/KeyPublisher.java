@@ -46,12 +46,8 @@ final class KeyPublisher {
     }
   }
 
-  void publishMember(MemberId member, long version, boolean isMember) {
-    addStatement(
-        ChannelRoster.MEMBER_KIND,
-        member.value(),
-        version,
-        isMember ? ChannelRoster.ADDITION : ByteString.EMPTY);
+  void publishMember(ChannelRoster roster, MemberId member, long version, boolean isMember) {
+    addStatement(ChannelRoster.MEMBER_KIND, member.value(), version, roster.encodeChange(isMember));
   }
 
   /**

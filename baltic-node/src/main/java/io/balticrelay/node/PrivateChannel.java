@@ -263,7 +263,7 @@ final class PrivateChannel {
     }
     long version = roster.computeNextVersion(engine.scheduler.getWallTimeMillis());
     ownChanges.forgetChange(member);
-    publisher.publishMember(member, version, isMember);
+    publisher.publishMember(roster, member, version, isMember);
     ownChanges.recordChange(member, isMember, roster.getTerm(), isComparedWithPeer());
     publishChanges();
     if (keyRing.getRoster().isMember(member) != isMember) {
@@ -284,7 +284,10 @@ final class PrivateChannel {
       boolean isAddition = !roster.isMember(member);
       if (!isAddition || (roster.hasCapacityFor(member) && !engine.revocations.isRevoked(member))) {
         publisher.publishMember(
-            member, roster.computeNextVersion(engine.scheduler.getWallTimeMillis()), isAddition);
+            roster,
+            member,
+            roster.computeNextVersion(engine.scheduler.getWallTimeMillis()),
+            isAddition);
         refreshKeyRing();
       }
     }

@@ -118,7 +118,7 @@ final class StoredPostReader {
     String name = engine.followedChannels.findName(unsaved.channel());
     MessageHeader header = unsaved.post().header();
     ByteBuffer payload = unsaved.post().payload();
-    if (engine.privateChannels.isPrivate(unsaved.channel())) {
+    if (engine.privateChannels.isPrivate(unsaved.channel()) || unsaved.post().isEncrypted()) {
       payload =
           name == null
               ? null

@@ -146,6 +146,34 @@ final class RosterChangeTest extends OfflineChannelFixture {
   }
 
   @Test
+  void reappointmentOnANodeThatLacksAFutureAdditionRevivesNeitherItNorItsKeys() throws IOException {
+    NodeEngine successor = startMember("successor");
+    NodeEngine removed = startMember("removed");
+    copyAllStatements(creator, successor);
+    ChannelMembers staleRoster = getMembers(successor);
+    addStatements(creator, List.of(copyChange(creator, getId(removed), FUTURE_VERSION)));
+    appointAdministrator(successor, successor);
+    awaitResult(new BalticNode(successor).removeChannelMember(channel, getId(removed)));
+    Post secret = encryptPost(successor);
+    applyAppointment(
+        successor,
+        creator,
+        new ChannelMembers(
+            getId(creator), staleRoster.members(), List.of(), getMembers(successor).version(), 0));
+    creator.stopNode(false);
+    creator = startEngine("creator");
+
+    copyStatements(successor, creator, statement -> statement.key() != getId(removed).value());
+    encryptPost(creator);
+    copyAllStatements(creator, removed);
+    assertThat(isReadable(creator, successor, secret)).isTrue();
+    assertThat(isReadable(removed, successor, secret)).as("while the removal is missing").isFalse();
+
+    copyAllStatements(successor, creator);
+    assertThat(getMembers(creator).formerMembers()).containsExactly(getId(removed));
+  }
+
+  @Test
   void formerMembersTakeNoSpaceInAnAppointment() throws IOException {
     NodeEngine successor = startMember("successor");
     List<Statement> removals = new ArrayList<>();
@@ -233,6 +261,16 @@ final class RosterChangeTest extends OfflineChannelFixture {
     addStatements(
         signer,
         List.of(signStatement(signer, ChannelRoster.MEMBER_KIND, member.value(), version, body)));
+  }
+
+  /** Returns the latest change of {@code signer} for {@code member}, with another version. */
+  private Statement copyChange(NodeEngine signer, MemberId member, long version) {
+    Statement change =
+        readStatements(signer).stream()
+            .filter(statement -> statement.key() == member.value())
+            .findFirst()
+            .orElseThrow();
+    return signStatement(signer, change.kind(), change.key(), version, change.body());
   }
 
   /** Appoints {@code administrator} on {@code target}, with the roster of {@code target}. */

@@ -160,7 +160,9 @@ class PrivateKeyDurabilityTest {
 
     member.bringOnline();
     world.runFor(SETTLE_MILLIS);
-    assertThat(world.awaitResult(member.getNode().getStoredPosts())).hasSize(isNameLost ? 1 : 0);
+    assertThat(world.awaitResult(member.getNode().getStoredPosts()))
+        .hasSize(isNameLost ? 1 : 0)
+        .allMatch(post -> post.copyPayload().length == 0);
     followChannel(member);
 
     assertThat(readTexts(creator)).containsExactly("first");
