@@ -10,8 +10,10 @@ Found by a tester, a model (`access/private_holder_lost_state`).
 the set whenever the channel opens. A returning holder necessarily has `identity/`. Statements in the log would have changed the
 segment format, and retention would have removed them. Older files are read as they are, and are completed from `state`.
 
-**Cost.** A holder rewrites and syncs that file when a request names a statement that it lacks, so once for each rotation or
-grant. A device that cannot write `identity/` acknowledges no private post. An existing holder writes its copy at its next
-acknowledgement or when the channel opens.
+The copy follows later statements within a second. A message that is saved again before a due rotation requires the newest epochs;
+it used to require none (`KeyDistributionTest#holdersNeedTheLastKeyWhileARotationIsOutstanding`).
+
+**Cost.** A holder rewrites and syncs that file after each roster change, rotation or grant. A device that cannot write `identity/`
+acknowledges no private post. An upgraded holder writes its copy when it next opens the channel.
 
 **Test.** `PrivateKeyDurabilityTest#holdersThatHaveLostTheirStateFilesStillServeTheKey`.

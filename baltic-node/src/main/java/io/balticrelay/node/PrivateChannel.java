@@ -379,6 +379,9 @@ final class PrivateChannel {
       KeyEpoch current = keyRing.findCurrentEpoch();
       if (current != null) {
         epochIds.add(current.id());
+      } else {
+        // Messages are also saved again after a revocation, before any post has rotated the key.
+        keyRing.getHeads().forEach(head -> epochIds.add(head.id()));
       }
       List<Statement> keyStatements = keyRing.findKeyStatements(epochIds);
       if (!keyStatements.stream().allMatch(this::survivesStoreLoss)) {

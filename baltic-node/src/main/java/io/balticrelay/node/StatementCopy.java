@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.RosterFiles.Contents;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.Statement;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
  */
 final class StatementCopy {
   private static final int RETRY_DELAY_MILLIS = 1_000;
+
+  /** Coalesces the statements that no acknowledgement waits for. */
+  private static final int UPDATE_DELAY_MILLIS = 1_000;
 
   private final NodeEngine engine;
   private final ChannelId id;
@@ -38,7 +42,21 @@ final class StatementCopy {
     this.id = id;
     this.statements = statements;
     this.files = files;
-    statements.addListener(statement -> hasNewStatements |= isPrivate(statement));
+    Alarm updateAlarm = new Alarm(engine.scheduler, this::updateExistingFile);
+    statements.addListener(
+        statement -> {
+          if (isPrivate(statement)) {
+            hasNewStatements = true;
+            updateAlarm.scheduleWithin(UPDATE_DELAY_MILLIS);
+          }
+        });
+  }
+
+  /** A member that is added later needs later statements to read what this device holds. */
+  private void updateExistingFile() {
+    if (isOpen && hasNewStatements && latestContents != null) {
+      updateStatements();
+    }
   }
 
   static boolean isPrivate(Statement statement) {

@@ -111,6 +111,24 @@ final class KeyDistributionTest extends OfflineChannelFixture {
   }
 
   @Test
+  void holdersNeedTheLastKeyWhileARotationIsOutstanding() throws IOException {
+    NodeEngine reader = startMember("reader");
+    setMember(new MemberId(1), true);
+    Post post = encryptPost(creator);
+    setMember(new MemberId(1), false);
+
+    List<Long> required = awaitRequiredStatements(creator);
+    copyStatements(
+        creator,
+        reader,
+        statement ->
+            statement.kind().equals(ChannelRoster.MEMBER_KIND)
+                || required.contains(statement.computeFingerprint()));
+
+    assertThat(isReadable(reader, creator, post)).isTrue();
+  }
+
+  @Test
   void draftOfAnotherAuthorIsInvalid() throws IOException {
     NodeEngine author = startMember("author");
     Post draft =

@@ -109,6 +109,7 @@ class PrivateKeyDurabilityTest {
     followChannel(member);
     member.setDisconnected(true);
     saveText(creator, "first");
+    addMember(newcomer);
     creator.killProcess();
     for (Device holder : world.devices) {
       if (holder != creator && holder != member) {
@@ -126,6 +127,8 @@ class PrivateKeyDurabilityTest {
     world.runFor(SETTLE_MILLIS);
 
     assertThat(readTexts(member)).containsExactly("first");
+    assertThat(world.awaitResult(member.getNode().getChannelMembers(channel)).members())
+        .contains(newcomer.id);
   }
 
   @Test
