@@ -16,11 +16,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
@@ -65,6 +67,20 @@ class ReleasedFeaturesTest {
         assertThat(describePages(node, privateChannel)).hasToString(expected.getProperty("pages"));
       }
     }
+  }
+
+  @Test
+  void copiesThePrivateChannelsKeysOutOfItsStateFile() throws IOException {
+    try (BalticNode node = startOfflineNode()) {
+      awaitResult(node.postMessage(privateChannel, new byte[1]).stored());
+    }
+    Path store = deployment.getDataDirectory(DEVICE).resolve("store");
+    Files.delete(store.resolve("channel-" + ChannelId.fromName(privateChannel) + "/state"));
+
+    Subscription stream = startOfflineNode().subscribe(privateChannel, Cursor.START);
+
+    assertThat(decodePayloads(readMessages(stream, 3)))
+        .containsExactly("first key", "second key", "own private");
   }
 
   @Test
