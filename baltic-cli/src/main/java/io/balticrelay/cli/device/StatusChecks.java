@@ -79,6 +79,7 @@ final class StatusChecks {
                 "Stay online until they are, before you erase or retire this device."
                     + (ChannelNames.isPrivate(channel)
                         ? " Another member must have followed the channel; see 'baltic channel list'."
+                            + " A private post also waits for 8 s of connection, and for a carrier's roster."
                         : "")));
   }
 
