@@ -332,8 +332,9 @@ final class DeviceStream {
     DeviceStreamLog log = openLog;
     openLog = null;
     try {
-      log = log == null ? new DeviceStreamLog(directory, streams, random) : log;
       Map<ChannelId, String> names = followedChannels.getNames();
+      streams.setStepNames(names);
+      log = log == null ? new DeviceStreamLog(directory, streams, random) : log;
       log.setChannels(names.keySet());
       T result = action.runAction(log, names);
       heldCounts = log.getMerger().countHeldMessages();

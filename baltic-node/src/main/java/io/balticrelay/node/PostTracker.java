@@ -158,6 +158,10 @@ final class PostTracker {
     }
     for (Long candidateId : candidateIds) {
       Post stored = findPost(channel, candidateId);
+      if (stored == null && request.keyHash() != null) {
+        // The index has the post, and damage has removed it from the log.
+        throw createUnreadableFailure(candidateId);
+      }
       Post earlier = stored == null ? null : openOwnPost(channelName, stored);
       if (earlier != null
           && request.hasSameKey(earlier)
@@ -172,7 +176,13 @@ final class PostTracker {
         return candidateId;
       }
     }
-    return postId;
+    Long legacyId = request.keyHash();
+    return legacyId != null
+            && store
+                .getReader(channel)
+                .hasPrunedPost(self, new Post(legacyId, request.post().payload()))
+        ? legacyId
+        : postId;
   }
 
   private Post openOwnPost(String channelName, Post stored) {
@@ -194,7 +204,18 @@ final class PostTracker {
     if (position == null) {
       return store.findPendingPost(channel, postId);
     }
-    return log.readPost(position);
+    Post post = log.readPost(position);
+    if (post == null) {
+      throw createUnreadableFailure(postId);
+    }
+    return post;
+  }
+
+  private StoreException createUnreadableFailure(long postId) {
+    return new StoreException(
+        "cannot read the earlier message " + new MessageId(self, postId) + "; retry later",
+        false,
+        null);
   }
 
   /** Syncs first, because the post may be in the outbox and not yet be durable. */

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.messaging.Messaging;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,11 @@ final class Releases {
       return NONE;
     }
     return calls.supplyResult(() -> messaging.findRelease(author, dependency)).join();
+  }
+
+  /** Returns the result of {@link Messaging#findSurvivingHeads}. Waits for the protocol thread. */
+  List<Dependency> findSurvivingHeads(MemberId author, Dependency dependency) {
+    return calls.supplyResult(() -> messaging.findSurvivingHeads(author, dependency)).join();
   }
 
   /** Lets the protocol ask its peers whether they have pruned {@code dependency}. */

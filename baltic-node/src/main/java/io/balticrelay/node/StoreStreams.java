@@ -27,6 +27,7 @@ final class StoreStreams implements ChannelStreams {
   private final Set<ChannelId> channelsAwaitingKey = ConcurrentHashMap.newKeySet();
   private final Map<ChannelId, StoredMessage> blockingMessages = new ConcurrentHashMap<>();
   private final Map<ChannelId, Long> versions = new ConcurrentHashMap<>();
+  private volatile Map<ChannelId, String> stepNames = Map.of();
 
   StoreStreams(
       DiskStore store,
@@ -39,6 +40,11 @@ final class StoreStreams implements ChannelStreams {
     this.followedChannels = followedChannels;
     this.releases = releases;
     this.incompleteChannels = incompleteChannels;
+  }
+
+  /** Sets the followed channels of the next step, which an unfollow during it does not change. */
+  void setStepNames(Map<ChannelId, String> names) {
+    stepNames = names;
   }
 
   void invalidateChannel(ChannelId channel) {
@@ -119,7 +125,7 @@ final class StoreStreams implements ChannelStreams {
   @Override
   public List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount) {
     List<StreamEntry> entries = new ArrayList<>();
-    String name = followedChannels.findName(channel);
+    String name = stepNames.get(channel);
     channelsAwaitingKey.remove(channel);
     ChannelReader reader = getReader(channel);
     List<StoredMessage> messages = reader.read(afterOffset, maxCount, Subscription.MAX_BATCH_BYTES);
@@ -127,6 +133,7 @@ final class StoreStreams implements ChannelStreams {
       entries.add(
           StreamEntry.createGap(channel, afterOffset + 1, reader.getPrefixHash(afterOffset + 1)));
     }
+    Map<Long, Set<Dependency>> repeatDependencies = reader.findRepeatDependencies(messages);
     for (StoredMessage message : messages) {
       if (name != null && privateChannels.isPending(name, message)) {
         channelsAwaitingKey.add(channel);
@@ -142,9 +149,14 @@ final class StoreStreams implements ChannelStreams {
               message.sequence(),
               message.toPost(),
               message.prefixHash());
+      List<Dependency> dependencies = entry.dependencies();
+      Set<Dependency> inherited = repeatDependencies.getOrDefault(message.offset(), Set.of());
+      if (!inherited.isEmpty()) {
+        dependencies = new ArrayList<>(dependencies);
+        dependencies.addAll(inherited);
+      }
       entries.add(
-          entry.withDependencies(
-              privateChannels.resolveAliases(entry.author(), entry.dependencies())));
+          entry.withDependencies(privateChannels.resolveAliases(entry.author(), dependencies)));
     }
     return entries;
   }
@@ -176,15 +188,18 @@ final class StoreStreams implements ChannelStreams {
   }
 
   @Override
-  public long findDependency(MemberId author, Dependency dependency) {
+  public List<Long> findDependency(MemberId author, Dependency dependency) {
     String name = followedChannels.findName(dependency.channel());
     if (name != null && isUnreadable(name, author, dependency)) {
-      return NOT_AWAITED;
+      return List.of(NOT_AWAITED);
     }
     ChannelReader reader = getReader(dependency.channel());
-    long offset = reader.findOffset(author, dependency.sequence(), dependency.tag());
-    if (offset == ChannelReader.REPEAT_OF_PRUNED) {
-      return SKIPPED;
+    List<Long> offsets = reader.findOffsets(author, dependency.sequence(), dependency.tag());
+    long offset = offsets.get(0);
+    if (offset > 0) {
+      return offsets;
+    } else if (offset == ChannelReader.REPEAT_OF_PRUNED) {
+      return List.of(SKIPPED);
     }
     long awaitedSequence = dependency.sequence();
     if (offset == ChannelReader.BELOW_FLOOR) {
@@ -196,18 +211,30 @@ final class StoreStreams implements ChannelStreams {
     }
     long releaseSequence =
         offset == ABSENT ? releases.findRelease(author, dependency) : Releases.NONE;
-    if (releaseSequence == 0) {
-      return NOT_AWAITED;
+    if (releaseSequence == Releases.NONE) {
+      return List.of(resolveAbsence(author, dependency, awaitedSequence, offset));
     }
-    if (releaseSequence != Releases.NONE) {
-      offset = reader.findOffset(author, releaseSequence);
-      awaitedSequence = releaseSequence;
+    List<Long> predecessors = new ArrayList<>();
+    predecessors.add(
+        releaseSequence == 0
+            ? NOT_AWAITED
+            : resolveAbsence(
+                author, dependency, releaseSequence, reader.findOffset(author, releaseSequence)));
+    for (Dependency head : releases.findSurvivingHeads(author, dependency)) {
+      for (long headOffset : reader.findOffsets(author, head.sequence(), head.tag())) {
+        predecessors.add(resolveAbsence(author, dependency, head.sequence(), headOffset));
+      }
     }
+    return predecessors;
+  }
+
+  /** Converts the reader's {@code offset} of message {@code sequence} for the merger. */
+  private long resolveAbsence(MemberId author, Dependency dependency, long sequence, long offset) {
     if (offset == ABSENT && isFetched(dependency.channel())) {
       releases.requestFloor(
-          author, new Dependency(dependency.channel(), awaitedSequence, dependency.tag()));
+          author, new Dependency(dependency.channel(), sequence, dependency.tag()));
       return ABSENT;
     }
-    return offset == ABSENT || offset == ChannelReader.BELOW_FLOOR ? SKIPPED : offset;
+    return offset > 0 ? offset : SKIPPED;
   }
 }

@@ -2,12 +2,20 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -244,12 +252,19 @@ public final class ChannelReader {
    *     floor of the feed, or {@link #ABSENT}
    */
   public long findOffset(MemberId author, long minSequence, int tag) {
+    return Collections.max(findOffsets(author, minSequence, tag));
+  }
+
+  /**
+   * Like {@link #findOffset(MemberId, long, int)}, but returns both offsets of a repeat, which may
+   * be on different branches.
+   */
+  public List<Long> findOffsets(MemberId author, long minSequence, int tag) {
     return readLog(
         (log, end, records) -> {
           IndexView view = records.getView();
           Extent first = null;
           long firstSequence = Long.MAX_VALUE;
-          long firstHeldSequence = 0;
           boolean isBelowFloor = false;
           for (Branch branch : log.getIndex().copyFeed(author).getBranches()) {
             // A floor counts once it is durable, and its gap has therefore reached the readers.
@@ -266,36 +281,93 @@ public final class ChannelReader {
                     tag);
             if (sequence > 0) {
               firstSequence = sequence;
-              firstHeldSequence = branch.getFirstHeldSequence();
               first = view.getExtent(author.value(), branch.getIndex(), sequence);
             }
           }
           if (first == null || first.getPosition() >= end.position()) {
-            return first == null && isBelowFloor ? BELOW_FLOOR : ABSENT;
+            return List.of(first == null && isBelowFloor ? BELOW_FLOOR : ABSENT);
           }
           long offset = new HistoryReader(log, records).findDeliveredOffset(first, firstSequence);
           if (offset == 0) {
-            return REPEAT_OF_PRUNED;
+            return List.of(REPEAT_OF_PRUNED);
           }
-          return first.isDelivered()
-              ? offset
-              : Math.max(offset, findPredecessorOffset(view, first, firstHeldSequence));
+          Extent previous = first;
+          while (previous != null && !previous.isDelivered()) {
+            firstSequence = previous.getFirstSequence() - 1;
+            previous = findPreviousExtent(log, view, previous);
+          }
+          return first.isDelivered() || previous == null
+              ? List.of(offset)
+              : List.of(offset, previous.getOffset(firstSequence));
         });
   }
 
-  /** Returns the last offset before {@code repeats} on its branch, or 0. */
-  private static long findPredecessorOffset(IndexView view, Extent repeats, long firstHeldSequence)
+  /**
+   * Returns the extent that has the predecessor of the first message of {@code extent}, or null.
+   */
+  private static @Nullable Extent findPreviousExtent(OpenLog log, IndexView view, Extent extent)
       throws IOException {
-    long author = repeats.getAuthor();
-    long sequence = repeats.getFirstSequence() - 1;
-    while (sequence >= firstHeldSequence) {
-      Extent extent = view.getExtent(author, repeats.getBranch(), sequence);
-      if (extent.isDelivered()) {
-        return extent.getOffset(sequence);
-      }
-      sequence = extent.getFirstSequence() - 1;
+    List<Branch> branches = log.getIndex().copyFeed(new MemberId(extent.getAuthor())).getBranches();
+    long sequence = extent.getFirstSequence() - 1;
+    Branch branch = branches.get(extent.getBranch());
+    while (branch.getFirstSequence() > sequence && branch.getParent() != Placement.NO_BRANCH) {
+      branch = branches.get(branch.getParent());
     }
-    return 0;
+    return branch.hasSequence(sequence)
+        ? view.getExtent(extent.getAuthor(), branch.getIndex(), sequence)
+        : null;
+  }
+
+  /**
+   * Returns, by offset, the dependencies of the repeats that directly precede each of {@code
+   * messages} on its branch. A repeat has no offset, so its successor must wait in its stead.
+   *
+   * @param messages a result of {@link #read}
+   */
+  public Map<Long, Set<Dependency>> findRepeatDependencies(List<StoredMessage> messages) {
+    return readLog(
+        (log, end, records) -> {
+          Map<Long, Set<Dependency>> dependencies = new HashMap<>();
+          Map<MemberId, Boolean> isForkedByAuthor = new HashMap<>();
+          Map<MemberId, Long> lastSequences = new HashMap<>();
+          for (StoredMessage message : messages) {
+            MemberId author = message.author();
+            if (!isForkedByAuthor.containsKey(author)) {
+              isForkedByAuthor.put(author, log.getIndex().isForked(author));
+            }
+            Long lastSequence = lastSequences.put(author, message.sequence());
+            boolean mayFollowRepeat =
+                isForkedByAuthor.getOrDefault(author, true)
+                    || (log.getIndex().mayHaveFloors()
+                        && (lastSequence == null || lastSequence + 1 != message.sequence()));
+            if (mayFollowRepeat && message.offset() > records.getView().getFloor().lastOffset()) {
+              dependencies.put(
+                  message.offset(), readRepeatDependencies(log, records, message.offset()));
+            }
+          }
+          return dependencies;
+        });
+  }
+
+  private static Set<Dependency> readRepeatDependencies(
+      OpenLog log, RecordReader records, long offset) throws IOException {
+    Set<Dependency> dependencies = new LinkedHashSet<>();
+    Extent extent = records.getView().getExtentAt(offset);
+    while (!extent.isDelivered() || extent.getSequence(offset) == extent.getFirstSequence()) {
+      long lastSequence = extent.getFirstSequence() - 1;
+      extent = findPreviousExtent(log, records.getView(), extent);
+      if (extent == null || extent.isDelivered()) {
+        break;
+      }
+      for (long sequence = extent.getFirstSequence(); sequence <= lastSequence; sequence++) {
+        RecordReader.Message repeat = records.readMessage(extent, sequence);
+        MessageHeader header = repeat == null ? null : repeat.getPost().header();
+        if (header != null) {
+          dependencies.addAll(HeaderExtension.getDependencies(header));
+        }
+      }
+    }
+    return dependencies;
   }
 
   /**
@@ -357,6 +429,11 @@ public final class ChannelReader {
           }
           return next <= end.lastOffset() ? next : ABSENT;
         });
+  }
+
+  /** Returns whether retention has removed {@code post} of {@code author} from this log. */
+  public boolean hasPrunedPost(MemberId author, Post post) {
+    return readLog((log, end, records) -> log.getTombstones().containsPost(author, post));
   }
 
   /** Returns the ids of this device's posts in the log, in an unsigned, inclusive range. */

@@ -20,7 +20,8 @@ public final class ConversationClock {
     this.observedMillis = context.getTimeMillis();
   }
 
-  void observeHeader(@Nullable MessageHeader header) {
+  /** Takes the header of a verified message that the application can see. */
+  public void observeHeader(@Nullable MessageHeader header) {
     if (header != null && header.clock() > getProjectedClock()) {
       observedClock = header.clock();
       observedMillis = context.getTimeMillis();

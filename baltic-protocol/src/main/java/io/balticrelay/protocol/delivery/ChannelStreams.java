@@ -54,10 +54,10 @@ public interface ChannelStreams {
   long findNextOffset(ChannelId channel, MemberId author, long afterOffset);
 
   /**
-   * Returns the offset that satisfies {@code dependency}, {@link #ABSENT}, {@link #NOT_AWAITED} or
-   * {@link #SKIPPED}.
+   * Returns every offset that {@code dependency} stands for; each may also be {@link #ABSENT},
+   * {@link #NOT_AWAITED} or {@link #SKIPPED}. A repeated or released post has several.
    */
-  long findDependency(MemberId author, Dependency dependency);
+  List<Long> findDependency(MemberId author, Dependency dependency);
 
   /**
    * Returns a number that changes whenever a result of {@link #findDependency} may have changed.

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ final class HeldRun {
 
   /** The index of the first message's first unsatisfied dependency. */
   int dependencyIndex;
+
+  /** A hash of the versions of the dependencies' channels when {@link #dependencyIndex} was 0. */
+  long versionHash;
 
   /** The cached lookup of that dependency. */
   @Nullable Lookup lookup;
@@ -73,5 +77,5 @@ final class HeldRun {
   }
 
   /** A result of {@link ChannelStreams#findDependency}, and the version for which it is valid. */
-  record Lookup(long version, long offset) {}
+  record Lookup(long version, List<Long> offsets) {}
 }

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.delivery;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.wire.WireReader;
@@ -485,8 +486,38 @@ public final class StreamMerger {
     return false;
   }
 
-  /** Returns the state of the first undelivered dependency of the run's first message. */
+  /**
+   * Returns the state of the first undelivered dependency of the run's first message. A dependency
+   * that an earlier call has passed is checked again before the delivery if its channel has
+   * changed, since it may have been paused or unfollowed then.
+   */
   private DependencyState checkDependencies(MemberId author, HeldRun run) {
+    if (run.buffer.getFirst().dependencies().size() > 1 || run.dependencyIndex > 0) {
+      long versionHash = hashVersions(run.buffer.getFirst().dependencies());
+      if (run.dependencyIndex > 0 && run.versionHash != versionHash) {
+        DependencyState state = checkRemainingDependencies(author, run);
+        if (state != DependencyState.DELIVERED) {
+          return state;
+        }
+        run.dependencyIndex = 0;
+      }
+      run.versionHash = run.dependencyIndex == 0 ? versionHash : run.versionHash;
+    }
+    return checkRemainingDependencies(author, run);
+  }
+
+  private long hashVersions(List<Dependency> dependencies) {
+    long hash = 1;
+    for (Dependency dependency : dependencies) {
+      ChannelId channel = dependency.channel();
+      hash =
+          Identifiers.mixBits(
+              hash + (channels.contains(channel) ? streams.getVersion(channel) : -2));
+    }
+    return hash;
+  }
+
+  private DependencyState checkRemainingDependencies(MemberId author, HeldRun run) {
     List<Dependency> dependencies = run.buffer.getFirst().dependencies();
     for (; run.dependencyIndex < dependencies.size(); run.dependencyIndex++) {
       DependencyState state = checkDependency(author, run, dependencies.get(run.dependencyIndex));
@@ -511,7 +542,18 @@ public final class StreamMerger {
     if (run.lookup == null || run.lookup.version() != version) {
       run.lookup = new HeldRun.Lookup(version, streams.findDependency(author, dependency));
     }
-    long offset = run.lookup.offset();
+    for (long offset : run.lookup.offsets()) {
+      DependencyState state = checkOffset(author, run, dependency, offset);
+      if (state != DependencyState.DELIVERED) {
+        return state;
+      }
+    }
+    return DependencyState.DELIVERED;
+  }
+
+  private DependencyState checkOffset(
+      MemberId author, HeldRun run, Dependency dependency, long offset) {
+    ChannelId channel = dependency.channel();
     if (offset == ChannelStreams.SKIPPED) {
       return checkPredecessors(author, run, dependency);
     }

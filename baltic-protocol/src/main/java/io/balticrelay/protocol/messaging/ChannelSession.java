@@ -374,6 +374,16 @@ final class ChannelSession
   }
 
   @Override
+  public boolean hasOwnEvidence() {
+    return catchUp.hasEvidence(context.getSelf());
+  }
+
+  @Override
+  public void addOwnEvidence(long sequence) {
+    catchUp.addEvidence(context.getSelf(), sequence);
+  }
+
+  @Override
   public boolean spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
     boolean hasCapacity = tree.broadcastOwnRange(range, holders);
     antiEntropy.onAppended();

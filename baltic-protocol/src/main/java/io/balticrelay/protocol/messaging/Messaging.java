@@ -107,6 +107,9 @@ public interface Messaging {
    */
   long findRelease(MemberId author, Dependency dependency);
 
+  /** Returns the messages on any branch that a released {@code dependency} also stands for. */
+  List<Dependency> findSurvivingHeads(MemberId author, Dependency dependency);
+
   /**
    * Sets the timestamp of the oldest history to fetch in a followed channel, or 0 for all. A lower
    * value extends the history, and a higher one deletes nothing. The caller persists it.

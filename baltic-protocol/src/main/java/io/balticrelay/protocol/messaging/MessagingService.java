@@ -221,6 +221,14 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
+  public List<Dependency> findSurvivingHeads(MemberId author, Dependency dependency) {
+    ChannelSession session = sessions.get(dependency.channel());
+    return session == null
+        ? List.of()
+        : session.getReplication().getReleases().findSurvivingHeads(author, dependency);
+  }
+
+  @Override
   public ChannelStatus getChannelStatus(ChannelId channel) {
     ChannelSession session = sessions.get(channel);
     return session == null

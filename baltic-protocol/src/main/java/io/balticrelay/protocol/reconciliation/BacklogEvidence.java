@@ -5,15 +5,27 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signed messages that the log lacks and that are not on their author's disk alone: another member
@@ -22,14 +34,25 @@ import java.util.ArrayDeque;
  */
 final class BacklogEvidence {
   private static final String STATE_KEY = "backlog-evidence";
-  private static final int MAX_POSITION_COUNT = 64;
+  private static final int MAX_POSITION_COUNT = 16_384;
+
+  /** Beyond this many positions of one feed, the lowest is dropped. */
+  private static final int MAX_FEED_POSITION_COUNT = 16;
+
+  /** A longer list is written once a second, and not after each change. */
+  private static final int MAX_PROMPT_WRITE_COUNT = 64;
 
   private final Channel channel;
   private final MissingFeeds missingFeeds;
   private final OfferFilter filter;
 
   /** A position with {@link Hash#ZERO} stands for any message with its sequence number. */
-  private final ArrayDeque<FeedPosition> positions = new ArrayDeque<>(0);
+  private final Map<MemberId, List<FeedPosition>> positionsByAuthor = new LinkedHashMap<>();
+
+  private int positionCount;
+
+  /** The position that the last search found missing, which the next one tests first. */
+  private @Nullable FeedPosition lastMissing;
 
   private final Alarm writeAlarm;
   private boolean isDirty;
@@ -43,10 +66,10 @@ final class BacklogEvidence {
         channel.getContext().getStore().getChannelState(channel.getId()).readValue(STATE_KEY);
     try {
       if (value != null) {
-        positions.addAll(
-            WireReader.decodeValue(
+        WireReader.decodeValue(
                 ByteBuffer.wrap(value),
-                reader -> reader.readList(MAX_POSITION_COUNT, FeedPosition::readFrom)));
+                reader -> reader.readList(MAX_POSITION_COUNT, FeedPosition::readFrom))
+            .forEach(this::insertPosition);
       }
     } catch (MalformedDataException e) {
       channel.getContext().incrementCounter(Counter.STORE_FAILURES);
@@ -62,8 +85,27 @@ final class BacklogEvidence {
   }
 
   boolean hasMissingPosition() {
-    return (!positions.isEmpty() && positions.stream().anyMatch(this::isMissing))
-        || filter.hasOwedHistory();
+    if (positionCount > 0 && (lastMissing == null || !isMissing(lastMissing))) {
+      lastMissing = streamPositions().filter(this::isMissing).findFirst().orElse(null);
+    }
+    return lastMissing != null || filter.hasOwedHistory();
+  }
+
+  /** Returns the highest sequence number of {@code author} that is evidence and missing, or 0. */
+  long getMissingSequence(MemberId author) {
+    long sequence = 0;
+    for (FeedPosition position : positionsByAuthor.getOrDefault(author, List.of())) {
+      sequence = isMissing(position) ? Math.max(sequence, position.sequence()) : sequence;
+    }
+    return sequence;
+  }
+
+  boolean isFull() {
+    return positionCount >= MAX_POSITION_COUNT;
+  }
+
+  private Stream<FeedPosition> streamPositions() {
+    return positionsByAuthor.values().stream().flatMap(List::stream);
   }
 
   private boolean isMissing(FeedPosition position) {
@@ -76,18 +118,65 @@ final class BacklogEvidence {
     return new FeedPosition(position.author(), sequence, Hash.ZERO);
   }
 
-  /** Takes the {@code end} of a verified range that {@code sender} has served from its log. */
-  void addPosition(ChannelPeer sender, FeedPosition end) {
+  /** Takes a verified {@code range} that {@code sender} has sent from its log. */
+  void addRange(ChannelPeer sender, VerifiedRange range) {
+    FeedPosition end = range.getEnd();
     long sequence = getEvidenceSequence(sender, end);
-    FeedPosition position = sequence == end.sequence() ? end : omitHash(end, sequence);
-    if (positions.size() == MAX_POSITION_COUNT) {
-      positions.removeIf(other -> !isMissing(other));
+    if (sequence < end.sequence()) {
+      addSequence(end.author(), sequence);
+    } else if (addPosition(end)) {
+      MessageRange messages = range.range();
+      FeedPosition previous =
+          new FeedPosition(end.author(), messages.firstSequence() - 1, messages.previousHash());
+      removePositions(end.author(), previous::equals);
     }
-    if (positions.size() < MAX_POSITION_COUNT
-        && isMissing(position)
-        && !positions.contains(position)) {
-      positions.addFirst(position);
-      markDirty();
+  }
+
+  /** Takes the proof that the feed of {@code author} was saved up to {@code sequence}. */
+  void addSequence(MemberId author, long sequence) {
+    if (addPosition(new FeedPosition(author, sequence, Hash.ZERO))) {
+      removePositions(
+          author,
+          other -> other.sequence() < sequence && other.equals(omitHash(other, other.sequence())));
+    }
+  }
+
+  private boolean addPosition(FeedPosition position) {
+    MemberId author = position.author();
+    if (!isMissing(position)
+        || positionsByAuthor.getOrDefault(author, List.of()).contains(position)) {
+      return false;
+    }
+    removePositions(author, other -> !isMissing(other));
+    if (isFull()) {
+      return false;
+    }
+    insertPosition(position);
+    List<FeedPosition> positions = positionsByAuthor.getOrDefault(author, List.of());
+    if (positions.size() > MAX_FEED_POSITION_COUNT) {
+      removePositions(
+          author,
+          Collections.min(positions, Comparator.comparingLong(FeedPosition::sequence))::equals);
+    }
+    markDirty();
+    return true;
+  }
+
+  private void insertPosition(FeedPosition position) {
+    positionsByAuthor
+        .computeIfAbsent(position.author(), unused -> new ArrayList<>(1))
+        .add(position);
+    positionCount++;
+  }
+
+  private void removePositions(MemberId author, Predicate<FeedPosition> condition) {
+    List<FeedPosition> positions = positionsByAuthor.get(author);
+    if (positions != null) {
+      positionCount -= positions.size();
+      positions.removeIf(condition);
+      positionCount += positions.size();
+      positionsByAuthor.remove(author, List.of());
+      lastMissing = lastMissing != null && condition.test(lastMissing) ? null : lastMissing;
     }
   }
 
@@ -98,23 +187,30 @@ final class BacklogEvidence {
   }
 
   void clearPositions() {
-    if (!positions.isEmpty()) {
-      positions.clear();
+    if (positionCount > 0) {
+      positionsByAuthor.clear();
+      positionCount = 0;
+      lastMissing = null;
       markDirty();
     }
   }
 
   private void markDirty() {
     isDirty = true;
-    writeAlarm.scheduleWithin(0);
+    writeAlarm.scheduleWithin(positionCount <= MAX_PROMPT_WRITE_COUNT ? 0 : 1_000);
   }
 
   /** Retries a failed write, and asks whether retention has ended what no peer offers. */
   void runMaintenance() {
     writeState();
-    for (FeedPosition position : positions) {
-      if (isMissing(position) && !missingFeeds.isOffered(position)) {
-        filter.requestFloor(position.author(), position.sequence());
+    for (MemberId author : new ArrayList<>(positionsByAuthor.keySet())) {
+      if (positionCount > MAX_PROMPT_WRITE_COUNT) {
+        removePositions(author, position -> !isMissing(position));
+      }
+      for (FeedPosition position : List.copyOf(positionsByAuthor.getOrDefault(author, List.of()))) {
+        if (isMissing(position) && !missingFeeds.isOffered(position)) {
+          filter.requestFloor(author, position.sequence());
+        }
       }
     }
   }
@@ -125,6 +221,7 @@ final class BacklogEvidence {
       return;
     }
     NodeContext context = channel.getContext();
+    List<FeedPosition> positions = streamPositions().collect(Collectors.toList());
     try {
       context
           .getStore()

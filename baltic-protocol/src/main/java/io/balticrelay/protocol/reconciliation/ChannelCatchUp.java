@@ -36,6 +36,7 @@ public final class ChannelCatchUp {
   private final Alarm previewAlarm;
   private final Alarm pushAlarm;
   private boolean hadBacklog;
+  private long backlogTickCount;
 
   /** The other parts of the channel. */
   public interface Listener {
@@ -76,7 +77,7 @@ public final class ChannelCatchUp {
         new Download(
             channel, missingFeeds, verifier, pushTimeout, this::updateState, filter::onPruned);
     evidence = new BacklogEvidence(channel, missingFeeds, filter);
-    preview = new PreviewFetcher(download, scheduler);
+    preview = new PreviewFetcher(download, scheduler, evidence);
     state =
         new SyncStateMachine(
             channel, missingFeeds, evidence, listener::hasWithheldOffers, this::onSyncStateChanged);
@@ -162,7 +163,7 @@ public final class ChannelCatchUp {
         && download.getDueBytes() > Download.SMALL_BACKLOG_BYTES) {
       // The evidence precedes the first ranges, because the sources may be lost at any time.
       hadBacklog = true;
-      requestEvidence();
+      preview.requestEvidence(false);
     }
     return isComplete;
   }
@@ -208,6 +209,18 @@ public final class ChannelCatchUp {
     if (peer.isOpen() && !evidence.hasMissingPosition()) {
       preview.sendRequest(peer, head);
     }
+  }
+
+  /** Returns whether the log lacks a message of {@code author} for which there is evidence. */
+  public boolean hasEvidence(MemberId author) {
+    return evidence.getMissingSequence(author) > 0;
+  }
+
+  /** Takes signed proof that the feed of {@code author} was saved up to {@code sequence}. */
+  public void addEvidence(MemberId author, long sequence) {
+    evidence.addSequence(author, sequence);
+    evidence.writeState();
+    pushAlarm.scheduleWithin(0);
   }
 
   public void forgetBacklog() {
@@ -312,22 +325,22 @@ public final class ChannelCatchUp {
     state.renewBarrier();
     evidence.runMaintenance();
     updateState();
-    boolean hasBacklog = download.getDueBytes() > 0 && state.isFetching();
+    // A full disk stops the download, but not the requests for evidence.
+    boolean hasBacklog =
+        channel.getPriority() != FetchPriority.PAUSED
+            && missingFeeds.getDueBytes() > 0
+            && state.isFetching();
     boolean isLasting = hadBacklog || download.getDueBytes() > Download.SMALL_BACKLOG_BYTES;
     hadBacklog = hasBacklog;
+    backlogTickCount = hasBacklog ? backlogTickCount + 1 : 0;
     if (hasBacklog && isLasting) {
       if (channel.getRole() == Channel.Role.FOLLOWER
+          && channel.isWritable()
           && missingFeeds.getDueCount() > MIN_PREVIEWED_BACKLOG_COUNT
           && !download.hasLanSource()) {
         preview.requestPreview();
       }
-      requestEvidence();
-    }
-  }
-
-  private void requestEvidence() {
-    if (!evidence.hasMissingPosition()) {
-      preview.requestEvidence();
+      preview.requestEvidence(backlogTickCount > 1);
     }
   }
 
@@ -371,11 +384,14 @@ public final class ChannelCatchUp {
   }
 
   private void onDetached(IncomingRange incoming) {
-    if (incoming.origin() == IncomingRange.Origin.PREVIEW) {
-      evidence.addPosition(incoming.sender(), incoming.verified().getEnd());
+    // A paused channel requests no evidence. Elsewhere a detached push is usually just reordered.
+    if (incoming.origin() == IncomingRange.Origin.PREVIEW
+        || (!channel.isCaughtUp() && channel.getPriority() == FetchPriority.PAUSED)) {
+      evidence.addRange(incoming.sender(), incoming.verified());
       state.updateState();
     }
     if (!channel.isCaughtUp() && channel.getRole() == Channel.Role.FOLLOWER) {
+      incoming.getRange().posts().forEach(post -> channel.getClock().observeHeader(post.header()));
       preview.addRange(incoming.verified());
       previewAlarm.scheduleWithin(
           incoming.origin() == IncomingRange.Origin.PREVIEW ? 0 : PUSH_PREVIEW_DELAY_MILLIS);

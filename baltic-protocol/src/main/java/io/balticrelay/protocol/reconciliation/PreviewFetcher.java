@@ -9,19 +9,32 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Counter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches verified messages ahead of their predecessors: the newest of a channel, for the
- * application to show, and the head of the longest missing feed, as evidence of the backlog.
+ * application to show, and the head of every missing feed, as evidence of the backlog.
  */
 final class PreviewFetcher {
   private static final int RETRY_MILLIS = 2_000;
 
+  /** How often the head of a feed that already has evidence is requested again, if it has moved. */
+  private static final int RENEWAL_MILLIS = 10_000;
+
+  /** The limit on the requests for evidence in one second. */
+  private static final int MAX_QUEUED_COUNT = 256;
+
   private final Download download;
   private final NodeContext context;
   private final FetchScheduler scheduler;
+  private final BacklogEvidence evidence;
+
+  /** The heads that are yet to be requested as evidence, longest backlog first. */
+  private final List<QueuedHead> queuedHeads = new ArrayList<>(0);
+
+  private long nextRenewalMillis;
 
   /** At most one request of each kind is open on a peer. */
   private final List<OpenRequest> requests = new ArrayList<>(0);
@@ -39,15 +52,20 @@ final class PreviewFetcher {
   private static final class OpenRequest {
     final ChannelPeer peer;
     final PreviewRequestFrame frame;
+    final long sentMillis;
     int rangeCount;
 
-    OpenRequest(ChannelPeer peer, PreviewRequestFrame frame) {
+    OpenRequest(ChannelPeer peer, PreviewRequestFrame frame, long sentMillis) {
+      this.sentMillis = sentMillis;
       this.peer = peer;
       this.frame = frame;
     }
   }
 
-  PreviewFetcher(Download download, FetchScheduler scheduler) {
+  private record QueuedHead(ChannelPeer peer, FeedPosition head, long gap) {}
+
+  PreviewFetcher(Download download, FetchScheduler scheduler, BacklogEvidence evidence) {
+    this.evidence = evidence;
     this.download = download;
     this.context = download.channel.getContext();
     this.scheduler = scheduler;
@@ -115,23 +133,65 @@ final class PreviewFetcher {
     }
   }
 
-  /** Requests the head of the feed with the longest backlog for which a peer has evidence. */
-  void requestEvidence() {
-    MissingFeed.Offer best = null;
-    long bestGap = 0;
+  /**
+   * Requests the head of each missing feed for which a peer has evidence and this device lacks it.
+   *
+   * @param isComplete false for a new backlog, which may end at once: it gets only the head of its
+   *     longest feed, since these responses share the source's budget for repairs
+   */
+  void requestEvidence(boolean isComplete) {
+    if (!isComplete && evidence.hasMissingPosition()) {
+      return;
+    }
+    long minGap = isComplete ? 1 : 2;
+    boolean isRenewal = context.getTimeMillis() >= nextRenewalMillis;
+    nextRenewalMillis = isRenewal ? context.getTimeMillis() + RENEWAL_MILLIS : nextRenewalMillis;
+    queuedHeads.clear();
     for (MissingFeed feed : download.missingFeeds.getFeeds()) {
+      QueuedHead best = null;
       for (MissingFeed.Offer offer : feed.offers) {
         long gap =
             BacklogEvidence.getEvidenceSequence(offer.peer, offer.head) - feed.storedSequence;
-        if (gap > bestGap && feed.isDue && !offer.isExpired && canRequest(offer.peer, true)) {
-
-          best = offer;
-          bestGap = gap;
+        // Among equal offers, a peer that has not answered its last request comes last.
+        boolean isBetter =
+            best == null
+                || (canRequest(offer.peer, true) == canRequest(best.peer(), true)
+                    ? gap > best.gap()
+                    : canRequest(offer.peer, true));
+        if (gap >= minGap && feed.isDue && !offer.isExpired && isBetter) {
+          best = new QueuedHead(offer.peer, offer.head, gap);
         }
       }
+      long knownSequence = best == null ? 0 : evidence.getMissingSequence(best.head().author());
+      if (best != null
+          && (knownSequence == 0 || (isRenewal && knownSequence < feed.storedSequence + best.gap()))
+          && !isRequested(best.head())) {
+        queuedHeads.add(best);
+      }
     }
-    if (best != null && bestGap > 1) {
-      sendRequest(best.peer, best.head);
+    queuedHeads.sort(Comparator.comparingLong(QueuedHead::gap).reversed());
+    int count = Math.min(isComplete ? MAX_QUEUED_COUNT : 1, queuedHeads.size());
+    queuedHeads.subList(count, queuedHeads.size()).clear();
+    sendQueuedRequests();
+  }
+
+  private boolean isRequested(FeedPosition head) {
+    return requests.stream()
+        .anyMatch(
+            request ->
+                head.equals(request.frame.head())
+                    && context.getTimeMillis() - request.sentMillis
+                        < RETRY_MILLIS + 2 * scheduler.getDrainMillis());
+  }
+
+  private void sendQueuedRequests() {
+    for (QueuedHead queued : List.copyOf(queuedHeads)) {
+      if (canRequest(queued.peer(), true) && !evidence.isFull()) {
+        queuedHeads.remove(queued);
+        if (download.missingFeeds.isMissing(queued.head())) {
+          sendRequest(queued.peer(), queued.head());
+        }
+      }
     }
   }
 
@@ -166,7 +226,7 @@ final class PreviewFetcher {
             context.getCompressor().isAvailable(),
             afterClock,
             head);
-    requests.add(new OpenRequest(peer, frame));
+    requests.add(new OpenRequest(peer, frame, context.getTimeMillis()));
     peer.sendFrame(frame);
     return true;
   }
@@ -198,6 +258,8 @@ final class PreviewFetcher {
       if (request.frame.head() == null && response.retryMillis() == 0) {
         hasNewestMessages |= request.peer.isCaughtUp();
         nextPreviewMillis = context.getTimeMillis();
+      } else if (response.retryMillis() == 0) {
+        sendQueuedRequests();
       }
     } else if (request.frame.head() == null) {
       // A second copy of a large preview would only slow the first one down.
@@ -207,5 +269,6 @@ final class PreviewFetcher {
 
   void removePeer(ChannelPeer peer) {
     requests.removeIf(request -> request.peer == peer);
+    queuedHeads.removeIf(queued -> queued.peer() == peer);
   }
 }

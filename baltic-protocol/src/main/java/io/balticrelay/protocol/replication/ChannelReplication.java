@@ -24,6 +24,12 @@ public final class ChannelReplication {
     /** Returns the highest own sequence number that a peer offers and the log lacks, or 0. */
     long getMissingOwnSequence();
 
+    /** Returns whether the log lacks an own message of which the device has signed evidence. */
+    boolean hasOwnEvidence();
+
+    /** Takes signed evidence that the own feed was saved up to {@code sequence}. */
+    void addOwnEvidence(long sequence);
+
     /** Returns false while peers are asked whether they have pruned beyond the own feed's end. */
     boolean checkOwnFloor();
 
@@ -144,7 +150,7 @@ public final class ChannelReplication {
     acknowledger.onAppended(range.getEnd());
     placement.onAppended();
     if (range.range().author().equals(channel.getContext().getSelf())) {
-      writer.onOwnRangeFetched(range.range());
+      writer.onOwnRangeFetched(range);
     }
   }
 

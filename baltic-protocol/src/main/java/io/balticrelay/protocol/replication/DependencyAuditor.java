@@ -14,6 +14,8 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,10 +32,8 @@ import java.util.TreeSet;
  * released: one of its holders will return.
  */
 final class DependencyAuditor {
-  /**
-   * The limit for each channel. Only the latest posts can be unsaved, so the oldest are dropped.
-   */
-  private static final int MAX_UNRESOLVED_COUNT = 4096;
+  /** The limit for all channels, which one stored value and one signer's releases can hold. */
+  private static final int MAX_UNRESOLVED_COUNT = 32_768;
 
   /** The seconds for which a feed must seem complete, so that holders have time to be found. */
   private static final int RELEASE_TICK_COUNT = 60;
@@ -43,7 +43,7 @@ final class DependencyAuditor {
   private final Map<ChannelId, Integer> completeTickCounts = new HashMap<>();
   private final StoredValue storedValue;
 
-  /** Dependencies that have not been found in their channel's log, by tag, oldest first. */
+  /** Dependencies that have not been found in their channel's log, by tag. */
   private final Map<ChannelId, Map<Integer, Dependency>> unresolved = new TreeMap<>();
 
   /** The first sequence number used since the start, or since the unresolved dependencies arose. */
@@ -53,31 +53,100 @@ final class DependencyAuditor {
   private final Map<Integer, Long> replacingSequences = new LinkedHashMap<>();
 
   /** For each channel with unsaved posts, the channels whose messages have named one of them. */
-  private final Map<ChannelId, Set<ChannelId>> namingChannels = new HashMap<>();
+  private final Map<ChannelId, Set<ChannelId>> namingChannels = new TreeMap<>();
+
+  private final StoredValue storedNamingChannels;
+
+  /** The saved lengths that peers have revealed, until their channel takes them as evidence. */
+  private final Map<ChannelId, Long> revealedLengths = new TreeMap<>();
+
+  private final StoredValue storedRevealedLengths;
+  private final RecoveredHeads recoveredHeads;
 
   private final Map<ChannelId, FeedWriter> writers;
 
   /** Takes a view of the open channels' {@code writers}. */
-  DependencyAuditor(NodeContext context, Map<ChannelId, FeedWriter> writers) {
+  DependencyAuditor(
+      NodeContext context, Map<ChannelId, FeedWriter> writers, RecoveredHeads recoveredHeads) {
+    this.recoveredHeads = recoveredHeads;
     this.writers = writers;
     this.context = context;
     this.self = context.getSelf();
     this.storedValue = new StoredValue(context, "unresolved-dependencies", this::writeTo);
     storedValue.readEntries(this::readChannel);
+    this.storedNamingChannels =
+        new StoredValue(context, "naming-channels", this::writeNamingChannels);
+    storedNamingChannels.readEntries(
+        reader ->
+            namingChannels.put(
+                ChannelId.readFrom(reader),
+                new TreeSet<>(reader.readList(Integer.MAX_VALUE, ChannelId::readFrom))));
+    this.storedRevealedLengths =
+        new StoredValue(context, "revealed-lengths", this::writeRevealedLengths);
+    storedRevealedLengths.readEntries(
+        reader -> revealedLengths.put(ChannelId.readFrom(reader), reader.readVarint()));
   }
 
-  /** Takes own {@code posts} of {@code channel}, new or recovered. */
+  /** Takes own drafts of {@code channel}. */
   void addDependencies(ChannelId channel, Collection<Post> posts) {
     for (Post post : posts) {
       for (Dependency dependency : HeaderExtension.getUnsavedDependencies(post.header())) {
         if (!dependency.channel().equals(channel)) {
           addDependency(dependency);
-          namingChannels
-              .computeIfAbsent(dependency.channel(), unused -> new TreeSet<>())
-              .add(channel);
+          addNamingChannel(dependency, channel);
         }
       }
     }
+    // The post's sync covers a new naming channel.
+    storedNamingChannels.flush();
+  }
+
+  /** Takes own {@code posts} of {@code channel} that a peer has supplied. */
+  void addRecoveredDependencies(ChannelId channel, Collection<Post> posts) {
+    Map<ChannelId, Channel> channelsByAlias = new HashMap<>();
+    writers.forEach((id, writer) -> channelsByAlias.put(getAlias(id), writer.getChannel()));
+    for (Post post : posts) {
+      List<Dependency> unsaved = HeaderExtension.getUnsavedDependencies(post.header());
+      for (Dependency dependency : DraftHeaders.getDependencies(post.header())) {
+        if (dependency.channel().equals(channel)) {
+          continue;
+        } else if (!unsaved.contains(dependency)) {
+          addRevealedLength(dependency.channel(), dependency.sequence());
+          continue;
+        }
+        addNamingChannel(dependency, channel);
+        Channel named = channelsByAlias.get(dependency.channel());
+        if (named == null || !isStoredOrPruned(named, dependency)) {
+          addDependency(dependency);
+          completeTickCounts.remove(dependency.channel());
+        }
+      }
+      HeaderExtension.getSavedLengths(post.header()).forEach(this::addRevealedLength);
+    }
+  }
+
+  private void addNamingChannel(Dependency dependency, ChannelId channel) {
+    if (namingChannels
+        .computeIfAbsent(dependency.channel(), unused -> new TreeSet<>())
+        .add(channel)) {
+      storedNamingChannels.markDirty();
+    }
+  }
+
+  /** Takes signed proof that the own feed in the channel {@code alias} was saved this far. */
+  void addRevealedLength(ChannelId alias, long length) {
+    revealedLengths.merge(alias, length, Math::max);
+    storedRevealedLengths.markDirty();
+  }
+
+  /** Returns, once, the highest revealed length of the own feed in {@code channel}, or 0. */
+  long takeRevealedLength(ChannelId channel) {
+    Long length = revealedLengths.isEmpty() ? null : revealedLengths.remove(getAlias(channel));
+    if (length == null) {
+      return 0;
+    }
+    storedRevealedLengths.markDirty();
+    return length;
   }
 
   /** Takes a writer whose watermark has risen. */
@@ -89,9 +158,6 @@ final class DependencyAuditor {
         naming.getSavedLengths().addLength(alias, writer.getSavedLength());
       }
     }
-    if (!writer.hasPendingPosts()) {
-      namingChannels.remove(alias);
-    }
   }
 
   private void addDependency(Dependency dependency) {
@@ -101,10 +167,21 @@ final class DependencyAuditor {
         dependency.tag(),
         dependency,
         (left, right) -> left.sequence() > right.sequence() ? left : right);
-    if (dependencies.size() > MAX_UNRESOLVED_COUNT) {
-      dependencies.remove(dependencies.keySet().iterator().next());
-    }
     storedValue.markDirty();
+  }
+
+  /** Only a feed's latest posts can be unsaved, so this drops the lowest sequence numbers. */
+  private void limitDependencies() {
+    int excessCount = unresolved.values().stream().mapToInt(Map::size).sum() - MAX_UNRESOLVED_COUNT;
+    while (excessCount > 0) {
+      Map<Integer, Dependency> largest =
+          Collections.max(unresolved.values(), Comparator.comparingInt(Map::size));
+      List<Dependency> sorted = new ArrayList<>(largest.values());
+      sorted.sort(Comparator.comparingLong(Dependency::sequence));
+      int count = Math.min(excessCount, (sorted.size() + 1) / 2);
+      sorted.subList(0, count).forEach(dependency -> largest.remove(dependency.tag()));
+      excessCount -= count;
+    }
   }
 
   /** Takes a range that this process has signed. */
@@ -152,7 +229,9 @@ final class DependencyAuditor {
       }
     }
     if (!replaced.isEmpty()) {
-      writer.getReleases().signRelease(replaced, writer.getChannel().getFeedLength(self));
+      writer
+          .getReleases()
+          .signRelease(replaced, writer.getChannel().getFeedLength(self), List.of());
     }
   }
 
@@ -160,15 +239,16 @@ final class DependencyAuditor {
   void auditChannel(FeedWriter writer) {
     releaseReplacedDrafts(writer);
     Channel channel = writer.getChannel();
+    publishFinalLength(writer);
     Map<Integer, Dependency> dependencies = unresolved.get(getAlias(channel.getId()));
     if (dependencies == null || !writer.isFeedComplete()) {
       return;
     }
-    int tickCount = completeTickCounts.merge(channel.getId(), 1, Integer::sum);
+    int tickCount = completeTickCounts.merge(getAlias(channel.getId()), 1, Integer::sum);
     if (!dependencies.isEmpty() && tickCount % RELEASE_TICK_COUNT != 0) {
       return;
     }
-    completeTickCounts.remove(channel.getId());
+    completeTickCounts.remove(getAlias(channel.getId()));
     Releases releases = writer.getReleases();
     dependencies
         .values()
@@ -189,7 +269,26 @@ final class DependencyAuditor {
         Math.min(
             channel.getFeedLength(self),
             firstNewSequences.getOrDefault(getAlias(channel.getId()), Long.MAX_VALUE) - 1);
-    releases.signRelease(dependencies.values(), survivingSequence);
+    List<Dependency> lost = new ArrayList<>(dependencies.values());
+    lost.removeIf(dependency -> writer.hasDraft(dependency.tag()));
+    releases.signRelease(lost, survivingSequence, recoveredHeads.getHeads(channel.getId()));
+  }
+
+  /** Forgets a naming channel only once it has the length, also after a restart or an unfollow. */
+  private void publishFinalLength(FeedWriter writer) {
+    ChannelId alias = getAlias(writer.getChannel().getId());
+    Set<ChannelId> channels = namingChannels.get(alias);
+    if (channels == null || writer.hasPendingPosts() || !writer.isFeedComplete()) {
+      return;
+    }
+    onSaved(writer);
+    channels.removeIf(
+        channel -> {
+          FeedWriter naming = writers.get(channel);
+          return naming != null && !naming.getSavedLengths().getUnpublished().containsKey(alias);
+        });
+    namingChannels.remove(alias, Set.of());
+    storedNamingChannels.markDirty();
   }
 
   private boolean lacksSavedPosts(Channel channel) {
@@ -210,7 +309,26 @@ final class DependencyAuditor {
   }
 
   void flush() {
+    limitDependencies();
     storedValue.flush();
+    storedNamingChannels.flush();
+    storedRevealedLengths.flush();
+  }
+
+  private void writeNamingChannels(WireWriter writer) {
+    namingChannels.forEach(
+        (alias, channels) -> {
+          alias.writeTo(writer);
+          writer.writeList(channels, ChannelId::writeTo);
+        });
+  }
+
+  private void writeRevealedLengths(WireWriter writer) {
+    revealedLengths.forEach(
+        (alias, length) -> {
+          alias.writeTo(writer);
+          writer.writeVarint(length);
+        });
   }
 
   private void writeTo(WireWriter writer) {

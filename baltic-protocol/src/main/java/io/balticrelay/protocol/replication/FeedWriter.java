@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.replication;
 
-import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
@@ -13,6 +12,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.Outbox;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a channel's own posts from the outbox into the log, in order, and on to their holders. */
@@ -66,6 +67,17 @@ final class FeedWriter {
   /** The posts in the outbox that have no position yet. The last {@link #unsyncedCount} wait. */
   private final ArrayDeque<Post> drafts = new ArrayDeque<>();
 
+  private final DraftIndex draftIndex = new DraftIndex();
+
+  /** The drafts that were in the outbox when the channel was opened. */
+  private final Set<Long> reloadedPostIds = new HashSet<>();
+
+  /** The recovered messages of other channels that a post of this writer follows. */
+  private final Set<Dependency> followedHeads = new HashSet<>();
+
+  /** Whether the first comparison of the own feed, and the fetch that it caused, have ended. */
+  private boolean isRecoveryComplete;
+
   private int unsyncedCount;
 
   /** At least the number of drafts that the log has from before a restart or damage. */
@@ -92,14 +104,43 @@ final class FeedWriter {
     this.saves =
         new SaveTracker(
             channel, host.getStatements(), watermark, host::onSaved, this::onBatchSaved);
-    this.savedLengths = new SavedLengths(channel.getId(), context, host.getStatements());
+    this.savedLengths =
+        new SavedLengths(
+            channel.getId(),
+            context,
+            host.getStatements(),
+            publisher.getAuditor()::addRevealedLength);
     this.releases = new Releases(channel, host.getStatements(), host::onReleased);
     drafts.addAll(context.getStore().getOutbox().getPendingPosts(channel.getId()));
     for (Post post : drafts) {
-      recoveredCount += mayBeInLog(post) ? 1 : 0;
+      indexDraft(post);
+      reloadedPostIds.add(post.id());
     }
     raiseWatermark();
     context.tryStoreOperation(() -> saves.getCoverage().recoverHolders(recoveredCount));
+  }
+
+  private void indexDraft(Post draft) {
+    boolean mayBeInLog = mayBeInLog(draft);
+    recoveredCount += mayBeInLog ? 1 : 0;
+    draftIndex.addDraft(draft, mayBeInLog && isLogged(draft));
+  }
+
+  private boolean isLogged(Post draft) {
+    try {
+      FeedPosition position = channel.getLog().findOwnPost(draft.id());
+      return position != null && isSamePost(channel.getLog().readPost(position), draft);
+    } catch (StoreException e) {
+      return false;
+    }
+  }
+
+  /** An id that is reused after a restore must not pass another payload off as saved. */
+  private boolean isSamePost(@Nullable Post stored, Post draft) {
+    return stored != null
+        && context
+            .getPrivacyPolicy()
+            .isSamePayload(channel.getId(), stored.payload(), draft.payload());
   }
 
   /** A read of a damaged record fails until the store has checked it and reported the loss. */
@@ -146,8 +187,13 @@ final class FeedWriter {
       return position.sequence();
     }
     // A retry may be dropped for its original, and then has no sequence number of its own.
-    boolean isDraft = drafts.stream().anyMatch(draft -> draft.getTag() == post.tag());
-    return isDraft ? Math.max(post.sequence(), ownFeed.getNextSequence()) : post.sequence();
+    return hasDraft(post.tag())
+        ? Math.max(post.sequence(), ownFeed.getNextSequence())
+        : post.sequence();
+  }
+
+  boolean hasDraft(int tag) {
+    return draftIndex.containsTag(tag);
   }
 
   Collection<Post> getDrafts() {
@@ -172,37 +218,45 @@ final class FeedWriter {
     return guard.isBelowWatermark();
   }
 
-  /** Returns whether every own message that a reachable member or the outbox has is in the log. */
+  /** Returns whether the log has every own message that is known or that a reachable member has. */
   boolean isFeedComplete() {
-    return drafts.isEmpty() && channel.isCaughtUp() && host.getMissingOwnSequence() == 0;
+    return !hasOwnEvidence()
+        && !channel.isOwnFeedIncomplete()
+        && host.getMissingOwnSequence() == 0
+        && (channel.isCaughtUp() || (channel.countPeers() > 0 && guard.isComparisonConclusive()));
   }
 
-  /** Returns whether the feed has, or may turn out to have, {@code post}, pruned or not. */
-  boolean mayBeInFeed(Post post) {
-    // The log compares an encrypted post by its nonce, which the draft already has.
-    Post compared =
-        context.getPrivacyPolicy().isPrivate(channel.getId())
-            ? post.withHeader(new MessageHeader(0, 0, List.of(), 1, ByteString.EMPTY))
-            : post;
-    return !channel.isCaughtUp()
-        || host.getMissingOwnSequence() > 0
-        || channel.getLog().findOwnPost(post.id()) != null
-        || channel.getLog().mayBeBelowOwnFloor(compared);
+  private boolean hasOwnEvidence() {
+    long revealedLength = publisher.getAuditor().takeRevealedLength(channel.getId());
+    if (revealedLength > 0) {
+      host.addOwnEvidence(revealedLength);
+    }
+    return host.hasOwnEvidence();
+  }
+
+  boolean isRecoveryComplete() {
+    return isRecoveryComplete;
+  }
+
+  /** Returns whether posts in other channels must wait to learn which messages they follow. */
+  boolean isRecovering() {
+    return channel.getRole() == Channel.Role.FOLLOWER && guard.isRecovering();
   }
 
   /** Returns the dependencies by which a post in another channel follows all posts in this one. */
   List<Dependency> getFrontier() {
-    if (drafts.isEmpty()) {
+    Post last = draftIndex.findLastUnlogged();
+    if (last == null) {
       return ownFeed.getFrontier();
     }
     long sequence = ownFeed.getNextSequence() - 1 + drafts.size() - recoveredCount;
     // Until the first post is sequenced, peers may still reveal a floor above that bound.
-    MessageHeader header = lastSequencedMillis == 0 ? drafts.getLast().header() : null;
+    MessageHeader header = lastSequencedMillis == 0 ? last.header() : null;
     return List.of(
         new Dependency(
             channel.getId(),
             Math.max(1, sequence),
-            drafts.getLast().getTag(),
+            last.getTag(),
             header == null ? 0 : header.timestampMillis()));
   }
 
@@ -214,8 +268,8 @@ final class FeedWriter {
   }
 
   /** Publishes {@code draft}, which has just been added to the outbox, once that is synced. */
-  void addDraft(Post draft, boolean mayBeRetry) {
-    recoveredCount += mayBeRetry && channel.getLog().findOwnPost(draft.id()) != null ? 1 : 0;
+  void addDraft(Post draft) {
+    indexDraft(draft);
     drafts.add(draft);
     unsyncedCount++;
     context
@@ -226,7 +280,9 @@ final class FeedWriter {
               unsyncedCount--;
               // A post that survives a failed sync is published too, as after a restart.
               if (!context.getStore().getOutbox().isPending(channel.getId(), draft.id())) {
-                drafts.remove(draft);
+                drafts.removeIf(other -> other.id() == draft.id());
+                draftIndex.removeDraft(draft);
+                publisher.onDraftDropped(this);
               }
               sequenceAlarm.scheduleWithin(0);
             });
@@ -235,14 +291,17 @@ final class FeedWriter {
   /** Gives the next drafts their positions, if the own feed is known to be complete. */
   void sequencePosts() {
     raiseWatermark();
-    if (!guard.checkFeed(host.getMissingOwnSequence())
+    boolean isFeedChecked = guard.checkFeed(host.getMissingOwnSequence());
+    isRecoveryComplete |= guard.isCompared() && !guard.isRecovering();
+    if (hasOwnEvidence()
+        || !isFeedChecked
         || drafts.size() == unsyncedCount
         || !channel.isWritable()
         || !host.checkOwnFloor()) {
       return;
     }
     isLengthChecked = true;
-    if (!context.getNetworkClock().isSettled()) {
+    if (!context.getNetworkClock().isSettled() || publisher.isRecoveringOtherFeed(this)) {
       sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
       return;
     } else if (encryptor.needsKey(drafts.getFirst())) {
@@ -259,7 +318,8 @@ final class FeedWriter {
     }
     Map<FeedPosition, List<Post>> batches = new LinkedHashMap<>();
     List<Post> newPosts = new ArrayList<>();
-    context.tryStoreOperation(() -> selectDrafts(batches, newPosts));
+    Set<Dependency> heads = new HashSet<>();
+    context.tryStoreOperation(() -> selectDrafts(batches, newPosts, heads));
     publisher.getAuditor().releaseReplacedDrafts(this);
     int postCount = batches.size() + newPosts.size();
     List<ChannelPeer> holders = saves.selectHolders();
@@ -269,11 +329,14 @@ final class FeedWriter {
     if (range != null) {
       isPushed &= host.spreadOwnRange(range, isPushed ? holders : List.of());
       batches.put(range.getEnd(), OwnFeed.copyClocks(range.range().posts(), newPosts));
+      followedHeads.addAll(heads);
       publisher.onOwnRangeAppended(channel.getId(), range.range());
     }
     if (!batches.isEmpty()) {
       for (int index = 0; index < postCount; index++) {
-        drafts.removeFirst();
+        Post draft = drafts.removeFirst();
+        draftIndex.removeDraft(draft);
+        reloadedPostIds.remove(draft.id());
       }
       recoveredCount =
           Math.min(drafts.size(), Math.max(0, recoveredCount - (range == null ? postCount : 0)));
@@ -282,6 +345,7 @@ final class FeedWriter {
       if (range == null) {
         // The recorded frontier may name a dropped retry, and pruning would make that final.
         publisher.updateFrontier(this);
+        publisher.onDraftDropped(this);
       }
       saves.addBatches(batches, holders, isPushed);
       sequenceAlarm.scheduleWithin(0);
@@ -304,27 +368,32 @@ final class FeedWriter {
         > 0;
   }
 
-  /** Takes a prefix of the synced drafts: either posts that the log has, or new ones. */
-  private void selectDrafts(Map<FeedPosition, List<Post>> knownPosts, List<Post> newPosts) {
+  /**
+   * Takes a prefix of the synced drafts: either posts that the log has, or new ones.
+   *
+   * @param heads receives the recovered messages of other channels that the new posts follow
+   */
+  private void selectDrafts(
+      Map<FeedPosition, List<Post>> knownPosts, List<Post> newPosts, Set<Dependency> heads) {
+    List<RecoveredHeads.Head> omittedHeads = publisher.getOmittedHeads(channel.getId());
+    omittedHeads.removeIf(head -> followedHeads.contains(head.dependency()));
     int maxCount = Math.min(MAX_BATCH_COUNT, drafts.size() - unsyncedCount);
     int payloadBytes = 0;
     int headerBytes = 0;
-    Iterator<Post> iterator = drafts.iterator();
-    while (knownPosts.size() + newPosts.size() < maxCount) {
-      Post draft = iterator.next();
+    List<Post> prefix = drafts.stream().limit(maxCount + 1L).collect(Collectors.toList());
+    for (int index = 0; index < maxCount; index++) {
+      Post draft = prefix.get(index);
       FeedPosition position = channel.getLog().findOwnPost(draft.id());
       Post stored = position == null ? null : channel.getLog().readPost(position);
-      // An id that is reused after a restore must not pass another payload off as saved.
-      boolean isKnown =
-          stored != null
-              && context
-                  .getPrivacyPolicy()
-                  .isSamePayload(channel.getId(), stored.payload(), draft.payload());
+      boolean isKnown = isSamePost(stored, draft);
       payloadBytes += draft.payload().remaining();
       headerBytes += draft.getHeaderBytes();
       if ((position != null && stored == null) || encryptor.needsKey(draft)) {
         return;
       } else if (isKnown && newPosts.isEmpty()) {
+        if (index + 1 < prefix.size()) {
+          passOnDependencies(prefix, index, Objects.requireNonNull(stored));
+        }
         knownPosts.put(position, List.of(draft));
         if (Objects.requireNonNull(stored).getTag() != draft.getTag()) {
           publisher.getAuditor().recordReplacedDraft(draft, ownFeed.getLength());
@@ -341,11 +410,57 @@ final class FeedWriter {
           sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
           return;
         }
-        newPosts.add(completed);
+        Post following = followHeads(completed, omittedHeads, heads);
+        headerBytes += following.getHeaderBytes() - completed.getHeaderBytes();
+        newPosts.add(following);
       } else {
         return;
       }
     }
+  }
+
+  /**
+   * Moves the dependencies of the draft at {@code index} of {@code prefix}, which is dropped for
+   * {@code original}, to its successor. The outbox records that before the draft leaves it.
+   */
+  private void passOnDependencies(List<Post> prefix, int index, Post original) {
+    Post next = prefix.get(index + 1);
+    Post replacement = DraftHeaders.inheritDependencies(next, prefix.get(index), original);
+    Outbox outbox = context.getStore().getOutbox();
+    if (!Objects.equals(replacement.header(), next.header())
+        && outbox.isPending(channel.getId(), next.id())) {
+      outbox.replacePost(channel.getId(), replacement);
+      prefix.set(index + 1, replacement);
+      for (int count = 0; count <= index + 1; count++) {
+        drafts.removeFirst();
+      }
+      for (int other = index + 1; other >= 0; other--) {
+        drafts.addFirst(prefix.get(other));
+      }
+    }
+  }
+
+  /**
+   * Returns {@code draft} with dependencies on the {@code omittedHeads} that precede it, and moves
+   * those to {@code heads}. Only a draft of a restored outbox can be older than such a message.
+   */
+  private Post followHeads(
+      Post draft, List<RecoveredHeads.Head> omittedHeads, Set<Dependency> heads) {
+    MessageHeader header = draft.header();
+    if (header == null || omittedHeads.isEmpty()) {
+      return draft;
+    }
+    List<Dependency> earlier = new ArrayList<>();
+    for (Iterator<RecoveredHeads.Head> iterator = omittedHeads.iterator(); iterator.hasNext(); ) {
+      RecoveredHeads.Head head = iterator.next();
+      if (!reloadedPostIds.contains(draft.id())
+          || head.timestampMillis() < header.timestampMillis()) {
+        earlier.add(head.dependency());
+        iterator.remove();
+      }
+    }
+    heads.addAll(earlier);
+    return publisher.addHeadDependencies(draft, earlier);
   }
 
   /**
@@ -382,16 +497,16 @@ final class FeedWriter {
   }
 
   /** Takes a range of the own feed that a peer has supplied, after a restore or damage. */
-  void onOwnRangeFetched(MessageRange range) {
+  void onOwnRangeFetched(VerifiedRange range) {
     guard.onOwnMessagesFetched();
-    // A draft that retries one of these posts needs no further position.
-    Set<Long> postIds = new HashSet<>();
-    for (Post post : range.posts()) {
-      postIds.add(post.id());
+    for (Post post : range.range().posts()) {
+      // A draft that retries this post needs no further position.
+      recoveredCount += draftIndex.containsId(post.id()) ? 1 : 0;
+      Post draft = draftIndex.findUnlogged(post.id());
+      if (draft != null && isSamePost(post, draft)) {
+        draftIndex.markLogged(post.id());
+      }
       HeaderExtension.getSavedLengths(post.header()).forEach(savedLengths::addLength);
-    }
-    for (Post draft : drafts) {
-      recoveredCount += postIds.contains(draft.id()) ? 1 : 0;
     }
     recoveredCount = Math.min(recoveredCount, drafts.size());
     publisher.invalidateFrontier(this);
@@ -410,6 +525,8 @@ final class FeedWriter {
     Collections.reverse(posts);
     posts.forEach(drafts::addFirst);
     recoveredCount += posts.size();
+    drafts.forEach(draftIndex::removeDraft);
+    drafts.forEach(draft -> draftIndex.addDraft(draft, false));
     ownFeed.onLogDamaged();
     guard.onLogDamaged();
   }

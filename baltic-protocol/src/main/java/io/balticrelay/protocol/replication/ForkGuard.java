@@ -47,6 +47,10 @@ final class ForkGuard {
     this.archives = archives;
   }
 
+  boolean isCompared() {
+    return isCompared;
+  }
+
   /** Keeps the current claim, which its peer had no time to prove. */
   void onPeerRemoved() {
     departedSequence = Math.max(departedSequence, offeredSequence);
@@ -88,6 +92,17 @@ final class ForkGuard {
     return isCompared
         && !channel.isOwnFeedIncomplete()
         && (!isClaimed || claimWaitMillis > CLAIM_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Returns whether peers may be about to supply own messages, as of the last {@link #checkFeed}.
+   * It is false after the timeouts, and for a channel that has no carrier in reach.
+   */
+  boolean isRecovering() {
+    boolean hasNoCarrier =
+        channel.isSettled() && channel.countPeers() == 0 && !archives.hasUncomparedArchive();
+    return (!isCompared && !hasNoCarrier)
+        || (offeredSequence > 0 && claimWaitMillis <= CLAIM_TIMEOUT_MILLIS);
   }
 
   boolean isComparisonConclusive() {

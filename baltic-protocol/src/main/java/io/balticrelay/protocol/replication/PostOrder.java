@@ -45,7 +45,7 @@ final class PostOrder {
    * One channel, with indexes from a counter of the device.
    *
    * @param advanceIndex the index of the last change of {@code frontier}
-   * @param postIndex the index of the last post, or 0 if that is unknown
+   * @param postIndex {@link #lastIndex} after the last post of this process, or 0
    */
   private record Entry(List<Dependency> frontier, long advanceIndex, long postIndex) {}
 
@@ -94,22 +94,26 @@ final class PostOrder {
             }
           });
     }
+    return limitDependencies(dependencies);
+  }
+
+  /** Returns the last {@code dependencies} for which a header has space. */
+  static List<Dependency> limitDependencies(List<Dependency> dependencies) {
     int count = dependencies.size();
     return dependencies.subList(Math.max(0, count - MAX_DEPENDENCY_COUNT), count);
   }
 
-  /**
-   * Records a post with the dependencies of {@link #getDependencies}.
-   *
-   * @param mayBeRetry whether the post may be dropped for its original, so that the next post must
-   *     repeat its dependencies
-   */
-  void recordPost(ChannelId channel, List<Dependency> frontier, boolean mayBeRetry) {
-    Entry previous = entries.remove(channel);
-    long previousIndex = previous == null ? 0 : previous.postIndex();
-    storedValue.markDirty();
-    lastIndex++;
-    entries.put(channel, new Entry(frontier, lastIndex, mayBeRetry ? previousIndex : lastIndex));
+  /** Records a post with the dependencies of {@link #getDependencies}. */
+  void recordPost(ChannelId channel, List<Dependency> frontier) {
+    updateFrontier(channel, frontier);
+    entries.computeIfPresent(
+        channel, (id, entry) -> new Entry(entry.frontier(), entry.advanceIndex(), lastIndex));
+  }
+
+  /** Makes the next post in {@code channel} name all other channels, since a post was dropped. */
+  void resetPostIndex(ChannelId channel) {
+    entries.computeIfPresent(
+        channel, (id, entry) -> new Entry(entry.frontier(), entry.advanceIndex(), 0));
   }
 
   /** Records what the log and the outbox have. A post keeps its tag when it is sequenced. */
@@ -144,7 +148,9 @@ final class PostOrder {
   private void readEntry(WireReader reader) {
     List<Dependency> frontier = reader.readList(ChannelLog.MAX_BRANCH_COUNT, Dependency::readFrom);
     lastIndex = reader.readVarint();
-    entries.put(frontier.get(0).channel(), new Entry(frontier, lastIndex, reader.readVarint()));
+    // The stored postIndex may belong to a post that never became durable.
+    reader.readVarint();
+    entries.put(frontier.get(0).channel(), new Entry(frontier, lastIndex, 0));
   }
 
   private void writeTo(WireWriter writer) {

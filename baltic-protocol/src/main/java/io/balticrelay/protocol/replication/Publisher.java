@@ -10,6 +10,7 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.Outbox;
@@ -42,19 +43,27 @@ public final class Publisher {
   private final NodeContext context;
   private final PostOrder order;
   private final DependencyAuditor auditor;
+  private final RecoveredHeads recoveredHeads;
   private final RateLimiter recruitLimiter = ReplicaPlacement.createRateLimiter();
   private final Map<ChannelId, FeedWriter> writers = new TreeMap<>();
 
   /** The writers whose frontier may differ from that in {@link #order}. */
   private final Set<FeedWriter> staleWriters = new LinkedHashSet<>();
 
+  /** The writers that may not have ended their first comparison of the own feed. */
+  private final Set<FeedWriter> unrecoveredWriters = new LinkedHashSet<>();
+
   private List<ChannelId> unrecordedChannels;
+
+  /** Whether {@link #order} has the drafts of the channels whose logs failed to open. */
+  private boolean hasUnopenedDrafts;
 
   public Publisher(NodeContext context) {
     this.context = context;
     this.order = new PostOrder(context);
     this.unrecordedChannels = order.getUnrecordedChannels();
-    this.auditor = new DependencyAuditor(context, writers);
+    this.recoveredHeads = new RecoveredHeads(context);
+    this.auditor = new DependencyAuditor(context, writers, recoveredHeads);
   }
 
   /**
@@ -81,15 +90,23 @@ public final class Publisher {
     if (!order.hasChannel(channel)) {
       // A channel's first post names all others, so omit those that retention has emptied.
       order.removeChannels(
-          id -> !writers.containsKey(id) && context.getStore().getLogBytes(id) == 0);
+          id ->
+              !writers.containsKey(id)
+                  && context.getStore().getLogBytes(id) == 0
+                  && !hasPendingPosts(id));
+    }
+    if (!hasUnopenedDrafts) {
+      recordUnopenedDrafts();
+      hasUnopenedDrafts = true;
     }
     long timestampMillis = MessageHeader.clampTimestamp(context.getWallTimeMillis());
     List<Dependency> dependencies = order.getDependencies(channel);
     List<Dependency> unsaved = new ArrayList<>(dependencies);
-    unsaved.removeIf(dependency -> !mayBeUnsaved(dependency));
+    unsaved.removeIf(dependency -> !hasPendingPosts(dependency.channel()));
     Map<ChannelId, Long> savedLengths = new TreeMap<>(writer.getSavedLengths().getUnpublished());
     for (Dependency dependency : unsaved) {
-      long length = Objects.requireNonNull(writers.get(dependency.channel())).getSavedLength();
+      FeedWriter named = writers.get(dependency.channel());
+      long length = named == null ? 0 : named.getSavedLength();
       if (length > 0) {
         savedLengths.put(context.getPrivacyPolicy().getAlias(dependency.channel()), length);
       }
@@ -102,12 +119,11 @@ public final class Publisher {
                 applyAliases(dependencies),
                 context.getPrivacyPolicy().isPrivate(channel) ? 1 : 0,
                 HeaderExtension.encodeSaveState(unsaved, dependencies.size(), savedLengths)));
-    boolean mayBeRetry = writer.mayBeInFeed(post);
     order.markUnrecorded(channel);
     context.getStore().getOutbox().addPost(channel, draft);
     writer.getSavedLengths().onPosted();
-    writer.addDraft(draft, mayBeRetry);
-    order.recordPost(channel, writer.getFrontier(), mayBeRetry);
+    writer.addDraft(draft);
+    order.recordPost(channel, writer.getFrontier());
     auditor.addDependencies(channel, List.of(draft));
   }
 
@@ -122,9 +138,59 @@ public final class Publisher {
     return aliased;
   }
 
-  private boolean mayBeUnsaved(Dependency dependency) {
-    FeedWriter writer = writers.get(dependency.channel());
-    return writer != null && writer.hasPendingPosts();
+  private boolean hasPendingPosts(ChannelId channel) {
+    FeedWriter writer = writers.get(channel);
+    return writer != null
+        ? writer.hasPendingPosts()
+        : context.getStore().getOutbox().getPendingChannels().contains(channel);
+  }
+
+  /** Takes the last pending post as the frontier of each channel that has no open log. */
+  private void recordUnopenedDrafts() {
+    Outbox outbox = context.getStore().getOutbox();
+    for (ChannelId channel : outbox.getPendingChannels()) {
+      if (!writers.containsKey(channel)) {
+        List<Post> posts = outbox.getPendingPosts(channel);
+        Post last = posts.get(posts.size() - 1);
+        MessageHeader header = last.header();
+        long timestampMillis = header == null ? 0 : header.timestampMillis();
+        order.updateFrontier(
+            channel, List.of(new Dependency(channel, 1, last.getTag(), timestampMillis)));
+      }
+    }
+  }
+
+  /** Returns whether peers may be about to supply own messages that {@code writer} must follow. */
+  boolean isRecoveringOtherFeed(FeedWriter writer) {
+    unrecoveredWriters.removeIf(FeedWriter::isRecoveryComplete);
+    return unrecoveredWriters.stream().anyMatch(other -> other != writer && other.isRecovering());
+  }
+
+  List<RecoveredHeads.Head> getOmittedHeads(ChannelId channel) {
+    return recoveredHeads.getOmittedHeads(channel);
+  }
+
+  /** Returns {@code draft} with dependencies on the {@code heads} that it does not yet follow. */
+  Post addHeadDependencies(Post draft, List<Dependency> heads) {
+    List<Dependency> named = DraftHeaders.getDependencies(draft.header());
+    List<Dependency> added = new ArrayList<>(heads);
+    added.removeIf(head -> named.stream().anyMatch(dependency -> followsHead(dependency, head)));
+    return DraftHeaders.addSavedDependencies(draft, applyAliases(added));
+  }
+
+  private boolean followsHead(Dependency aliased, Dependency head) {
+    FeedWriter writer = writers.get(head.channel());
+    return aliased.channel().equals(context.getPrivacyPolicy().getAlias(head.channel()))
+        && (aliased.tag() == head.tag()
+            || (aliased.sequence() > head.sequence()
+                && writer != null
+                && writer.getChannel().getLog().getHeads(context.getSelf()).size() == 1));
+  }
+
+  /** Reports a draft that is not signed, so that the next post must repeat its dependencies. */
+  void onDraftDropped(FeedWriter writer) {
+    order.resetPostIndex(writer.getChannel().getId());
+    invalidateFrontier(writer);
   }
 
   /** Returns whether {@link #getHolders} needs an open channel, because the outbox cannot tell. */
@@ -230,6 +296,7 @@ public final class Publisher {
   /** Called once a second. */
   public void runMaintenance() {
     order.flush();
+    recoveredHeads.flush();
     writers.values().forEach(auditor::auditChannel);
     auditor.flush();
   }
@@ -294,6 +361,7 @@ public final class Publisher {
 
   void addWriter(FeedWriter writer) {
     writers.put(writer.getChannel().getId(), writer);
+    unrecoveredWriters.add(writer);
     auditor.addDependencies(writer.getChannel().getId(), writer.getDrafts());
     invalidateFrontier(writer);
   }
@@ -301,6 +369,7 @@ public final class Publisher {
   /** Stores the frontier, for which no later process opens the log. */
   void removeWriter(FeedWriter writer) {
     writers.remove(writer.getChannel().getId());
+    unrecoveredWriters.remove(writer);
     if (staleWriters.remove(writer)) {
       updateFrontier(writer);
     }
@@ -315,10 +384,12 @@ public final class Publisher {
     auditor.onRangeSigned(channel, range);
   }
 
-  void onOwnRangeFetched(ChannelId channel, MessageRange range) {
+  void onOwnRangeFetched(ChannelId channel, VerifiedRange range) {
     order.markUnrecorded(channel);
-    auditor.resolveDependencies(channel, range);
-    auditor.addDependencies(channel, range.posts());
+    recoveredHeads.addRange(channel, range);
+    recoveredHeads.flush();
+    auditor.resolveDependencies(channel, range.range());
+    auditor.addRecoveredDependencies(channel, range.range().posts());
     auditor.flush();
   }
 

@@ -9,8 +9,10 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,9 +22,12 @@ import java.util.function.Consumer;
 public final class Releases {
   private static final String KIND = "release 1";
 
+  private static final int MAX_DEPENDENCY_COUNT = 4096;
+
   private final Channel channel;
   private final StatementSet statements;
   private final Map<MemberId, Map<Integer, Long>> survivingSequences = new TreeMap<>();
+  private final Map<MemberId, Map<Integer, List<Dependency>>> survivingHeads = new TreeMap<>();
 
   /** Takes the {@code listener} that receives the author of each new release. */
   Releases(Channel channel, StatementSet statements, Consumer<MemberId> listener) {
@@ -51,10 +56,36 @@ public final class Releases {
     return survivingSequences.getOrDefault(author, Map.of()).getOrDefault(dependency.tag(), -1L);
   }
 
-  /** Releases own dependencies, which no message above {@code survivingSequence} preceded. */
-  void signRelease(Collection<Dependency> dependencies, long survivingSequence) {
+  /** Returns the recovered messages that preceded a lost {@code dependency}, on any branch. */
+  public List<Dependency> findSurvivingHeads(MemberId author, Dependency dependency) {
+    List<Dependency> heads =
+        new ArrayList<>(
+            survivingHeads
+                .getOrDefault(author, Map.of())
+                .getOrDefault(dependency.tag(), List.of()));
+    // A head that is not below the dependency may have been posted after an earlier loss.
+    heads.removeIf(head -> head.sequence() >= dependency.sequence());
+    return heads;
+  }
+
+  /**
+   * Releases own {@code dependencies}. They followed {@code heads}, and otherwise no message above
+   * {@code survivingSequence}.
+   */
+  void signRelease(
+      Collection<Dependency> dependencies, long survivingSequence, List<Dependency> heads) {
+    List<Dependency> all = new ArrayList<>(dependencies);
+    for (int start = 0; start < all.size(); start += MAX_DEPENDENCY_COUNT) {
+      int end = Math.min(all.size(), start + MAX_DEPENDENCY_COUNT);
+      signStatement(all.subList(start, end), survivingSequence, heads);
+    }
+  }
+
+  private void signStatement(
+      List<Dependency> dependencies, long survivingSequence, List<Dependency> heads) {
     ReplicationSchema.Release.Builder release =
         ReplicationSchema.Release.newBuilder().setSurvivingSequence(survivingSequence);
+    heads.forEach(head -> release.addHeadSequences(head.sequence()).addHeadTags(head.tag()));
     dependencies.forEach(lost -> release.addSequences(lost.sequence()).addTags(lost.tag()));
     ByteString body = release.build().toByteString();
     NodeContext context = channel.getContext();
@@ -70,8 +101,20 @@ public final class Releases {
     ReplicationSchema.Release release = statement.parseBody(ReplicationSchema.Release.parser());
     if (author == null
         || release == null
-        || release.getSequencesCount() != release.getTagsCount()) {
+        || release.getSequencesCount() != release.getTagsCount()
+        || release.getHeadSequencesCount() != release.getHeadTagsCount()) {
       return;
+    }
+    List<Dependency> heads = new ArrayList<>();
+    for (int index = 0; index < release.getHeadTagsCount(); index++) {
+      heads.add(
+          new Dependency(
+              channel.getId(), release.getHeadSequences(index), release.getHeadTags(index)));
+    }
+    if (!heads.isEmpty()) {
+      Map<Integer, List<Dependency>> headsByTag =
+          survivingHeads.computeIfAbsent(author, unused -> new HashMap<>());
+      release.getTagsList().forEach(tag -> headsByTag.put(tag, heads));
     }
     Map<Integer, Long> sequences =
         survivingSequences.computeIfAbsent(author, unused -> new HashMap<>());

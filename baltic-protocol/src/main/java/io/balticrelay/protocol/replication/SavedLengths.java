@@ -10,6 +10,7 @@ import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Publishes in one channel how far the own feeds in other channels are saved. It covers those whose
@@ -21,7 +22,7 @@ final class SavedLengths {
   private static final String KIND = "saved lengths 1";
 
   /** The wait for the next post of a busy author, since a statement costs every follower more. */
-  private static final int POST_TIMEOUT_MILLIS = 30_000;
+  private static final int POST_TIMEOUT_MILLIS = 1_000;
 
   /** An author is busy for this long after it has published a length. */
   private static final int BUSY_MILLIS = 600_000;
@@ -41,13 +42,18 @@ final class SavedLengths {
   private long version;
   private long busyEndMillis;
 
-  SavedLengths(ChannelId channel, NodeContext context, StatementSet statements) {
+  /** Takes the {@code listener} that gets each length of an own statement from a peer. */
+  SavedLengths(
+      ChannelId channel,
+      NodeContext context,
+      StatementSet statements,
+      BiConsumer<ChannelId, Long> listener) {
     this.channel = channel;
     this.context = context;
     this.statements = statements;
     this.alarm = context.createAlarm(this::signStatement);
     statements.getStatements(KIND).forEach(this::readStatement);
-    statements.addListener(this::readStatement);
+    statements.addListener(statement -> readStatement(statement).forEach(listener));
   }
 
   long getLength(ChannelId other) {
@@ -95,15 +101,19 @@ final class SavedLengths {
     return true;
   }
 
-  private void readStatement(Statement statement) {
+  /** Returns the lengths that {@code statement} has raised. */
+  private Map<ChannelId, Long> readStatement(Statement statement) {
     ReplicationSchema.SavedLengths body =
         statement.kind().equals(KIND) && context.getSelf().equals(statement.getSignerId())
             ? statement.parseBody(ReplicationSchema.SavedLengths.parser())
             : null;
-    if (body != null) {
-      version = Math.max(version, statement.version());
-      HeaderExtension.decodeLengths(body).forEach(this::raiseLength);
+    if (body == null) {
+      return Map.of();
     }
+    version = Math.max(version, statement.version());
+    Map<ChannelId, Long> raised = HeaderExtension.decodeLengths(body);
+    raised.entrySet().removeIf(entry -> !raiseLength(entry.getKey(), entry.getValue()));
+    return raised;
   }
 
   private void signStatement() {

@@ -54,6 +54,22 @@ class StreamMergerTest {
   }
 
   @Test
+  void waitsForChannelThatIsFollowedWhileTheMessageIsHeld() {
+    StreamEntry job = createEntry(JOBS, AUTHOR, 1);
+    StreamEntry plan = createEntry(new ChannelId(2), AUTHOR, 1);
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 1, job, plan));
+    channels.remove(JOBS);
+    assertThat(mergeAll()).isEmpty();
+
+    channels.add(JOBS);
+    streams.appendEntries(plan);
+    assertThat(mergeAll()).containsExactly(2);
+
+    streams.appendEntries(job);
+    assertThat(mergeAll()).containsExactly(2, 1, 3);
+  }
+
+  @Test
   void stopsWaitingForAnUnfollowedChannel() {
     streams.appendEntries(createEntry(CHAT, AUTHOR, 1, createEntry(JOBS, AUTHOR, 1)));
     assertThat(mergeAll()).isEmpty();
@@ -435,10 +451,11 @@ class StreamMergerTest {
     }
 
     @Override
-    public long findDependency(MemberId author, Dependency dependency) {
-      return skippedTags.contains(dependency.tag())
-          ? SKIPPED
-          : findOffset(dependency.channel(), 0, entry -> entry.tag() == dependency.tag());
+    public List<Long> findDependency(MemberId author, Dependency dependency) {
+      return List.of(
+          skippedTags.contains(dependency.tag())
+              ? SKIPPED
+              : findOffset(dependency.channel(), 0, entry -> entry.tag() == dependency.tag()));
     }
 
     private long findOffset(ChannelId channel, long afterOffset, Predicate<StreamEntry> filter) {

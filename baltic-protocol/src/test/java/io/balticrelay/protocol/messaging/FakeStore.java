@@ -21,8 +21,7 @@ import java.util.stream.Stream;
 
 /** A store in memory, whose writes and syncs can be made to fail. */
 final class FakeStore implements MessageStore, Outbox {
-  private static final int SYNC_MILLIS = 3;
-
+  int syncMillis = 3;
   boolean isDiskFull;
   boolean isSyncFailing;
   int syncCount;
@@ -103,7 +102,7 @@ final class FakeStore implements MessageStore, Outbox {
     syncCount++;
     StoreException failure = isSyncFailing ? new StoreException("sync failed", false, null) : null;
     syncedStates = isSyncFailing ? syncedStates : Map.copyOf(states);
-    scheduler.schedule(SYNC_MILLIS, () -> callback.onResult(failure));
+    scheduler.schedule(syncMillis, () -> callback.onResult(failure));
   }
 
   void dropUnsyncedStates() {

@@ -210,6 +210,12 @@ class PostOrderTest {
     fleet.linkToAll(author, chatHolders);
     fleet.advanceTime(600_000);
 
+    assertThat(author.service.getChannelStatus(JOBS).isCaughtUp()).isFalse();
+    assertThat(author.service.findRelease(author.id, saved)).isEqualTo(-1);
+
+    author.service.forgetBacklog(JOBS);
+    fleet.advanceTime(600_000);
+
     assertThat(author.service.getChannelStatus(JOBS).isCaughtUp()).isTrue();
     assertThat(author.service.findRelease(author.id, saved)).isEqualTo(-1);
   }
@@ -429,7 +435,7 @@ class PostOrderTest {
     for (int count = 0; count < 60; count++) {
       postMessage(JOBS);
       postMessage(CHAT);
-      fleet.advanceTime(2_000);
+      fleet.advanceTime(500);
     }
 
     assertThat(author.service.getStatements(CHAT).getItems(0, -1))

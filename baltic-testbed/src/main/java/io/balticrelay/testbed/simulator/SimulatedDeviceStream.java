@@ -136,7 +136,11 @@ final class SimulatedDeviceStream implements ChannelStreams {
   }
 
   @Override
-  public long findDependency(MemberId author, Dependency dependency) {
+  public List<Long> findDependency(MemberId author, Dependency dependency) {
+    return List.of(findDependencyOffset(author, dependency));
+  }
+
+  private long findDependencyOffset(MemberId author, Dependency dependency) {
     Predicate<StoredMessage> isOfAuthor = message -> message.getPosition().author().equals(author);
     long offset =
         findOffset(

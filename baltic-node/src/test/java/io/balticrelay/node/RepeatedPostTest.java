@@ -1,0 +1,152 @@
+package io.balticrelay.node;
+
+import static io.balticrelay.node.TestDeployment.awaitResult;
+import static io.balticrelay.node.TestDeployment.decodePayloads;
+import static io.balticrelay.node.TestDeployment.encodeText;
+import static io.balticrelay.node.TestDeployment.readMessages;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Repeats of a post: their order in the device stream, and retries with an idempotency key. */
+class RepeatedPostTest {
+  private final DeviceIdentity author = Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE);
+  private TestDeployment deployment;
+  private Path dataDirectory;
+
+  @BeforeEach
+  void enrollDevice(@TempDir Path directory) throws IOException {
+    deployment = new TestDeployment(directory);
+    deployment.createBuilder("device");
+    dataDirectory = deployment.getDataDirectory("device");
+  }
+
+  @AfterEach
+  void closeDeployment() {
+    deployment.close();
+  }
+
+  @Test
+  void successorOfARepeatWaitsForTheDependenciesOfTheRepeat() throws Exception {
+    Post chat = createPost(2, 2);
+    storeBranch(author, "jobs", createPost(1, 1));
+    storeBranch(
+        author, "jobs", createPost(1, 3, createDependency("chat", 1, chat)), createPost(4, 4));
+    readDeviceStream(1);
+
+    storeBranch(author, "chat", chat);
+
+    assertThat(readDeviceStream(3)).containsExactly("1", "2", "4");
+  }
+
+  @Test
+  void dependencyOnARepeatWaitsForTheOriginalOnAnotherBranch() throws Exception {
+    Post plan = createPost(1, 1);
+    Post repeat = createPost(2, 4);
+    storeBranch(author, "jobs", createPost(2, 2, createDependency("plans", 1, plan)));
+    storeBranch(author, "jobs", createPost(3, 3), repeat);
+    storeBranch(author, "chat", createPost(5, 5, createDependency("jobs", 2, repeat)));
+    readDeviceStream(1);
+
+    storeBranch(author, "plans", plan);
+
+    assertThat(readDeviceStream(4)).containsExactly("3", "1", "2", "5");
+  }
+
+  @Test
+  void refusesKeyWhoseEarlierPostIsUnreadable() throws Exception {
+    long postId = PostRequest.fromKey(encodeText("earlier payload"), "key").post().id();
+    storeBranch(
+        DeviceIdentity.loadIdentity(dataDirectory),
+        "jobs",
+        new Post(postId, ByteBuffer.wrap(encodeText("earlier payload"))));
+    BalticNode node = startNode();
+    try (Stream<Path> paths = Files.walk(dataDirectory.resolve("store"))) {
+      for (Path path : paths.filter(path -> path.toString().endsWith(".segment")).toList()) {
+        int index = Files.readString(path, StandardCharsets.ISO_8859_1).indexOf("earlier payload");
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+          file.write(ByteBuffer.wrap(encodeText("damaged")), index);
+        }
+      }
+    }
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(
+              catchThrowable(
+                  () -> awaitResult(node.postMessage("jobs", encodeText("other"), "key").stored())))
+          .isNotNull();
+    }
+  }
+
+  @Test
+  void retryOfAPrunedPostOfTheFirstReleaseKeepsItsId() throws Exception {
+    long legacyId = PostRequest.fromKey(encodeText("inspection"), "key").keyHash();
+    storeBranch(
+        DeviceIdentity.loadIdentity(dataDirectory),
+        "jobs",
+        new Post(legacyId, ByteBuffer.wrap(encodeText("inspection"))));
+    new LogFixture(dataDirectory).pruneMessages("jobs");
+
+    PostReceipt receipt = startNode().postMessage("jobs", encodeText("inspection"), "key");
+
+    assertThat(receipt.id().postId()).isEqualTo(legacyId);
+  }
+
+  private static Post createPost(long id, long timestampMillis, Dependency... dependencies) {
+    return new Post(
+        id,
+        new MessageHeader(timestampMillis, timestampMillis, List.of(dependencies)),
+        ByteBuffer.wrap(encodeText(String.valueOf(id))));
+  }
+
+  private static Dependency createDependency(String channel, long sequence, Post post) {
+    return new Dependency(ChannelId.fromName(channel), sequence, post.getTag());
+  }
+
+  /** Stores {@code posts} as a branch that starts at sequence number 1. */
+  private void storeBranch(DeviceIdentity signer, String channel, Post... posts) throws Exception {
+    LogFixture fixture = new LogFixture(dataDirectory, signer);
+    fixture.signMessages(channel, 1);
+    fixture
+        .getRanges(channel)
+        .set(0, signer.signRange(ChannelId.fromName(channel), 1, Hash.ZERO, List.of(posts)));
+    fixture.storeMessages(channel);
+  }
+
+  private List<String> readDeviceStream(int messageCount) throws IOException {
+    try (BalticNode node = startNode()) {
+      return decodePayloads(readMessages(node.subscribeAll(Cursor.START), messageCount));
+    }
+  }
+
+  private BalticNode startNode() throws IOException {
+    return deployment.startNode(
+        deployment
+            .createBuilder("device")
+            .addChannel("jobs")
+            .addChannel("chat")
+            .addChannel("plans")
+            .setOffline(true));
+  }
+}

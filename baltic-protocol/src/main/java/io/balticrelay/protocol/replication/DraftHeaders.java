@@ -1,0 +1,79 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Adds dependencies to posts that are not yet signed. */
+final class DraftHeaders {
+  private DraftHeaders() {}
+
+  /**
+   * Returns {@code next} with the dependencies of its predecessor {@code dropped} that {@code
+   * original}, the same post in the log, lacks. A dependency of {@code next} on the same channel is
+   * later, and replaces them. Returns {@code next} itself if there are none.
+   */
+  static Post inheritDependencies(Post next, Post dropped, Post original) {
+    Set<ChannelId> namedChannels = new HashSet<>();
+    getDependencies(next.header()).forEach(named -> namedChannels.add(named.channel()));
+    Set<Integer> originalTags = new HashSet<>();
+    getDependencies(original.header()).forEach(named -> originalTags.add(named.tag()));
+    List<Dependency> added = new ArrayList<>(getDependencies(dropped.header()));
+    added.removeIf(
+        dependency ->
+            namedChannels.contains(dependency.channel())
+                || originalTags.contains(dependency.tag()));
+    List<Dependency> unsaved =
+        new ArrayList<>(HeaderExtension.getUnsavedDependencies(dropped.header()));
+    unsaved.retainAll(added);
+    return addDependencies(next, added, unsaved, HeaderExtension.getSavedLengths(dropped.header()));
+  }
+
+  /** Returns {@code draft} with the {@code added} dependencies, which name saved messages. */
+  static Post addSavedDependencies(Post draft, List<Dependency> added) {
+    return addDependencies(draft, added, List.of(), Map.of());
+  }
+
+  private static Post addDependencies(
+      Post draft,
+      List<Dependency> added,
+      List<Dependency> addedUnsaved,
+      Map<ChannelId, Long> addedLengths) {
+    MessageHeader header = draft.header();
+    if (header == null || added.isEmpty()) {
+      return draft;
+    }
+    List<Dependency> all = new ArrayList<>(added);
+    all.addAll(header.dependencies());
+    List<Dependency> dependencies = new ArrayList<>(PostOrder.limitDependencies(all));
+    dependencies.replaceAll(
+        named -> new Dependency(named.channel(), named.sequence(), named.tag()));
+    Set<Integer> tags = new HashSet<>();
+    dependencies.forEach(named -> tags.add(named.tag()));
+    List<Dependency> unsaved = new ArrayList<>(addedUnsaved);
+    unsaved.addAll(HeaderExtension.getUnsavedDependencies(header));
+    unsaved.removeIf(named -> !tags.contains(named.tag()));
+    Map<ChannelId, Long> lengths = new TreeMap<>(HeaderExtension.getSavedLengths(header));
+    addedLengths.forEach((channel, length) -> lengths.merge(channel, length, Math::max));
+    return draft.withHeader(
+        new MessageHeader(
+            header.timestampMillis(),
+            header.clock(),
+            dependencies,
+            header.keyEpoch(),
+            HeaderExtension.encodeSaveState(unsaved, dependencies.size(), lengths)));
+  }
+
+  static List<Dependency> getDependencies(@Nullable MessageHeader header) {
+    return header == null ? List.of() : HeaderExtension.getDependencies(header);
+  }
+}

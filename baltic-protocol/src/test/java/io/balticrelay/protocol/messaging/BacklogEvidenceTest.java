@@ -1,0 +1,110 @@
+package io.balticrelay.protocol.messaging;
+
+import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.VerifiedRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every verified message that the log lacks keeps the channel behind after its source has left. */
+class BacklogEvidenceTest {
+  private final FakeFleet fleet = new FakeFleet(1);
+  private final List<FakeDevice> laptops = fleet.addMesh(4);
+  private final FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+  @Test
+  void staysBehindAfterOnlyTheLongestFeedHasArrived() {
+    List<VerifiedRange> longest = fleet.createFeed(3_000, 1024);
+    FakeFleet.storeRanges(laptops, longest);
+    FakeFleet.storeRanges(laptops, fleet.createFeed(2_000, 1024));
+    fleet.linkToAll(phone, laptops);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 30);
+    fleet.advanceTime(5_000);
+
+    FakeDevice other = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(other), longest);
+    assertBehindUntilHoldersReturn(other);
+  }
+
+  @Test
+  void staysBehindOnOneMessageThatAFullDiskRefused() {
+    FakeFleet.storeRanges(laptops, fleet.createFeed(1, 100));
+    phone.store.isDiskFull = true;
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+    phone.disconnect();
+    phone.store.isDiskFull = false;
+
+    assertBehindUntilHoldersReturn(fleet.addFollower(DeviceClass.LAPTOP));
+  }
+
+  @Test
+  void staysBehindOnAPushThatItPreviewedWhilePaused() {
+    pushWhilePaused();
+    phone.disconnect();
+    phone.service.setPriority(CHANNEL, FetchPriority.NORMAL);
+
+    assertBehindUntilHoldersReturn(fleet.addFollower(DeviceClass.LAPTOP));
+  }
+
+  @Test
+  void sortsReplyAfterAPreviewedMessage() {
+    laptops.get(0).wallClockOffsetMillis = 3_600_000;
+    fleet.advanceTime(60_000);
+    pushWhilePaused();
+    long previewedClock = laptops.get(0).getLog().getNewestHeader().clock();
+    phone.wallClockOffsetMillis = -3_600_000;
+    phone.disconnect();
+    long replyId = phone.postMessage();
+    FakeDevice other = fleet.addFollower(DeviceClass.LAPTOP);
+    other.wallClockOffsetMillis = -3_600_000;
+    fleet.linkDevices(phone, other);
+    fleet.advanceTime(15_000);
+
+    assertThat(phone.getLog().readPost(phone.getLog().findOwnPost(replyId)).header().clock())
+        .isGreaterThan(previewedClock);
+  }
+
+  @Test
+  void signsNoPostWhileItHasEvidenceOfOwnMessages() {
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(phone.authenticator, null, 3_000, 1024));
+    fleet.linkToAll(phone, laptops);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 30);
+    fleet.advanceTime(3_000);
+    long postId = phone.postMessage();
+
+    assertBehindUntilHoldersReturn(fleet.addFollower(DeviceClass.LAPTOP));
+    assertThat(phone.getLog().findOwnPost(postId).sequence()).isEqualTo(3_001);
+  }
+
+  private void pushWhilePaused() {
+    fleet.linkDevices(phone, laptops.get(1));
+    laptops.get(0).postMessage();
+    fleet.advanceTime(3_000);
+    phone.disconnect();
+    laptops.get(0).postMessage();
+    fleet.advanceTime(1_000);
+    phone.service.setPriority(CHANNEL, FetchPriority.PAUSED);
+    fleet.linkDevices(phone, laptops.get(1));
+    for (int count = 0; count < 5; count++) {
+      fleet.advanceTime(2_000);
+      laptops.get(0).postMessage();
+    }
+    fleet.advanceTime(1_000);
+  }
+
+  private void assertBehindUntilHoldersReturn(FakeDevice other) {
+    phone.disconnect();
+    fleet.linkDevices(phone, other);
+    fleet.advanceTime(90_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(15_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+}

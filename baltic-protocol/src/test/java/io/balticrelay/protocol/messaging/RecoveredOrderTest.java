@@ -1,0 +1,301 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The dependencies and releases of an author whose store was lost, restored or unreadable. */
+class RecoveredOrderTest {
+  private static final ChannelId CHAT = FakeFleet.CHANNEL;
+  private static final ChannelId JOBS = ChannelId.fromName("jobs");
+
+  private final FakeFleet fleet = new FakeFleet(1);
+  private final FakeDevice author = fleet.addDevice(DeviceClass.PHONE);
+  private final List<FakeDevice> chatHolders = fleet.addMesh(3);
+  private final List<FakeDevice> jobHolders = fleet.addBystanders(3, DeviceClass.LAPTOP);
+
+  @BeforeEach
+  void startFleet() {
+    jobHolders.forEach(holder -> holder.service.followChannel(JOBS));
+    followChannels();
+    fleet.advanceTime(4_000);
+    linkToAllHolders();
+  }
+
+  @Test
+  void offlinePostNamesOtherChannelOnce() {
+    postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    author.disconnect();
+    postMessage(CHAT);
+    long secondId = postMessage(CHAT);
+    linkToAllHolders();
+
+    assertThat(readHeader(CHAT, secondId).dependencies()).isEmpty();
+  }
+
+  @Test
+  void postAfterRefusedPostNamesOtherChannel() {
+    postMessage(CHAT);
+    long jobId = postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    author.store.isSyncFailing = true;
+    long refusedId = postMessage(CHAT);
+    author.store.markSaved(CHAT, refusedId, List.of());
+    fleet.advanceTime(2_000);
+    author.store.isSyncFailing = false;
+    author.restartProcess();
+    followChannels();
+    long chatId = postMessage(CHAT);
+    linkToAllHolders();
+
+    assertThat(readHeader(CHAT, chatId).dependencies()).contains(getDependency(JOBS, jobId));
+  }
+
+  @Test
+  void postFollowsMessagesThatAreRecoveredAfterItWasAccepted() {
+    long jobId = postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    loseStore();
+    author.wallClockOffsetMillis = -3_600_000;
+    long chatId = postMessage(CHAT);
+    linkToAllHolders();
+
+    assertThat(readHeader(CHAT, chatId).dependencies()).containsExactly(getDependency(JOBS, jobId));
+  }
+
+  @Test
+  void frontierOmitsRestoredDraftThatTheLogHas() {
+    Post restored = fleet.createPost(10);
+    author.service.postMessage(JOBS, restored, failure -> {});
+    Post draft = author.store.getPendingPosts(JOBS).get(0);
+    long lastJobId = postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    author.store.addPost(JOBS, draft);
+    author.restartProcess();
+    followChannels();
+    long chatId = postMessage(CHAT);
+    linkToAllHolders();
+
+    assertThat(readHeader(CHAT, chatId).dependencies())
+        .containsExactly(getDependency(JOBS, lastJobId));
+  }
+
+  @Test
+  void postNamesUnsavedDraftOfChannelThatFailsToOpen() {
+    author.disconnect();
+    author.restartProcess();
+    followChannels();
+    long jobId = postMessage(JOBS);
+    fleet.advanceTime(10);
+    author.store.states.remove("post-order");
+    author.store.isOpeningFailing = true;
+    author.restartProcess();
+    author.store.isOpeningFailing = false;
+    author.service.followChannel(CHAT);
+    author.store.isOpeningFailing = true;
+    long chatId = postMessage(CHAT);
+    author.store.isOpeningFailing = false;
+    followChannels();
+    linkToAllHolders();
+
+    assertThat(HeaderExtension.getUnsavedDependencies(readHeader(CHAT, chatId)))
+        .extracting(Dependency::tag)
+        .containsExactly(getDependency(JOBS, jobId).tag());
+  }
+
+  @Test
+  void postWaitsForOwnMessagesThatARecoveredHeaderNames() {
+    postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    loseStore();
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(4_000);
+    long jobId = postMessage(JOBS);
+    fleet.advanceTime(120_000);
+    assertThat(author.store.openLog(JOBS).getMessageCount()).isZero();
+    assertThat(author.service.getChannelStatus(JOBS).syncState()).isEqualTo(SyncState.BEHIND);
+
+    linkToAllHolders();
+
+    assertThat(getDependency(JOBS, jobId).sequence()).isEqualTo(2);
+  }
+
+  @Test
+  void forgettingTheBacklogEndsTheWaitForOwnMessages() {
+    postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    loseStore();
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(4_000);
+    long jobId = postMessage(JOBS);
+    fleet.advanceTime(20_000);
+    assertThat(author.service.getHolders(JOBS, jobId)).isEmpty();
+
+    author.service.forgetBacklog(JOBS);
+    author.restartProcess();
+    followChannels();
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(30_000);
+
+    assertThat(author.service.getHolders(JOBS, jobId)).hasSize(3);
+  }
+
+  @Test
+  void releasesLostPostWhileADraftWaits() {
+    Dependency lost = losePosts(1).get(0);
+    linkToAllHolders();
+
+    // Each post is still unsynced, and so a draft, during the next tick.
+    author.store.syncMillis = 1_500;
+    for (int count = 0; count < 70; count++) {
+      postMessage(JOBS);
+      fleet.advanceTime(1_000);
+    }
+
+    assertThat(jobHolders.get(0).service.findRelease(author.id, lost)).isZero();
+  }
+
+  @Test
+  void releasesLostPostOfPausedChannel() {
+    Dependency lost = losePosts(1).get(0);
+    jobHolders.get(0).service.postMessage(JOBS, fleet.createPost(10), failure -> {});
+    fleet.advanceTime(4_000);
+    author.service.setPriority(JOBS, FetchPriority.PAUSED);
+    linkToAllHolders();
+    fleet.advanceTime(70_000);
+
+    assertThat(jobHolders.get(0).service.findRelease(author.id, lost)).isZero();
+  }
+
+  @Test
+  void releasesMoreLostPostsThanOneStatementHolds() {
+    List<Dependency> lost = losePosts(5_000);
+    linkToAllHolders();
+    fleet.advanceTime(70_000);
+
+    assertThat(lost)
+        .allMatch(dependency -> jobHolders.get(0).service.findRelease(author.id, dependency) == 0);
+  }
+
+  @Test
+  void releaseNamesBranchThatWasRecoveredAfterAFork() {
+    long savedId = postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    Dependency saved = getDependency(JOBS, savedId);
+    Dependency lost = losePosts(1).get(0);
+    fleet.linkToAll(author, fleet.addBystanders(1, DeviceClass.LAPTOP));
+    postMessage(JOBS);
+    fleet.advanceTime(15_000);
+    linkToAllHolders();
+    fleet.advanceTime(70_000);
+
+    assertThat(jobHolders.get(0).service.findRelease(author.id, lost)).isZero();
+    assertThat(jobHolders.get(0).service.findSurvivingHeads(author.id, lost))
+        .containsExactly(saved);
+  }
+
+  @Test
+  void neverReleasesPostThatWasSavedAfterARestart() {
+    Dependency saved = postUnsavedJobs(1).get(0);
+    author.restartProcess();
+    followChannels();
+    linkToAllHolders();
+    loseStore();
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(200_000);
+
+    assertThat(author.service.findRelease(author.id, saved)).isEqualTo(-1);
+  }
+
+  @Test
+  void neverReleasesSavedPostOfBusyAuthor() {
+    long chatId = 0;
+    for (int count = 0; count < 2; count++) {
+      postMessage(JOBS);
+      chatId = postMessage(CHAT);
+      fleet.advanceTime(2_000);
+    }
+    Dependency saved = readHeader(CHAT, chatId).dependencies().get(0);
+    jobHolders.forEach(holder -> holder.store.openLog(JOBS).truncateRanges(1));
+    loseStore();
+    linkToAllHolders();
+    fleet.advanceTime(200_000);
+
+    assertThat(author.service.findRelease(author.id, saved)).isEqualTo(-1);
+  }
+
+  /** Returns the dependencies of saved posts in CHAT on {@code postCount} lost posts in JOBS. */
+  private List<Dependency> losePosts(int postCount) {
+    List<Dependency> lost = postUnsavedJobs(postCount);
+    loseStore();
+    return lost;
+  }
+
+  private List<Dependency> postUnsavedJobs(int postCount) {
+    author.links.forEach(
+        link ->
+            link.filter =
+                frame ->
+                    frame instanceof ChannelFrame other && other.channel().equals(JOBS)
+                        ? null
+                        : frame);
+    List<Long> chatIds = new ArrayList<>();
+    for (int count = 0; count < postCount; count++) {
+      postMessage(JOBS);
+      chatIds.add(postMessage(CHAT));
+    }
+    fleet.advanceTime(3_000);
+    return chatIds.stream().map(id -> readHeader(CHAT, id).dependencies().get(0)).toList();
+  }
+
+  private void loseStore() {
+    author.restartWithEmptyDisk();
+    followChannels();
+  }
+
+  private void followChannels() {
+    author.service.followChannel(CHAT);
+    author.service.followChannel(JOBS);
+  }
+
+  private void linkToAllHolders() {
+    fleet.linkToAll(author, chatHolders);
+    fleet.linkToAll(author, jobHolders);
+    fleet.advanceTime(4_000);
+  }
+
+  private long postMessage(ChannelId channel) {
+    Post post = fleet.createPost(10);
+    author.service.postMessage(channel, post, failure -> {});
+    return post.id();
+  }
+
+  private MessageHeader readHeader(ChannelId channel, long postId) {
+    FakeLog log = author.store.openLog(channel);
+    return log.readPost(log.findOwnPost(postId)).header();
+  }
+
+  private Dependency getDependency(ChannelId channel, long postId) {
+    FakeLog log = author.store.openLog(channel);
+    FeedPosition position = log.findOwnPost(postId);
+    return new Dependency(channel, position.sequence(), log.readPost(position).getTag());
+  }
+}
