@@ -39,6 +39,10 @@ final class BlockScanner implements Closeable {
     this.fileBytes = fileBytes;
   }
 
+  static BlockScanner createEmpty() {
+    return new BlockScanner((position, byteCount) -> ByteBuffer.allocate(0), 0);
+  }
+
   long getFileBytes() {
     return fileBytes;
   }

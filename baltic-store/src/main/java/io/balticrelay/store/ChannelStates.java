@@ -52,11 +52,6 @@ final class ChannelStates implements Closeable {
     };
   }
 
-  /** Called once a second. */
-  void runMaintenance() {
-    unreadableStates.advanceTick();
-  }
-
   int getLoadedCount() {
     return loadedStates.size();
   }

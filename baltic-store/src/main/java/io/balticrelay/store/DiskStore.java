@@ -72,6 +72,7 @@ public final class DiskStore implements MessageStore, Closeable {
             new FileCache(disk, lock),
             new SpaceReserve(disk, lock, limits.getReserveBytes()),
             new PageCache(),
+            new TickClock(),
             new RecentRecords(),
             self,
             limits,
@@ -191,10 +192,11 @@ public final class DiskStore implements MessageStore, Closeable {
   /** Checks segments, and retries failed recoveries. */
   @Override
   public void runMaintenance() {
+    context.clock().advanceTick();
     logs.values().forEach(DiskChannelLog::runMaintenance);
     verifier.runMaintenance();
     context.lock().runMaintenance();
-    channelStates.runMaintenance();
+
     for (ChannelId channel : new ArrayList<>(pruningLogs)) {
       pruningLogs.remove(channel);
       if (releasedLogs.remove(channel)) {

@@ -3,7 +3,6 @@ package io.balticrelay.store;
 import io.balticrelay.store.ActiveSegment.IndexEntry;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +26,12 @@ final class LogRecovery {
 
   /** The failure to read the index file, which the segment then replaces. */
   private @Nullable IOException indexFailure;
+
+  /**
+   * The failure to read whether the segment is deflated. The index file must then describe all of
+   * it.
+   */
+  private @Nullable IOException formFailure;
 
   private LogRecovery(
       StoreContext context,
@@ -52,7 +57,11 @@ final class LogRecovery {
       LogPrefix checkpoint,
       RecordConsumer consumer)
       throws IOException {
-    directory.ensurePlainEnd(context.files());
+    try {
+      directory.ensurePlainEnd(context.files());
+    } catch (UnreadableFileException expected) {
+      // The replay of that segment decides.
+    }
     long lastStart = directory.getStartPositions().last();
     for (long start :
         new ArrayList<>(
@@ -63,7 +72,7 @@ final class LogRecovery {
       boolean mayBeTorn =
           directory.findEndPosition(start) == lastStart
               && !hasSyncedRecord(context, directory, lastStart)
-              && !directory.isDeflated(context.files(), start);
+              && recovery.isKnownToBePlain();
       recovery.replaySegment(!mayBeTorn);
       if (mayBeTorn && start + recovery.getRecordBytes() < lastStart) {
         directory.discardLastSegment(context);
@@ -99,6 +108,14 @@ final class LogRecovery {
     }
   }
 
+  private boolean isKnownToBePlain() throws IOException {
+    try {
+      return !directory.isDeflated(context.files(), startPosition);
+    } catch (UnreadableFileException e) {
+      return false;
+    }
+  }
+
   private long getRecordBytes() {
     return unindexedRecords.isEmpty()
         ? indexedBytes
@@ -126,9 +143,10 @@ final class LogRecovery {
   /** Makes the replayed segment the log's last. */
   private ActiveSegment activateSegment() throws IOException {
     long recordBytes = getRecordBytes();
-    if (segmentFileBytes < recordBytes) {
+    if (segmentFileBytes < recordBytes || formFailure != null) {
       completeIndexFile();
-      // An append would fill the missing end with zeros, and hide the loss from the next recovery.
+      // An append would share a bad sector, or fill the missing end with zeros and so hide the
+      // loss.
       directory.addSegment(startPosition + recordBytes);
       return new ActiveSegment(context, directory, startPosition + recordBytes, 0, 0, List.of());
     }
@@ -148,6 +166,22 @@ final class LogRecovery {
             < (isSealed ? maxSegmentBytes : Math.min(maxSegmentBytes, segmentFileBytes))) {
       throw indexFailure;
     }
+    if (formFailure != null
+        && getRecordBytes()
+            != (isSealed
+                ? maxSegmentBytes
+                : Disk.readFileBytes(directory.getSegmentPath(startPosition)))) {
+      throw formFailure;
+    }
+  }
+
+  private BlockScanner scanSegment() throws IOException {
+    try {
+      return directory.scanSegment(context, startPosition);
+    } catch (UnreadableFileException e) {
+      formFailure = e;
+      return BlockScanner.createEmpty();
+    }
   }
 
   private BlockScanner scanIndex() {
@@ -155,13 +189,13 @@ final class LogRecovery {
       return new BlockScanner(context.disk(), directory.getIndexPath(startPosition));
     } catch (IOException e) {
       indexFailure = e;
-      return new BlockScanner((position, byteCount) -> ByteBuffer.allocate(0), 0);
+      return BlockScanner.createEmpty();
     }
   }
 
   private void replayFiles(boolean isSealed) throws IOException {
     try (BlockScanner index = scanIndex();
-        BlockScanner segment = directory.scanSegment(context, startPosition)) {
+        BlockScanner segment = scanSegment()) {
       segmentFileBytes = segment.getFileBytes();
       long checkpointBytes = checkpoint.position() - startPosition;
       // An index file that ends before the checkpoint is completed, if the segment's headers allow.

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ final class SortedRun implements RowSource {
   private final long cacheAddress;
   private final boolean isDerived;
   private volatile @Nullable Footer footer;
+
+  /** For each block whose last read has failed, the tick of the first such failure. */
+  private final Map<Long, Long> failureTicks = new ConcurrentHashMap<>();
 
   /** Reads nothing until its first use. */
   SortedRun(StoreContext context, Path path, long fileBytes) {
@@ -61,10 +66,25 @@ final class SortedRun implements RowSource {
     return readFooter().rowCount;
   }
 
+  /**
+   * For a search, a page that has stayed unreadable counts as damaged. A merge must not drop it.
+   */
   @Override
   public RowCursor seekRow(long... key) throws IOException {
-    Footer root = readFooter();
-    return new TreeCursor(readPage(root.position, root.pageBytes, true), key, true);
+    RowCursor rows;
+    try {
+      Footer root = readFooter();
+      rows = new TreeCursor(readPage(root.position, root.pageBytes, true), key, true);
+    } catch (BadSectorException e) {
+      throw e.toDamage();
+    }
+    return () -> {
+      try {
+        return rows.readRow();
+      } catch (BadSectorException e) {
+        throw e.toDamage();
+      }
+    };
   }
 
   /**
@@ -115,12 +135,31 @@ final class SortedRun implements RowSource {
                   context.files().readBytes(path, position, (int) blockBytes), decoder)
               : null;
     } catch (UnreadableFileException e) {
-      throw isDerived ? new IndexDamagedException(String.valueOf(e.getMessage())) : e;
+      if (isDerived) {
+        throw new IndexDamagedException(String.valueOf(e.getMessage()));
+      }
+      long tickCount = context.clock().getTickCount();
+      long failedTickCount = tickCount - failureTicks.merge(position, tickCount, Math::min);
+      throw failedTickCount < CheckSchedule.LOSS_DELAY_TICK_COUNT ? e : new BadSectorException(e);
     }
+    failureTicks.remove(position);
     if (value == null) {
       throw new IndexDamagedException(path + " is damaged at position " + position);
     }
     return value;
+  }
+
+  /** The reads of a block have failed for a while. */
+  private static final class BadSectorException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    BadSectorException(UnreadableFileException cause) {
+      super(cause.getMessage(), cause);
+    }
+
+    IndexDamagedException toDamage() {
+      return new IndexDamagedException(String.valueOf(getMessage()));
+    }
   }
 
   private record Footer(long position, long pageBytes, long rowCount) {}

@@ -15,6 +15,7 @@ record StoreContext(
     FileCache files,
     SpaceReserve reserve,
     PageCache pages,
+    TickClock clock,
     RecentRecords recentRecords,
     MemberId self,
     StoreLimits limits,

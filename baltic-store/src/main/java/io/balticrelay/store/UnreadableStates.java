@@ -25,18 +25,11 @@ final class UnreadableStates {
 
   private final StoreContext context;
   private final Map<ChannelId, Outage> outages = new HashMap<>();
-  private long tickCount;
 
   private record Outage(long firstTick, long lastTick) {}
 
   UnreadableStates(StoreContext context) {
     this.context = context;
-  }
-
-  /** Called once a second. */
-  void advanceTick() {
-    tickCount++;
-    outages.values().removeIf(outage -> tickCount - outage.lastTick > MAX_GAP_TICK_COUNT);
   }
 
   /** Opens the state of {@code channel}. It is given up only if {@code isLogOpen}. */
@@ -48,6 +41,8 @@ final class UnreadableStates {
     try {
       state = StateMap.openChannelState(context, channel);
     } catch (IOException e) {
+      long tickCount = context.clock().getTickCount();
+      outages.values().removeIf(outage -> tickCount - outage.lastTick > MAX_GAP_TICK_COUNT);
       long firstTick = outages.getOrDefault(channel, new Outage(tickCount, tickCount)).firstTick;
       outages.put(channel, new Outage(firstTick, tickCount));
       if (!isLogOpen || tickCount - firstTick < DELAY_TICK_COUNT) {

@@ -154,6 +154,65 @@ class ReadErrorTest extends SmallStoreFixture {
     }
   }
 
+  @Test
+  void skipsHoldersThatStayUnreadableWithoutDroppingThem() throws IOException {
+    savePosts(1, 10);
+    store.close();
+    List<Path> runs = TestStore.listFiles(store.directory, ".*run");
+    store.disk.isUnreadable = runs::contains;
+    store.openStore();
+
+    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+
+    assertThat(store.store.getOutbox().containsPost(CHANNEL, 999)).isFalse();
+    savePosts(11, 60);
+    store.disk.isUnreadable = path -> false;
+    assertThat(store.store.getOutbox().getHolders(CHANNEL, 1)).containsExactly(BOB);
+  }
+
+  @Test
+  void skipsTombstonesThatStayUnreadable() throws IOException {
+    store.appendSingly(feed);
+    store.pruneBefore(store.getLog().getAppendPosition());
+    store.restartStore();
+    store.disk.isUnreadable = path -> path.toString().endsWith(Tombstones.SUFFIX);
+    assertThatThrownBy(() -> store.getLog().mayBeBelowOwnFloor(head.post()))
+        .hasMessageContaining("Input/output error");
+
+    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+
+    assertThat(store.getLog().mayBeBelowOwnFloor(head.post())).isFalse();
+    store.disk.isUnreadable = path -> false;
+    assertThat(store.getLog().mayBeBelowOwnFloor(head.post())).isTrue();
+  }
+
+  @Test
+  void opensAndRepairsLogWhoseOnlySegmentStaysUnreadable() throws IOException {
+    store.appendSingly(feed.subList(0, 2));
+    store.restartStore();
+    store.disk.unreadableFile = store.listSegments().getSegmentPath(0);
+    store.getLog();
+    store.advanceTime(2 * CheckSchedule.LOSS_DELAY_TICK_COUNT);
+
+    store.appendSingly(feed.subList(0, 3));
+
+    store.restartStore();
+    store.assertDelivered(feed.subList(0, 3));
+  }
+
+  @Test
+  void failsOpeningWhileUnindexedRecordsAreUnreadable() throws IOException {
+    store.appendSingly(feed.subList(0, 2));
+    store.restartStore();
+    store.deleteFiles(".*index");
+    store.disk.unreadableFile = store.listSegments().getSegmentPath(0);
+
+    assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+
+    store.disk.unreadableFile = null;
+    store.assertDelivered(feed.subList(0, 2));
+  }
+
   private void savePosts(int firstPostId, int lastPostId) {
     for (int postId = firstPostId; postId <= lastPostId; postId++) {
       store.store.getOutbox().markSaved(CHANNEL, postId, List.of(BOB));
