@@ -7,13 +7,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One subscription's view of a channel's stream. */
 final class ChannelSource implements MessageSource {
   private final String name;
   private final Supplier<ChannelReader> readerSupplier;
   private final MessageFactory messageFactory;
-  private Consumer<ChannelReader> startCheck;
+  private final Consumer<ChannelReader> startCheck;
+
+  /** The offset that has passed the start check, or -1. Its cursor has no prefix hash. */
+  private long startOffset = -1;
+
+  /** The prefix hash at that offset, unless it was pruned. */
+  private @Nullable Integer startHash;
 
   /**
    * For a reader from offset 0, the last offset at its first read. It skips leading gaps to there.
@@ -32,6 +39,16 @@ final class ChannelSource implements MessageSource {
     this.startCheck = startCheck;
   }
 
+  /** A recovery can replace the log at any time, so this follows the read. */
+  private void requirePrefix(ChannelReader reader, Cursor cursor) {
+    Integer expectedHash =
+        cursor.offset() == startOffset ? startHash : Integer.valueOf(cursor.prefixHash());
+    if (expectedHash != null && !reader.hasPrefix(cursor.offset(), expectedHash)) {
+      throw MessageSource.createMismatchException(
+          "the stream up to offset " + cursor.offset() + " is not the one that was read");
+    }
+  }
+
   /** Offset 0 stands for the oldest message that retention has kept. */
   @Override
   public Batch readBatch(Cursor cursor, int maxCount, int maxPayloadBytes) {
@@ -42,13 +59,17 @@ final class ChannelSource implements MessageSource {
     historyEnd = cursor.offset() == 0 ? reader.getMessageCount() : historyEnd;
     try {
       long afterOffset = Math.max(cursor.offset(), reader.getFloorOffset());
-      startCheck.accept(reader);
-      startCheck = checkedReader -> {};
+      if (startOffset < 0) {
+        startCheck.accept(reader);
+        startHash = cursor.offset() == afterOffset ? reader.getPrefixHash(afterOffset) : null;
+        startOffset = cursor.offset();
+      }
       hadMore = afterOffset < reader.getMessageCount();
       List<StoredMessage> stored =
           cursor.offset() == afterOffset
               ? reader.read(afterOffset, maxCount, maxPayloadBytes)
               : List.of();
+      requirePrefix(reader, cursor);
       boolean isGapNext = cursor.offset() == afterOffset;
       if (stored.isEmpty() && hadMore && reader.isGap(afterOffset + 1)) {
         afterOffset = reader.findGapEnd(afterOffset + 1);

@@ -6,6 +6,8 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.HistoryPage;
 import io.balticrelay.store.StoredMessage;
 import java.nio.ByteBuffer;
@@ -40,7 +42,31 @@ final class HistoryReader {
               return new ProtocolSnapshot(preview, isCaughtUp);
             })
         .thenCompose(
-            snapshot -> engine.diskReads.supplyResult(() -> readPage(name, query, snapshot)));
+            snapshot ->
+                engine
+                    .diskReads
+                    .supplyResult(() -> readPage(name, query, snapshot))
+                    .handle(
+                        (history, failure) ->
+                            failure == null
+                                ? CompletableFuture.completedFuture(history)
+                                : repeatRead(name, query, snapshot, failure))
+                    .thenCompose(result -> result));
+  }
+
+  /** Reads once more after the rebuild, if {@code failure} is damage to the index. */
+  private CompletableFuture<History> repeatRead(
+      String name, HistoryQuery query, ProtocolSnapshot snapshot, Throwable failure) {
+    if (!(failure.getCause() instanceof StoreException cause
+        && ChannelReader.isIndexDamage(cause))) {
+      return ProtocolCalls.createFailedFuture(failure);
+    }
+    return engine
+        .calls
+        .supplyResult(
+            task -> engine.store.awaitRecovery(ChannelId.fromName(name), task), () -> snapshot)
+        .thenCompose(
+            unused -> engine.diskReads.supplyResult(() -> readPage(name, query, snapshot)));
   }
 
   /** Messages that cannot be decrypted do not count, so a page is full or the last one. */

@@ -40,7 +40,7 @@ interface MessageSource {
     /** Another read makes progress. */
     AVAILABLE,
     NONE,
-    /** Unknown until the log is open, which a delivery reports. */
+    /** Unknown until the log is open with an intact index, which a delivery reports. */
     OPENING,
 
     /** A damaged message, which a peer must supply again. */

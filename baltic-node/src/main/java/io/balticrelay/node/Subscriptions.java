@@ -136,12 +136,7 @@ final class Subscriptions {
       if (!ChannelReader.isIndexDamage(e)) {
         throw e;
       }
-      return new MessageSource.Batch(
-          List.of(),
-          cursor,
-          ChannelReader.isOpening(e)
-              ? MessageSource.Remainder.OPENING
-              : MessageSource.Remainder.DAMAGED);
+      return new MessageSource.Batch(List.of(), cursor, MessageSource.Remainder.OPENING);
     }
   }
 

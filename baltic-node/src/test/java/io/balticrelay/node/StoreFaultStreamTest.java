@@ -16,8 +16,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
@@ -52,7 +54,7 @@ class StoreFaultStreamTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true})
+  @ValueSource(booleans = {false, true})
   void tellsOpenReaderThatLogWasReplaced(boolean isDeviceStream) throws Exception {
     author.storeMessages("chat");
     deployment.createBuilder("other");
@@ -90,6 +92,37 @@ class StoreFaultStreamTest {
     Files.move(intact, segment, StandardCopyOption.REPLACE_EXISTING);
     assertThat(decodePayloads(readMessages(node.subscribe("chat", 0), 2)))
         .containsExactly("1001", "1002");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForRebuildOfIndexThatAReadFindsDamaged(boolean isHistory) throws Exception {
+    for (int timestamp = 1003; timestamp < 7000; timestamp++) {
+      author.signMessages("chat", timestamp);
+    }
+    author.storeMessages("chat");
+    BalticNode node = startNode("chat");
+    awaitResult(node.getHistoryFloor("chat"));
+    try (Stream<Path> files = Files.list(getLogDirectory("device"))) {
+      Path run =
+          files
+              .filter(file -> file.toString().endsWith(".run"))
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .orElseThrow();
+      byte[] bytes = Files.readAllBytes(run);
+      for (int index = 10; index < bytes.length; index += 200) {
+        bytes[index] ^= 1;
+      }
+      Files.write(run, bytes);
+    }
+
+    List<Message> messages =
+        isHistory
+            ? awaitResult(node.readHistory("chat", HistoryQuery.NEWEST.withLimit(1000))).messages()
+            : awaitResult(node.subscribe("chat", 0).readAvailable());
+
+    assertThat(messages).hasSizeGreaterThanOrEqualTo(1000);
+    assertThat(awaitResult(node.getStatus()).storage().recentFailure()).contains("is damaged");
   }
 
   @Test

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,13 @@ final class ChannelIndex {
   private final SegmentDirectory directory;
   private final RecordReader.DamageHandler damageHandler;
   private final FeedTable feeds;
+
+  /** The feeds that lack a head in the vector, because its message was unreadable or damaged. */
+  private final Set<MemberId> headlessAuthors = new LinkedHashSet<>();
+
+  /** For each feed with lost messages, the end of its longest branch that has one. */
+  private final Map<MemberId, Long> damagedFeedLengths = new HashMap<>();
+
   private final HeadIndex heads = new HeadIndex();
   private final HeadIndex floorEnds = new HeadIndex();
   private final Set<MemberId> openFloorAuthors = new TreeSet<>();
@@ -236,6 +245,22 @@ final class ChannelIndex {
       }
     }
     finishChanges(changedFeeds);
+  }
+
+  /** Reads the omitted heads again, and returns whether the vector has gained one. */
+  synchronized boolean restoreHeads() throws IOException {
+    int previousCount = headlessAuthors.size();
+    Set<Feed> changedFeeds = new LinkedHashSet<>();
+    for (MemberId author : new ArrayList<>(headlessAuthors)) {
+      beginChange(author, changedFeeds);
+    }
+    finishChanges(changedFeeds);
+    return headlessAuthors.size() < previousCount;
+  }
+
+  /** Implements {@link ChannelLog#getDamagedFeedLength}. */
+  long getDamagedFeedLength(MemberId author) {
+    return damagedFeedLengths.getOrDefault(author, 0L);
   }
 
   /** Raises the floors. The next checkpoint makes that durable. */
@@ -451,6 +476,23 @@ final class ChannelIndex {
     long author = feed.getAuthor().value();
     floorEnds.getItems(author, author).forEach(floorEnds::removeItem);
     openFloorAuthors.remove(feed.getAuthor());
+    headlessAuthors.remove(feed.getAuthor());
+    damagedFeedLengths.remove(feed.getAuthor());
+  }
+
+  /** Without a result, the check of that segment sets a lower head, or a later read succeeds. */
+  private @Nullable Hash readHeadHash(Feed feed, Branch branch) throws IOException {
+    Hash hash = null;
+    try {
+      hash =
+          createRecordReader().readHash(feed.getAuthor(), branch, branch.getLastIntactSequence());
+    } catch (UnreadableFileException expected) {
+      // Handled like damage.
+    }
+    if (hash == null) {
+      headlessAuthors.add(feed.getAuthor());
+    }
+    return hash;
   }
 
   /** Reads from the disk only for a head below a lost message. */
@@ -460,10 +502,7 @@ final class ChannelIndex {
     for (Branch branch : feed.findHeadBranches()) {
       long sequence = branch.getLastIntactSequence();
       Hash hash =
-          sequence == branch.getLastSequence()
-              ? branch.getLastHash()
-              : createRecordReader().readHash(feed.getAuthor(), branch, sequence);
-      // If that record is damaged too, the check of its segment sets a lower head.
+          sequence == branch.getLastSequence() ? branch.getLastHash() : readHeadHash(feed, branch);
       FeedPosition head = hash == null ? null : new FeedPosition(feed.getAuthor(), sequence, hash);
       // A floor's branch has copies of the messages that follow a lost one.
       if (head != null
@@ -478,6 +517,9 @@ final class ChannelIndex {
       hasMessageAboveHeads |= sequence > maxHeadSequence && branch.isAvailable(sequence);
       if (branch.getFloorSequence() > 0) {
         mayHaveFloors = true;
+      }
+      if (branch.hasLostMessages()) {
+        damagedFeedLengths.merge(feed.getAuthor(), branch.getLastSequence(), Math::max);
       }
       if (branch.hasOpenFloor()) {
         openFloorAuthors.add(feed.getAuthor());

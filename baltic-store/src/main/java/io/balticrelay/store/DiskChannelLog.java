@@ -52,6 +52,8 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   /** Held by a running recovery, which writes files. */
   private final Object recoveryLock = new Object();
 
+  private final List<Runnable> recoveryTasks = new ArrayList<>();
+
   /**
    * Opens the log. While it indexes many records, it passes positions to {@code progressListener}.
    */
@@ -346,6 +348,20 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public long getDamagedFeedLength(MemberId author) {
+    return log.getIndex().getDamagedFeedLength(author);
+  }
+
+  /** Implements {@link DiskStore#awaitRecovery}. */
+  void awaitRecovery(Runnable task) {
+    if (log.isRecoveryRequired() || isRecoveryRunning) {
+      recoveryTasks.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  @Override
   public boolean isPruning() {
     return log.isPruning();
   }
@@ -492,6 +508,8 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
                 isRecoveryRunning = false;
                 // After a failure, appends and syncs keep failing, and each failed sync retries.
                 isRecoveryPending = recovered == null;
+                recoveryTasks.forEach(context.committer()::scheduleTask);
+                recoveryTasks.clear();
                 if (recovered != null) {
                   log = recovered;
                   context.listener().onDamage(channel);

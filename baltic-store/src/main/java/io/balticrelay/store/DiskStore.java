@@ -177,6 +177,19 @@ public final class DiskStore implements MessageStore, Closeable {
     return loader.isRebuilding(channel);
   }
 
+  /**
+   * Like {@link #prepareLog}, but also waits for one attempt to rebuild an index that a read has
+   * found damaged.
+   */
+  public void awaitRecovery(ChannelId channel, Runnable task) {
+    DiskChannelLog log = logs.get(channel);
+    if (log == null) {
+      prepareLog(channel, task);
+    } else {
+      log.awaitRecovery(task);
+    }
+  }
+
   /** Returns whether the log of {@code channel} is open. Any thread may call it. */
   public boolean isLogOpen(ChannelId channel) {
     return logs.containsKey(channel);

@@ -26,6 +26,8 @@ final class OpenLog implements Closeable {
   /** A pruning proceeds in steps of this many segments, so that a restart loses little work. */
   private static final int PRUNING_STEP_SEGMENT_COUNT = 4;
 
+  private static final int FLOOR_RETRY_TICK_COUNT = 10;
+
   private final ChannelId channel;
   private final StoreContext context;
   private final SegmentDirectory directory;
@@ -309,6 +311,20 @@ final class OpenLog implements Closeable {
   /** Called once a second. */
   void runMaintenance() {
     checkSchedule.advanceTick(durableEnd.position());
+    if (context.clock().getTickCount() % FLOOR_RETRY_TICK_COUNT == 0
+        && checkpointFailure != null
+        && !isCheckpointRunning
+        && floors.isStale(index.getView().getFloor().position())) {
+      requestCheckpoint();
+    }
+    if (!isClosed) {
+      updateIndex(
+          () -> {
+            if (index.restoreHeads()) {
+              context.listener().onDamage(channel);
+            }
+          });
+    }
   }
 
   /**
@@ -597,8 +613,9 @@ final class OpenLog implements Closeable {
         () -> {
           if (!abandonedSpans.equals(previousSpans)) {
             index.setLost(previousSpans, false);
-            index.setLost(abandonedSpans, true);
           }
+          // A repair clears the marks, and may be unreadable too.
+          index.setLost(abandonedSpans, true);
           index.setLost(result.damagedSpans(), true);
         });
     long availableCount = index.getAvailableCount();

@@ -121,6 +121,24 @@ class FloorFilesTest extends SmallStoreFixture {
     assertRetained(floorOffset);
   }
 
+  @Test
+  void migratesFloorOfFormat3OnceDiskHasSpaceAgain() throws IOException {
+    long floorOffset = pruneLog();
+    writeFloorOfFormat3();
+    store.disk.freeBytes = 0;
+    store.restartStore();
+    store.getLog();
+    store.advanceTime(20);
+
+    store.disk.freeBytes = Long.MAX_VALUE;
+    store.advanceTime(10);
+
+    store.close();
+    store.deleteFiles(".*run");
+    store.openStore();
+    assertRetained(floorOffset);
+  }
+
   private void writeFloorOfFormat3() throws IOException {
     StoreContext context = store.store.getContext();
     Path logDirectory = store.getLogDirectory();

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read error shows neither damage nor absence. */
 class ReadErrorTest extends SmallStoreFixture {
@@ -211,6 +213,64 @@ class ReadErrorTest extends SmallStoreFixture {
 
     store.disk.unreadableFile = null;
     store.assertDelivered(feed.subList(0, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsLogUsableWhileHeadBelowDamageIsUnreadable(boolean isPermanent) throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    SegmentDirectory segments = store.listSegments();
+    Path second = segments.getSegmentPath(segments.findEndPosition(0));
+    Files.write(second, new byte[(int) Files.size(second)]);
+    store.disk.unreadableFile = segments.getSegmentPath(0);
+    store.getLog();
+    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT - 1);
+    store.restartStore();
+    assertThat(store.getLog().getHeads()).isEmpty();
+
+    store.disk.unreadableFile = isPermanent ? store.disk.unreadableFile : null;
+    store.advanceTime(2 * CheckSchedule.LOSS_DELAY_TICK_COUNT);
+
+    assertThat(store.getLog().getHeads()).hasSize(isPermanent ? 0 : 1);
+    assertThat(store.getLog().getDamagedFeedLength(ALICE)).isEqualTo(feed.size());
+    store.appendChain(feed);
+    store.syncStore();
+    store.assertDelivered(feed);
+    assertThat(store.getLog().getDamagedFeedLength(ALICE)).isZero();
+  }
+
+  @Test
+  void withdrawsMessagesAgainIfTheirRepairIsUnreadable() throws IOException {
+    store.appendSingly(feed.subList(0, 2));
+    store.restartStore();
+    store.getLog();
+    store.disk.isUnreadable = path -> path.toString().endsWith(".segment");
+    store.advanceTime(2 * CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    store.appendChain(feed.subList(0, 2));
+    assertThat(store.getLog().getHeads()).hasSize(1);
+
+    store.advanceTime(CheckSchedule.MAX_RETRY_TICK_COUNT);
+
+    assertThat(store.getLog().getHeads()).isEmpty();
+  }
+
+  @Test
+  void endsReadAtUnreadableMessageAndWakesReaderAfterTheError() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    store.getLog();
+    store.advanceTime(10);
+    store.disk.unreadableFile = store.listSegments().getSegmentPath(0);
+    assertThat(store.readMessages()).isEmpty();
+    store.runTasks();
+
+    store.disk.unreadableFile = null;
+    store.deliveryCount = 0;
+    store.advanceTime(1);
+
+    assertThat(store.deliveryCount).isPositive();
+    store.assertDelivered(feed);
   }
 
   private void savePosts(int firstPostId, int lastPostId) {

@@ -206,6 +206,13 @@ public interface ChannelLog {
   /** Returns the last value of {@link #storeRetentionProof}, or an empty array. */
   byte[] getRetentionProof();
 
+  /**
+   * Returns the length that a feed has once its damaged messages are repaired, or 0 without any.
+   */
+  default long getDamagedFeedLength(MemberId author) {
+    return 0;
+  }
+
   /** Returns the number of held messages. */
   long getMessageCount();
 

@@ -282,7 +282,7 @@ public final class FetchScheduler {
                         || (canSplit
                             && (feed.getMinSplitCount() <= maxMessageCount
                                 || feed.missingCount > longFeedCount)))
-                    && (!isPaused || feed.isUrgent)
+                    && (!isPaused || feed.isUrgent || feed.isRepair)
                     && !(isFallback && hasRegularSource(download, feed)));
     if (!claims.isEmpty()) {
       pipeline.sendRequest(

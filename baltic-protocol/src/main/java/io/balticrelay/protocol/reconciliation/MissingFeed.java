@@ -41,6 +41,11 @@ final class MissingFeed {
   /** Whether a post waits for this feed. */
   boolean isUrgent;
 
+  /**
+   * Whether the log has lost messages of the feed. Readers wait for them, also in a paused channel.
+   */
+  boolean isRepair;
+
   /** Whether a range has failed to attach to the longest branch. */
   boolean isForked;
 

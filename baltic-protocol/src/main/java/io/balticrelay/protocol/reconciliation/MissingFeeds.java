@@ -10,6 +10,7 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.Counter;
+import io.balticrelay.protocol.signaling.Offer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -277,6 +278,8 @@ final class MissingFeeds {
     float orderWeight = 1 + (MAX_ORDER_WEIGHT - 1) * context.getRandom().nextFloat();
     MissingFeed feed = new MissingFeed(head.author(), orderWeight);
     feed.isUrgent = head.author().equals(context.getSelf());
+    feed.isRepair =
+        channel.getFeedEnd(head.author()) < channel.getLog().getDamagedFeedLength(head.author());
     feed.storedSequence = channel.getFeedEnd(feed.author);
     return feed;
   }
@@ -328,6 +331,7 @@ final class MissingFeeds {
       return;
     }
     feed.storedSequence = channel.getFeedEnd(author);
+    feed.isRepair = feed.storedSequence < channel.getLog().getDamagedFeedLength(author);
     removeOffers(
         feed, offer -> offer.head.sequence() <= feed.storedSequence && !isMissing(offer.head));
     for (MissingFeed.Offer offer : feed.offers) {
@@ -352,6 +356,11 @@ final class MissingFeeds {
     for (MissingFeed feed : new ArrayList<>(feeds.values())) {
       feed.offers.forEach(offer -> offer.forkResolver = null);
       feed.offers.forEach(this::applyStartSequence);
+      // If the feed has grown without an append, nothing would drain them. They are fetched again.
+      while (!feed.reorderBuffer.isEmpty()
+          && feed.reorderBuffer.firstKey() <= channel.getFeedEnd(feed.author) + 1) {
+        removeFirstBufferedRange(feed);
+      }
       refreshFeed(feed.author);
     }
   }

@@ -73,7 +73,7 @@ final class OfferQueue {
     if (offer.isExpired || offer.isBlocked) {
       return Long.MAX_VALUE / 2 + offer.refusedSinceMillis;
     }
-    if (feed.isUrgent) {
+    if (feed.isUrgent || feed.isRepair) {
       return URGENT_EPOCH;
     }
     if (offer.refusedSinceMillis >= 0 && feed.claims.isEmpty()) {

@@ -35,6 +35,8 @@ import java.util.function.LongPredicate;
 
 /** A channel log in memory. */
 final class FakeLog implements ChannelLog {
+  final Map<MemberId, Long> damagedFeedLengths = new HashMap<>();
+
   /** Whether {@link #readRanges} reports a transient failure. */
   boolean isReadFailing;
 
@@ -50,7 +52,7 @@ final class FakeLog implements ChannelLog {
   private final MemberId self;
   private final BooleanSupplier isDiskFull;
   private final Executor callbackExecutor;
-  private final List<VerifiedRange> ranges = new ArrayList<>();
+  final List<VerifiedRange> ranges = new ArrayList<>();
   private final Map<FeedPosition, Message> messages = new LinkedHashMap<>();
   private final Map<MemberId, List<FeedPosition>> heads = new HashMap<>();
   private final HeadIndex headIndex = new HeadIndex();
@@ -94,6 +96,11 @@ final class FakeLog implements ChannelLog {
 
   List<VerifiedRange> getRanges() {
     return List.copyOf(ranges);
+  }
+
+  @Override
+  public long getDamagedFeedLength(MemberId author) {
+    return damagedFeedLengths.getOrDefault(author, 0L);
   }
 
   void truncateRanges(int rangeCount) {

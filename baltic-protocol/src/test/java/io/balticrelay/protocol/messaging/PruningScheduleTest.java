@@ -23,7 +23,7 @@ class PruningScheduleTest extends RetentionFleet {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void countsNoSharedStepAfterRestartsOrSuspensionsOfItsWitnesses(boolean areRestarted) {
-    fleet.wallClockOffsetMillis += 400 * DAY_MILLIS;
+    laptops.subList(1, 4).forEach(witness -> witness.wallClockOffsetMillis = 400 * DAY_MILLIS);
     fleet.advanceTime(2_000);
     for (int count = 0; count < 2 && !areRestarted; count++) {
       for (int index = 1; index < laptops.size(); index++) {
