@@ -6,7 +6,7 @@ After `cp -a BACKUP/. store/`, the holder acknowledged a post whose predecessors
 
 **Cause.** `cp` overwrites in place, and `StoreLock` compared only the identity of `lock`.
 
-**Fix.** The node sets the modification time of `lock` at its start and in each second with a sync, and every commit compares it.
+**Fix.** The node sets the modification time of `lock` in whole seconds, which `cpio -a` preserves, at its start and in each second with a sync, and every commit compares it.
 A token in the file was rejected: it needs space on a full disk, and a descriptor that an interrupt can close.
 
 **Cost.** One more `stat` in each commit. `touch store/lock` stops a node's syncs until a restart.

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,32 +42,40 @@ final class HistoryReader {
                   query.includesPreview ? List.copyOf(messaging.getPreview(channel)) : List.of();
               return new ProtocolSnapshot(preview, isCaughtUp);
             })
-        .thenCompose(
-            snapshot ->
-                engine
-                    .diskReads
-                    .supplyResult(() -> readPage(name, query, snapshot))
-                    .handle(
-                        (history, failure) ->
-                            failure == null
-                                ? CompletableFuture.completedFuture(history)
-                                : repeatRead(name, query, snapshot, failure))
-                    .thenCompose(result -> result));
+        .thenCompose(snapshot -> readPageAfterRebuild(name, query, snapshot));
   }
 
-  /** Reads once more after the rebuild, if {@code failure} is damage to the index. */
-  private CompletableFuture<History> repeatRead(
-      String name, HistoryQuery query, ProtocolSnapshot snapshot, Throwable failure) {
-    if (!(failure.getCause() instanceof StoreException cause
-        && ChannelReader.isIndexDamage(cause))) {
-      return ProtocolCalls.createFailedFuture(failure);
-    }
+  /** Reads once more after the rebuild, if the first read finds the index damaged. */
+  private CompletableFuture<History> readPageAfterRebuild(
+      String name, HistoryQuery query, ProtocolSnapshot snapshot) {
     return engine
-        .calls
-        .supplyResult(
-            task -> engine.store.awaitRecovery(ChannelId.fromName(name), task), () -> snapshot)
+        .diskReads
+        .supplyResult(() -> tryReadPage(name, query, snapshot))
         .thenCompose(
-            unused -> engine.diskReads.supplyResult(() -> readPage(name, query, snapshot)));
+            page ->
+                page.isPresent()
+                    ? CompletableFuture.completedFuture(page.get())
+                    : engine
+                        .calls
+                        .supplyResult(
+                            task -> engine.store.awaitRecovery(ChannelId.fromName(name), task),
+                            () -> snapshot)
+                        .thenCompose(
+                            unused ->
+                                engine.diskReads.supplyResult(
+                                    () -> readPage(name, query, snapshot))));
+  }
+
+  private Optional<History> tryReadPage(
+      String name, HistoryQuery query, ProtocolSnapshot snapshot) {
+    try {
+      return Optional.of(readPage(name, query, snapshot));
+    } catch (StoreException e) {
+      if (!ChannelReader.isIndexDamage(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Messages that cannot be decrypted do not count, so a page is full or the last one. */

@@ -4,6 +4,7 @@ import io.balticrelay.store.ActiveSegment.IndexEntry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -160,8 +161,12 @@ final class LogRecovery {
 
   private void replaySegment(boolean isSealed) throws IOException {
     replayFiles(isSealed);
-    // The unread entries may describe records that the segment has lost.
-    if (indexFailure != null
+    Path indexPath = directory.getIndexPath(startPosition);
+    // The unread entries may describe records that the segment has lost. A file that stays
+    // unreadable counts as lost itself.
+    if (indexFailure == null) {
+      context.clock().recordSuccess(indexPath);
+    } else if (context.clock().recordFailure(indexPath) < CheckSchedule.LOSS_DELAY_TICK_COUNT
         && getRecordBytes()
             < (isSealed ? maxSegmentBytes : Math.min(maxSegmentBytes, segmentFileBytes))) {
       throw indexFailure;

@@ -124,8 +124,9 @@ final class StoreLock implements Closeable {
 
   private synchronized void stampLockFile() throws IOException {
     lockFileTime = null;
-    // Files.setLastModifiedTime would open and close the file, and so release its lock.
-    boolean unused = lockPath.toFile().setLastModified(System.currentTimeMillis());
+    // Files.setLastModifiedTime would open and close the file, and so release its lock. Whole
+    // seconds survive a backup program that restores the times.
+    boolean unused = lockPath.toFile().setLastModified(System.currentTimeMillis() / 1000 * 1000);
     lockFileTime = Files.getLastModifiedTime(lockPath);
   }
 

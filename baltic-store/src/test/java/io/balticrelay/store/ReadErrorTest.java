@@ -10,6 +10,7 @@ import io.balticrelay.protocol.port.ReadStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -271,6 +272,19 @@ class ReadErrorTest extends SmallStoreFixture {
 
     assertThat(store.deliveryCount).isPositive();
     store.assertDelivered(feed);
+  }
+
+  @Test
+  void opensLogWithTornTailOnceItsIndexFileHasStayedUnreadable() throws IOException {
+    store.appendSingly(feed.subList(0, 2));
+    store.restartStore();
+    Files.write(store.listSegments().getSegmentPath(0), new byte[50], StandardOpenOption.APPEND);
+    store.disk.unreadableFile = store.listSegments().getIndexPath(0);
+    assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+
+    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+
+    store.assertDelivered(feed.subList(0, 2));
   }
 
   private void savePosts(int firstPostId, int lastPostId) {
