@@ -226,6 +226,7 @@ def check_private_channel(phone: NodeProcess, member: NodeProcess) -> None:
     with phone.run_process():
         phone.run_command("connect")
         channel = phone.run_command("create-private", member.run_command("get-id"))
+        member.run_command("follow-private", channel)
         phone.run_command("post-private", channel, "question")
         member.require_reply("question", "read-private", channel, 0)
         member.run_command("post-private", channel, "answer")

@@ -109,10 +109,10 @@ public final class ScriptedNode {
         node.addChannelMember(channel, MemberId.parse(words[1])).join();
         return channel;
       }
+      case "follow-private" -> node.followChannel(words[1]).join();
       case "post-private" ->
           node.postMessage(words[1], words[2].getBytes(StandardCharsets.UTF_8)).saved().join();
       case "read-private" -> {
-        node.followChannel(words[1]).join();
         try (Subscription messages = node.subscribe(words[1], Long.parseLong(words[2]))) {
           return new String(messages.readNext().join().get(0).copyPayload(), StandardCharsets.UTF_8);
         }

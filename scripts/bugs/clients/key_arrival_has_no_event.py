@@ -39,7 +39,7 @@ def read_counts(program: JavaProgram) -> tuple[int, int]:
 
 
 def run_scenario(cluster: Cluster) -> str:
-    contact, administrator, *_ = cluster.start_nodes([[CHANNEL]] * 4)
+    contact, administrator, other_member, _ = cluster.start_nodes([[CHANNEL]] * 4)
     device = enroll_device(cluster)
     device.start_process(offline=True)
     device.stop_process()
@@ -47,8 +47,12 @@ def run_scenario(cluster: Cluster) -> str:
     if not IS_CONTROL:
         channel = json.loads(administrator.call_api("PUT", "/v1/private-channels/hr").body)["channel"]
         administrator.call_api("PUT", f"{get_channel_path(channel)}/members/{device.id}")
+        # A post is saved only once another member can get its key.
+        administrator.call_api("PUT", f"{get_channel_path(channel)}/members/{other_member.id}")
+        other_member.call_api("PUT", get_channel_path(channel))
     post_lines(administrator, [f"note {index}" for index in range(MESSAGE_COUNT)], channel)
-    # The member joins while the administrator's phone is offline, and fetches from the replicas.
+    # The member joins while the devices with the key are offline, and fetches from the replicas.
+    other_member.set_online(False)
     administrator.set_online(False)
     program = JavaProgram(cluster, "HistoryView", device.data_directory, contact.udp_address, channel)
     time.sleep(10)
