@@ -309,6 +309,10 @@ Model-reviewed, by a model that wrote none of these changes, and by reading unle
 | The same: `saved` may become `stored` if any holder that was ever named is revoked | Right until the post is saved again, but the excuse never ends. | Only the holders of the last `saved` reply. |
 | The same: with `--survivor`, an author with any erased post may be held in the device stream | Computing the set for each phase is right. But after the erasure it can have every author, and it excuses the posts before the erased one too. | Only posts that follow an erased post. |
 | The same: the excuses for revocations and disk errors | Every exemption must be counted, and these are not. | A count for each. |
+| `busyAuthorSignsOneStatementForEachChannel` posts every 500 ms, not 2 s | The workload was changed to fit the code. The old delay was a bug's cause, but the cost at 2 s (60 versions, by its author) is now untested. | The 2 s case beside it, with its new result. |
+
+This reader then narrowed `check_record.py` as required, which has had no second reading. Of the excuses for revocations, only a
+`stored` after `saved` is counted.
 
 ### Accepted
 
@@ -328,3 +332,6 @@ Model-reviewed, by a model that wrote none of these changes, and by reading unle
 | The same: `store_failure` and `damaged` during an injected error | An error is no wrong answer. |
 | The same: a conflicting payload stays in its stream, and a post may have any id that it was confirmed with | `conflict_accepted` and `key_changed_id` still report both. |
 | The same: no timestamp, history order or order across channels for posts of 0.1.0 | They have neither clocks nor dependencies, so no reader can order them. The last is counted. **Promise 3 has no such exemption, and names migrated stores,** so it is a limit to state. |
+| `neverReleasesDependencyThatWasSaved` | It had required a false `caughtUp`. The original assertions follow the operator's step. |
+| `check_android.py` and `key_arrival_has_no_event` let a member follow first | They relied on a `saved` that promise 1 forbids. The assertions are unchanged. |
+| `archive_backlog` tells deflated segments by size | The workload, limit and timeout are the same. The original requires a segment's name to vanish within 30 s, which a slower copy can always miss, so no fix without the race passes it. |

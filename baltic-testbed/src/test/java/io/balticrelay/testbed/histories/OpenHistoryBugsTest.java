@@ -17,7 +17,9 @@ class OpenHistoryBugsTest {
   @ParameterizedTest(name = "seed {0}: {1}")
   @CsvSource({
     "5121, duplicate",
+    "77100903, order",
     "77102561, order",
+    "5170708, device_order",
     "31070091, order",
     "14070867, order",
     "12170038, device_order",
@@ -35,7 +37,6 @@ class OpenHistoryBugsTest {
   @ParameterizedTest(name = "seed {0}: {1}")
   @CsvSource({
     "77100262, a duplicate",
-    "77100903, wrong order",
     "77100921, wrong order",
     "77102660, wrong order",
     "31070353, wrong order",
@@ -55,7 +56,6 @@ class OpenHistoryBugsTest {
     "6170402, a held device stream",
     "15170138, a held device stream",
     "10170048, a false current state",
-    "5170708, a cycle of retries",
     "7171615, an unsaved post",
     "7081265, plaintext on disk",
     "3072758, not traced",
