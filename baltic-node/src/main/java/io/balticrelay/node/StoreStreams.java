@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The store's channel streams, as the input of the device stream. Thread-safe. */
 final class StoreStreams implements ChannelStreams {
@@ -159,6 +160,23 @@ final class StoreStreams implements ChannelStreams {
           entry.withDependencies(privateChannels.resolveAliases(entry.author(), dependencies)));
     }
     return entries;
+  }
+
+  @Override
+  public @Nullable StreamEntry findPosition(ChannelId channel, long offset) {
+    ChannelReader.IndexedMessage message = getReader(channel).findIndexedMessage(offset);
+    return message == null
+        ? null
+        : new StreamEntry(
+            channel,
+            offset,
+            message.author(),
+            message.sequence(),
+            0,
+            0,
+            List.of(),
+            0,
+            message.prefixHash());
   }
 
   @Override

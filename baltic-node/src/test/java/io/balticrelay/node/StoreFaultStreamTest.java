@@ -10,14 +10,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.MigrationListener;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -123,6 +126,42 @@ class StoreFaultStreamTest {
 
     assertThat(messages).hasSizeGreaterThanOrEqualTo(1000);
     assertThat(awaitResult(node.getStatus()).storage().recentFailure()).contains("is damaged");
+  }
+
+  @Test
+  void resumesDeviceStreamAfterKillWhileUnfollowedChannelIsDamaged() throws Exception {
+    author.storeMessages("chat");
+    BalticNode node = startNode("chat", "jobs");
+    Cursor cursor = readMessages(node.subscribeAll(Cursor.START), 2).get(1).cursor();
+    awaitResult(node.unfollowChannel("chat"));
+    node.abort();
+    Path segment = getLogDirectory("device").resolve("0000000000000000.segment");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(segment, bytes);
+    author.signMessages("jobs", 1003);
+    author.storeMessages("jobs");
+
+    assertThat(decodePayloads(awaitResult(startNode("jobs").subscribeAll(cursor).readAvailable())))
+        .containsExactly("1003");
+  }
+
+  @Test
+  void listsUnsavedPostsWhileSyncsOfAnotherChannelFail() throws Exception {
+    BalticNode node = startNode("chat", "jobs");
+    awaitResult(node.postMessage("jobs", new byte[1]).stored());
+    CompletableFuture<StoreException> failure = new CompletableFuture<>();
+    protocolExecutor.execute(
+        () -> {
+          store.getChannelState(CHAT).writeValue("key", new byte[1]);
+          File state = getLogDirectory("device").resolve("state").toFile();
+          // No rewrite can replace a directory.
+          boolean unused = state.delete() && state.mkdir();
+          store.syncWrites(failure::complete);
+        });
+    assertThat(awaitResult(failure)).isNotNull();
+
+    assertThat(awaitResult(node.getStoredPosts())).hasSize(1);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -158,6 +159,29 @@ public final class ChannelReader {
             log.getIndex().mayHaveFloors()
                 && log.getIndex().copyFeed(author).getBranches().stream()
                     .anyMatch(branch -> branch.getFloorSequence() == sequence - 1));
+  }
+
+  /** What the index knows of a message without a read of its record. */
+  public record IndexedMessage(MemberId author, long sequence, int prefixHash) {}
+
+  /** Returns null unless a message, which may be damaged, has {@code offset}. */
+  public @Nullable IndexedMessage findIndexedMessage(long offset) {
+    return readLog(
+            (log, end, records) -> {
+              IndexView view = records.getView();
+              Extent extent =
+                  offset <= view.getFloor().lastOffset() || offset > end.lastOffset()
+                      ? null
+                      : view.getExtentAt(offset);
+              return extent == null || extent.isGap(offset)
+                  ? Optional.<IndexedMessage>empty()
+                  : Optional.of(
+                      new IndexedMessage(
+                          new MemberId(extent.getAuthor()),
+                          extent.getSequence(offset),
+                          view.getPrefixHash(offset)));
+            })
+        .orElse(null);
   }
 
   public List<FeedFloor> getFloors(MemberId author) {

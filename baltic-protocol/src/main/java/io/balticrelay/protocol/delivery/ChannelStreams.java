@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The durable channel streams that a {@link StreamMerger} reads. */
 public interface ChannelStreams {
@@ -44,6 +45,14 @@ public interface ChannelStreams {
 
   /** Returns consecutive entries, and stops before a damaged message. A gap comes alone. */
   List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount);
+
+  /**
+   * Returns only the author, sequence number and prefix hash at {@code offset}, also of a damaged
+   * message, or null.
+   */
+  default @Nullable StreamEntry findPosition(ChannelId channel, long offset) {
+    return null;
+  }
 
   /** Returns whether the last {@link #readEntries} stopped before a message that lacks its key. */
   default boolean isAwaitingKey(ChannelId channel) {

@@ -189,7 +189,7 @@ public final class StreamMerger {
    * Repeats a delivery that followed the checkpoint.
    *
    * @param maxOffset an offset of {@code channel} that the earlier process has scanned
-   * @return false if a damaged message prevents it
+   * @return false if the channel lacks a message up to {@code offset}
    */
   public boolean replayDelivery(
       ChannelId channel, long offset, MemberId author, boolean isGap, long maxOffset) {
@@ -206,11 +206,16 @@ public final class StreamMerger {
       List<StreamEntry> entries =
           scanChannel(channel, (int) Math.min(READ_BATCH_SIZE, maxOffset - getScanOffset(channel)));
       if (entries.isEmpty()) {
-        return false;
-      }
-      if (!entries.get(0).isGap()) {
+        // The message is damaged, and an unfollowed channel would never repair it.
+        StreamEntry position = streams.findPosition(channel, getScanOffset(channel) + 1);
+        if (position == null) {
+          return false;
+        }
+        scanPositions.put(channel, new ScanPosition(position.offset(), position.prefixHash(), 0));
+        holdMessage(position, Integer.MAX_VALUE, false);
+      } else if (!entries.get(0).isGap()) {
         // A mixed run could order its messages differently from the recorded deliveries.
-        entries.forEach(entry -> holdMessage(entry, Integer.MAX_VALUE));
+        entries.forEach(entry -> holdMessage(entry, Integer.MAX_VALUE, true));
       }
     }
     HeldRun run = findRun(author, channel, offset);
@@ -277,7 +282,7 @@ public final class StreamMerger {
             && !isDetached(entry)) {
           deliverMessage(entry, output);
         } else {
-          holdMessage(entry, MAX_FEED_RUN_COUNT);
+          holdMessage(entry, MAX_FEED_RUN_COUNT, true);
           pendingAuthors.add(entry.author());
         }
       }
@@ -316,7 +321,7 @@ public final class StreamMerger {
   }
 
   /** Starts a run at each change of branch: in one queue, two forked feeds could deadlock. */
-  private void holdMessage(StreamEntry entry, int maxFeedRunCount) {
+  private void holdMessage(StreamEntry entry, int maxFeedRunCount, boolean hasContent) {
     List<HeldRun> runs = runsByAuthor.computeIfAbsent(entry.author(), author -> new ArrayList<>(1));
     HeldRun run = null;
     int feedRunCount = 0;
@@ -334,7 +339,8 @@ public final class StreamMerger {
       run = new HeldRun(entry.channel(), entry.offset() - 1);
       runs.add(run);
     }
-    if (run.buffer.size() == run.messageCount
+    if (hasContent
+        && run.buffer.size() == run.messageCount
         && (bufferWeight < MAX_BUFFER_WEIGHT || run.messageCount == 0)) {
       bufferEntry(run, entry);
     }
