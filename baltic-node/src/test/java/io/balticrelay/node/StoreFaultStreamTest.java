@@ -134,7 +134,8 @@ class StoreFaultStreamTest {
     BalticNode node = startNode("chat", "jobs");
     Cursor cursor = readMessages(node.subscribeAll(Cursor.START), 2).get(1).cursor();
     awaitResult(node.unfollowChannel("chat"));
-    node.abort();
+    node.close();
+    Files.delete(dataDirectory.resolve("store/device-stream/checkpoint")); // As after a kill.
     Path segment = getLogDirectory("device").resolve("0000000000000000.segment");
     byte[] bytes = Files.readAllBytes(segment);
     bytes[bytes.length - 1] ^= 1;

@@ -34,6 +34,9 @@ class LogRepairTest {
 
   @Test
   void appendsPostThatWasBufferedWhileItsPredecessorsCountedAsLost() {
+    follower.disconnect();
+    fleet.linkDevices(follower, author);
+    fleet.advanceTime(10_000);
     postMessages(author, 3);
     List<VerifiedRange> ranges = List.copyOf(follower.getLog().ranges);
     follower.getLog().truncateRanges(1);
@@ -46,7 +49,7 @@ class LogRepairTest {
 
     ranges.forEach(follower.getLog()::appendRange);
     follower.store.damageListener.accept(CHANNEL);
-    fleet.advanceTime(30_000);
+    fleet.advanceTime(2_000);
 
     assertThat(follower.getLog().getMessageCount()).isEqualTo(4);
   }
