@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PostRequest(Post post, @Nullable Long keyHash, @Nullable ChannelCrypto crypto) {
   /** The bits of an id that depend on the payload. */
-  static final long PAYLOAD_MASK = (1L << 40) - 1;
+  static final long PAYLOAD_MASK = Post.PAYLOAD_ID_MASK;
 
   static PostRequest fromId(byte[] payload, long postId) {
     return new PostRequest(new Post(postId, ByteBuffer.wrap(payload.clone())), null, null);
@@ -59,10 +59,7 @@ record PostRequest(Post post, @Nullable Long keyHash, @Nullable ChannelCrypto cr
 
   private static long derivePostId(
       long keyHash, ByteBuffer payload, @Nullable ChannelCrypto crypto) {
-    byte[] input = new byte[Long.BYTES + payload.remaining()];
-    ByteBuffer.wrap(input).putLong(keyHash).put(payload.duplicate());
-    long hash = Identifiers.hashToLong(input);
-    long payloadHash = crypto == null ? hash : crypto.blindHash(hash);
-    return (keyHash & ~PAYLOAD_MASK) | (payloadHash & PAYLOAD_MASK);
+    long hash = Post.hashKeyedPayload(keyHash, payload);
+    return Post.joinKeyedId(keyHash, crypto == null ? hash : crypto.blindHash(hash));
   }
 }

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +139,10 @@ final class ChannelIndex {
   /** Returns a copy that needs no monitor, and has no lost messages. */
   synchronized Feed copyFeed(MemberId author) throws IOException {
     return Feed.fromRow(getFeed(author).toRow());
+  }
+
+  synchronized Map<MemberId, Long> getDamagedFeedLengths() {
+    return new TreeMap<>(damagedFeedLengths);
   }
 
   synchronized boolean isForked(MemberId author) throws IOException {

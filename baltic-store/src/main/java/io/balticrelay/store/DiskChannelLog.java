@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
@@ -213,6 +214,11 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
         context.self(),
         (feed, records) ->
             feed.getBranches().isEmpty() ? null : new FeedMatcher(feed, records).findPost(postId));
+  }
+
+  @Override
+  public Map<MemberId, Long> getDamagedFeedLengths() {
+    return log.getIndex().getDamagedFeedLengths();
   }
 
   @Override

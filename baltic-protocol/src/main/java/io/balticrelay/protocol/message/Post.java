@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param payload shared between threads: nobody changes its bytes, position or limit
  */
 public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) {
+  /** The bits of a keyed post's id that depend on the payload. */
+  public static final long PAYLOAD_ID_MASK = (1L << 40) - 1;
+
   public static final int MAX_PAYLOAD_BYTES = 65_536;
 
   /** The limit on what encryption adds to a payload in a private channel. */
@@ -61,6 +64,24 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
   /** Returns {@link #getTag} of a post; {@code timestampMillis} is 0 if it has no header. */
   public static int computeTag(long id, long timestampMillis) {
     return (int) Identifiers.mixBits(Identifiers.mixBits(id) + timestampMillis);
+  }
+
+  /** Returns the id of a keyed post, whose high bits depend only on the key. */
+  public static long joinKeyedId(long keyHash, long payloadHash) {
+    return (keyHash & ~PAYLOAD_ID_MASK) | (payloadHash & PAYLOAD_ID_MASK);
+  }
+
+  public static long hashKeyedPayload(long keyHash, ByteBuffer payload) {
+    byte[] input = new byte[Long.BYTES + payload.remaining()];
+    ByteBuffer.wrap(input).putLong(keyHash).put(payload.duplicate());
+    return Identifiers.hashToLong(input);
+  }
+
+  /**
+   * Returns the id of a retry with this post's key. Release 0.1.0 used the key's hash as the id.
+   */
+  public long getRetryId() {
+    return header == null ? joinKeyedId(id, hashKeyedPayload(id, payload)) : id;
   }
 
   /** Returns whether {@code other}, which has the same author and id, has the same plaintext. */

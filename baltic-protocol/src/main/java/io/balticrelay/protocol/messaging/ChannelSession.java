@@ -38,6 +38,7 @@ import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.wire.FrameTypes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -442,6 +443,12 @@ final class ChannelSession
   void onLogDamaged() {
     floors.onLogDamaged();
     replication.onLogDamaged();
+    // The watermark covers the own feed.
+    for (Map.Entry<MemberId, Long> feed : channel.getLog().getDamagedFeedLengths().entrySet()) {
+      if (!feed.getKey().equals(context.getSelf())) {
+        catchUp.addEvidence(feed.getKey(), feed.getValue());
+      }
+    }
     catchUp.restartComparisons();
   }
 

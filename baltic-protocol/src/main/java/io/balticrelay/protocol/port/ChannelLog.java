@@ -12,6 +12,7 @@ import io.balticrelay.protocol.message.PrefixIndex;
 import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +118,11 @@ public interface ChannelLog {
    */
   default boolean mayBeBelowOwnFloor(Post post) {
     return false;
+  }
+
+  /** Returns, for each feed with damaged messages, the end of its longest branch that has one. */
+  default Map<MemberId, Long> getDamagedFeedLengths() {
+    return Map.of();
   }
 
   /** Returns the first message from {@code minSequence} on any branch with {@link Post#getTag}. */

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -71,6 +72,9 @@ final class FeedWriter {
 
   /** The drafts that were in the outbox when the channel was opened. */
   private final Set<Long> reloadedPostIds = new HashSet<>();
+
+  /** By a draft's id, the other id of its original, a recovered post of release 0.1.0. */
+  private final Map<Long, Long> originalIds = new HashMap<>();
 
   /** The recovered messages of other channels that a post of this writer follows. */
   private final Set<Dependency> followedHeads = new HashSet<>();
@@ -337,6 +341,7 @@ final class FeedWriter {
         Post draft = drafts.removeFirst();
         draftIndex.removeDraft(draft);
         reloadedPostIds.remove(draft.id());
+        originalIds.remove(draft.id());
       }
       recoveredCount =
           Math.min(drafts.size(), Math.max(0, recoveredCount - (range == null ? postCount : 0)));
@@ -383,7 +388,8 @@ final class FeedWriter {
     List<Post> prefix = drafts.stream().limit(maxCount + 1L).collect(Collectors.toList());
     for (int index = 0; index < maxCount; index++) {
       Post draft = prefix.get(index);
-      FeedPosition position = channel.getLog().findOwnPost(draft.id());
+      FeedPosition position =
+          channel.getLog().findOwnPost(originalIds.getOrDefault(draft.id(), draft.id()));
       Post stored = position == null ? null : channel.getLog().readPost(position);
       boolean isKnown = isSamePost(stored, draft);
       payloadBytes += draft.payload().remaining();
@@ -501,10 +507,15 @@ final class FeedWriter {
     guard.onOwnMessagesFetched();
     for (Post post : range.range().posts()) {
       // A draft that retries this post needs no further position.
-      recoveredCount += draftIndex.containsId(post.id()) ? 1 : 0;
-      Post draft = draftIndex.findUnlogged(post.id());
+      long draftId =
+          drafts.isEmpty() || draftIndex.containsId(post.id()) ? post.id() : post.getRetryId();
+      recoveredCount += draftIndex.containsId(draftId) ? 1 : 0;
+      Post draft = draftIndex.findUnlogged(draftId);
       if (draft != null && isSamePost(post, draft)) {
-        draftIndex.markLogged(post.id());
+        draftIndex.markLogged(draftId);
+        if (draftId != post.id()) {
+          originalIds.put(draftId, post.id());
+        }
       }
       HeaderExtension.getSavedLengths(post.header()).forEach(savedLengths::addLength);
     }

@@ -81,6 +81,19 @@ class BacklogEvidenceTest {
     assertThat(phone.getLog().findOwnPost(postId).sequence()).isEqualTo(3_001);
   }
 
+  @Test
+  void staysBehindOnDamagedMessagesOfAnotherAuthor() {
+    List<VerifiedRange> feed = fleet.createFeed(50, 100);
+    FakeFleet.storeRanges(laptops, feed);
+    FakeFleet.storeRanges(List.of(phone), feed);
+    phone.getLog().truncateRanges(1);
+    phone.getLog().damagedFeedLengths.put(feed.get(0).range().author(), 50L);
+    phone.store.damageListener.accept(CHANNEL);
+    phone.getLog().damagedFeedLengths.clear();
+
+    assertBehindUntilHoldersReturn(fleet.addFollower(DeviceClass.LAPTOP));
+  }
+
   private void pushWhilePaused() {
     fleet.linkDevices(phone, laptops.get(1));
     laptops.get(0).postMessage();

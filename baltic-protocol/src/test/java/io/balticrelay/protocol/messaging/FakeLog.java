@@ -296,6 +296,11 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
+  public Map<MemberId, Long> getDamagedFeedLengths() {
+    return damagedFeedLengths;
+  }
+
+  @Override
   public FeedPosition findOwnPost(long postId) {
     return messages.values().stream()
         .filter(message -> message.post.id() == postId && message.position.author().equals(self))

@@ -12,6 +12,7 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -240,6 +241,20 @@ class RecoveredOrderTest {
     fleet.advanceTime(200_000);
 
     assertThat(author.service.findRelease(author.id, saved)).isEqualTo(-1);
+  }
+
+  @Test
+  void dropsRetryOfARecoveredPostOfTheFirstRelease() {
+    loseStore();
+    List<VerifiedRange> feed = fleet.extendFeed(author.authenticator, null, 1, 10);
+    FakeFleet.storeRanges(chatHolders, feed);
+    Post original = feed.get(0).range().posts().get(0);
+    Post retry = new Post(original.getRetryId(), original.payload());
+    author.service.postMessage(CHAT, retry, failure -> {});
+    linkToAllHolders();
+
+    assertThat(author.getLog().getPostIds()).containsExactly(original.id());
+    assertThat(author.getHolders(retry.id())).hasSize(3);
   }
 
   /** Returns the dependencies of saved posts in CHAT on {@code postCount} lost posts in JOBS. */
