@@ -8,5 +8,6 @@
 - **Fix:** A full disk no longer stops the requests for evidence, which now cover a gap of one message too.
 - **Cost:** Evidence can name an unsaved message. If its author and its other holders all lose their disks, the reader stays `behind` until
   `forget-backlog`. With `-Dbaltic.seedCount=150`, `RandomFaultTest` reached that state in 3 seeds (57, 102, 125) of an intermediate
-  version, and in none before; its oracle does not allow it.
+  version, and in none before.
+  That test now runs `forgetBacklog` on such a reader.
 - **Test:** `BacklogEvidenceTest#staysBehindOnOneMessageThatAFullDiskRefused`, and `scripts/bugs/storage/full_disk_false_caught_up.py`.

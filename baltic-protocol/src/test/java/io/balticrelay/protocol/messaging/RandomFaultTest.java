@@ -2,9 +2,12 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,10 +25,15 @@ class RandomFaultTest {
   /** The heads of each device's own feed just before its log lost messages. */
   private final List<FeedPosition> headsBeforeLoss = new ArrayList<>();
 
+  /** The end of each range that a device has requested and a peer has served from its log. */
+  private final Map<FakeDevice, Set<FeedPosition>> servedEnds = new HashMap<>();
+
   static LongStream listSeeds() {
-    // In seed 349 an author loses messages that exist on no other device.
+    // In seed 349 an author loses messages that exist on no other device. In seeds 57, 102 and 125
+    // a reader has evidence of a message whose holders all lose it.
     return LongStream.concat(
-        LongStream.range(0, Long.getLong("baltic.seedCount", 20)), LongStream.of(349));
+        LongStream.range(0, Long.getLong("baltic.seedCount", 20)),
+        LongStream.of(57, 102, 125, 349));
   }
 
   @ParameterizedTest
@@ -37,6 +45,7 @@ class RandomFaultTest {
     }
     for (int step = 0; step < 600; step++) {
       applyRandomEvent(fleet);
+      fleet.devices.forEach(this::recordServedEnds);
       fleet.advanceTime(fleet.random.nextInt(fleet.random.nextBoolean() ? 15 : 300));
     }
     Set<Long> survivingPostIds = new HashSet<>();
@@ -48,6 +57,8 @@ class RandomFaultTest {
       fleet.linkToAll(device, fleet.devices);
     }
     fleet.advanceTime(20_000);
+
+    forgetLostBacklogs(fleet);
 
     Map<FakeDevice, List<FeedPosition>> waitingHeads = new HashMap<>();
     for (FakeDevice device : fleet.devices) {
@@ -94,6 +105,45 @@ class RandomFaultTest {
     }
     assertThat(fleet.devices.stream().mapToInt(d -> d.getStatus().eagerPeers().size()).sum())
         .isEqualTo(2 * (DEVICE_COUNT - 1));
+  }
+
+  private void recordServedEnds(FakeDevice source) {
+    for (FakeLink link : source.links) {
+      link.filter =
+          frame -> {
+            if (frame instanceof ResponseFrame response) {
+              for (MessageRange range : response.ranges()) {
+                int tag = range.posts().get(range.posts().size() - 1).getTag();
+                FeedPosition end =
+                    source.getLog().findMessage(range.author(), range.getLastSequence(), tag);
+                if (end != null) {
+                  servedEnds.computeIfAbsent(link.target, unused -> new HashSet<>()).add(end);
+                }
+              }
+            }
+            return frame;
+          };
+    }
+  }
+
+  /**
+   * The documented recovery of a reader that was served a message which now exists on no device.
+   */
+  private void forgetLostBacklogs(FakeFleet fleet) {
+    boolean isForgotten = false;
+    for (FakeDevice device : fleet.devices) {
+      if (device.getStatus().syncState() == SyncState.BEHIND
+          && !hasLostOwnMessages(device)
+          && servedEnds.getOrDefault(device, Set.of()).stream()
+              .anyMatch(
+                  end -> fleet.devices.stream().noneMatch(other -> other.getLog().contains(end)))) {
+        device.service.forgetBacklog(FakeFleet.CHANNEL);
+        isForgotten = true;
+      }
+    }
+    if (isForgotten) {
+      fleet.advanceTime(2_000);
+    }
   }
 
   private boolean hasLostOwnMessages(FakeDevice device) {

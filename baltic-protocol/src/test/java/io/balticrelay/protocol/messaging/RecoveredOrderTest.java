@@ -177,12 +177,16 @@ class RecoveredOrderTest {
   @Test
   void releasesLostPostOfPausedChannel() {
     Dependency lost = losePosts(1).get(0);
-    jobHolders.get(0).service.postMessage(JOBS, fleet.createPost(10), failure -> {});
+    FakeDevice other = fleet.addDevice(DeviceClass.LAPTOP);
+    other.service.followChannel(JOBS);
+    fleet.linkToAll(other, jobHolders);
+    other.service.postMessage(JOBS, fleet.createPost(10), failure -> {});
     fleet.advanceTime(4_000);
     author.service.setPriority(JOBS, FetchPriority.PAUSED);
     linkToAllHolders();
     fleet.advanceTime(70_000);
 
+    assertThat(author.service.getChannelStatus(JOBS).isCaughtUp()).isFalse();
     assertThat(jobHolders.get(0).service.findRelease(author.id, lost)).isZero();
   }
 
