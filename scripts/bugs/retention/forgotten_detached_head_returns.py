@@ -4,7 +4,7 @@
 Kind: hang
 Trigger: ordinary fault
 Promise: C8, C10
-Got: `current` for about 16 s, and then `behind` until a holder returns.
+Got: `current` for at most 16 s, and then `behind` until a holder returns.
 Cause: FloorNegotiator.forgetOwedHistory records only floors. The next comparison offers the same detached head, and
   recordDetachedHead fetches it as evidence again. If the holders are lost, no command makes the channel `current` for good.
 Fix: store the forgotten detached feeds too, and request no evidence for them.
@@ -12,11 +12,11 @@ Fix: store the forgotten detached feeds too, and request no evidence for them.
 
 import sys
 
-from audit_client import follow_channel, get_progress, wait_for_condition, wait_until_current
+from audit_client import follow_channel, get_progress, wait_for_condition
 from netlab import CHANNEL, IS_CONTROL, Lab
 from retention_support import (
-    add_members, create_texts, poll_until, post_texts, require_precondition, require_promise, run_script, start_members, stop_members,
-    take_since_ms, wait_for_texts,
+    add_members, create_texts, describe_progress, poll_until, post_texts, require_precondition, require_promise, run_script,
+    start_members, stop_members, take_since_ms, wait_for_texts,
 )
 
 OBSERVATION_S = 60
@@ -41,7 +41,8 @@ def run_scenario(lab: Lab) -> str:
     wait_for_condition(lambda: get_progress(reader, CHANNEL)["syncState"] == "behind", "the reader is not behind")
     result = reader.run_cli("forget-backlog", CHANNEL)
     require_precondition(result.returncode == 0, result.stdout)
-    wait_until_current(reader, CHANNEL)
+    is_current = poll_until(lambda: get_progress(reader, CHANNEL)["caughtUp"], OBSERVATION_S)
+    require_promise(is_current, f"{OBSERVATION_S} s after forget-backlog the reader has {describe_progress(reader)}")
     is_behind = poll_until(lambda: get_progress(reader, CHANNEL)["syncState"] == "behind", OBSERVATION_S)
     require_promise(not is_behind, "the channel is behind again after forget-backlog, although no member has joined or posted")
     return f"not behind for {OBSERVATION_S} s"
