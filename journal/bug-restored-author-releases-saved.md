@@ -7,4 +7,5 @@
   the application was told is saved.
 - **Fix:** A new saved length waits 1 s for the next post, not 30 s. A store that is lost within that second can still release a saved post.
 - **Cost:** Up to one statement each second for each naming channel.
+  In virtual time, 60 pairs of posts that are 2 s apart now sign 60 versions instead of 1; pairs 500 ms apart sign 1.
 - **Test:** `RecoveredOrderTest#neverReleasesSavedPostOfBusyAuthor`, and `scripts/bugs/order/restored_author_releases_saved.py`.

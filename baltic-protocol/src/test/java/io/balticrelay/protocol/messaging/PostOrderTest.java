@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The headers that an author writes: timestamps, clocks, dependencies and their releases. */
@@ -428,19 +429,21 @@ class PostOrderTest {
     assertThat(readHeader(CHAT, chatId).dependencies()).containsExactly(getDependency(JOBS, jobId));
   }
 
-  @Test
-  void busyAuthorSignsOneStatementForEachChannel() {
+  /** A saved length waits 1 s for the next post, so a slower author signs each one. */
+  @ParameterizedTest
+  @CsvSource({"500, 1", "2000, 60"})
+  void busyAuthorSignsOneStatementForEachChannel(int intervalMillis, long expectedVersion) {
     linkToAllHolders();
 
     for (int count = 0; count < 60; count++) {
       postMessage(JOBS);
       postMessage(CHAT);
-      fleet.advanceTime(500);
+      fleet.advanceTime(intervalMillis);
     }
 
     assertThat(author.service.getStatements(CHAT).getItems(0, -1))
         .singleElement()
-        .matches(statement -> statement.version() == 1);
+        .matches(statement -> statement.version() == expectedVersion);
   }
 
   @Test
