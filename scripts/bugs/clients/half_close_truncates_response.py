@@ -5,7 +5,7 @@ Kind: promise
 Trigger: plain use
 Promise: A12, ApiConnection's Javadoc ("A client that closes its sending side still gets the responses to its complete requests")
 Got: A read of 100 messages of 64 KiB ends after 3,919,872 of 8,758,438 bytes, without the last chunk. A page of history is cut at the same size.
-Cause: CAUSE
+Cause: Not traced. The connection closes when a write first stalls after the end of the input, and ApiConnection.exceptionCaught logs nothing. The node uses the epoll transport with ALLOW_HALF_CLOSURE.
 """
 
 from __future__ import annotations
