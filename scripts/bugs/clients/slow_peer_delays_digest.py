@@ -15,7 +15,7 @@ import statistics
 import sys
 import time
 
-from clients_support import CHANNEL, IS_CONTROL, JavaProgram, enroll_device, limit_loopback_rate, require_promise, run_case
+from clients_support import IS_CONTROL, JavaProgram, enroll_device, limit_loopback_rate, require_promise, run_case
 from cluster import Cluster
 
 SLOW_HOST = "127.0.0.2"
