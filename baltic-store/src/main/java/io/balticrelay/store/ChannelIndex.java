@@ -387,9 +387,11 @@ final class ChannelIndex {
     }
     branch.setOriginReason(header.floorReason());
     getMemtable().addFloorRecord();
-    if (header.isGap() && header.floorReason() == FeedFloor.Reason.UNKNOWN) {
+    boolean hasReason = header.floorReason() != FeedFloor.Reason.UNKNOWN;
+    if (hasReason ? header.isGapDeferred() : header.isGap()) {
       branch.markAfterGap();
-    } else if (header.isGap()) {
+    }
+    if (hasReason && header.isGap()) {
       addGapExtent(branch, header);
     }
   }

@@ -145,7 +145,7 @@ public final class ChannelReader {
     }
     Extent extent = records.getView().getExtentAt(offset);
     return extent.isGap(offset)
-        ? extent.getBranch() == 0
+        ? extent.isLeadingGap()
         : log.getIndex().isLostFromStart(extent, extent.getSequence(offset));
   }
 

@@ -291,7 +291,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
-  public boolean addFloor(FeedFloor floor, boolean isGap) {
+  public boolean addFloor(FeedFloor floor, boolean isGap, boolean isGapDeferred) {
     if (floor.sequence() < 1 || floor.sequence() >= MessageHeader.MAX_CLOCK) {
       throw new IllegalArgumentException(
           "floor.sequence must be from 1 to "
@@ -301,7 +301,10 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     }
     MemberId author = floor.credential().getMemberId();
     RecordHeader header =
-        readFeed(author, (feed, records) -> new FeedMatcher(feed, records).planFloor(floor, isGap));
+        readFeed(
+            author,
+            (feed, records) ->
+                new FeedMatcher(feed, records).planFloor(floor, isGap, isGapDeferred));
     if (header == null) {
       return true;
     }

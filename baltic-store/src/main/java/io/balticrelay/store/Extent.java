@@ -18,6 +18,9 @@ final class Extent {
   private static final int MAX_TIMESTAMP_MINUS_CLOCK = 11;
   private static final int FIRST_MESSAGE = 12;
 
+  /** Replaces the first message's index in the gap of a floor without a successor. */
+  private static final int DEFERRED_GAP_INDEX = 1;
+
   private final long[] row;
   private final int offsetKeyStart;
   private final int feedKeyStart;
@@ -43,7 +46,7 @@ final class Extent {
     row[3] = branch.getLastSequence();
     row[4] = lastOffset;
     row[5] = position;
-    row[6] = start;
+    row[6] = header.isGapDeferred() ? DEFERRED_GAP_INDEX : start;
     row[BODY_BYTES] = header.bodyBytes();
     row[IS_DELIVERED] =
         header.isFloor() || Placement.isRepeated(header.placements()[start]) ? 0 : 1;
@@ -125,6 +128,11 @@ final class Extent {
   /** Takes an offset of which this is the first extent that ends at it or later. */
   boolean isGap(long offset) {
     return !isDelivered() || offset <= getLastOffset() - getCount();
+  }
+
+  /** Returns whether the extent's gap is not between two messages of one feed. */
+  boolean isLeadingGap() {
+    return getBranch() == 0 || (getCount() == 0 && getFirstIndex() == DEFERRED_GAP_INDEX);
   }
 
   long getSequence(long offset) {

@@ -199,19 +199,22 @@ final class FeedMatcher {
   /**
    * Returns the record that adds {@code floor} or changes its reason, or null if none is needed.
    */
-  @Nullable RecordHeader planFloor(FeedFloor floor, boolean isGap) throws IOException {
+  @Nullable RecordHeader planFloor(FeedFloor floor, boolean isGap, boolean isGapDeferred)
+      throws IOException {
     Branch attached = findAttachment(floor.sequence(), floor.hash());
     if (attached == null) {
       // Readers find the gaps among the lost messages at their own offsets.
       boolean wasHeld =
           findOwner(floor.sequence(), floor.hash().getShortHash(), floor.hash(), 0) != null;
-      return RecordHeader.fromFloor(floor, Placement.NO_BRANCH, isGap && !wasHeld);
+      return RecordHeader.fromFloor(
+          floor, Placement.NO_BRANCH, isGap && !wasHeld, isGapDeferred && !wasHeld);
     }
     return attached.hasOpenFloor()
             && attached.getFloorSequence() == floor.sequence()
             && floor.reason() != FeedFloor.Reason.UNKNOWN
             && floor.reason() != attached.getFloorReason()
-        ? RecordHeader.fromFloor(floor, attached.getIndex(), isGap && attached.isEmpty())
+        ? RecordHeader.fromFloor(
+            floor, attached.getIndex(), isGap && attached.isEmpty(), isGapDeferred)
         : null;
   }
 

@@ -20,6 +20,7 @@ import java.util.Objects;
  * @param format the store format that wrote it: 2 or 3. Format 2 has no clocks and no placements.
  * @param isGap for a floor, whether readers must be told of it; for messages, whether an offset is
  *     left out before them to tell readers that
+ * @param isGapDeferred for a floor, whether its first successor also follows a gap
  * @param floorReason a floor's reason. The gap of a floor with a known one takes an offset at once,
  *     and otherwise before the floor's first successor.
  * @param credential the encoded credential of a floor or of a feed's first message, else empty
@@ -36,6 +37,7 @@ import java.util.Objects;
 record RecordHeader(
     int format,
     boolean isGap,
+    boolean isGapDeferred,
     FeedFloor.Reason floorReason,
     MemberId author,
     long firstSequence,
@@ -62,11 +64,17 @@ record RecordHeader(
   /** Without it, a floor's clock bounds its timestamps too. */
   private static final int FLOOR_TIMESTAMP_FLAG = 2;
 
-  /** The position of {@code floorReason} in the flags. Higher values are reserved. */
+  /** The position of {@code floorReason} in the flags. */
   private static final int REASON_SHIFT = 2;
 
+  /** The higher flags are reserved. */
+  private static final int DEFERRED_GAP_FLAG = 16;
+
   private static final int MAX_FLAGS =
-      GAP_FLAG | FLOOR_TIMESTAMP_FLAG | (FeedFloor.Reason.PRUNED.code << REASON_SHIFT);
+      DEFERRED_GAP_FLAG
+          | GAP_FLAG
+          | FLOOR_TIMESTAMP_FLAG
+          | (FeedFloor.Reason.PRUNED.code << REASON_SHIFT);
 
   private static final int CREDENTIAL_BYTES =
       Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES;
@@ -108,7 +116,7 @@ record RecordHeader(
   }
 
   /** Takes the {@code branch} that begins at {@code floor}, or {@link Placement#NO_BRANCH}. */
-  static RecordHeader fromFloor(FeedFloor floor, int branch, boolean isGap) {
+  static RecordHeader fromFloor(FeedFloor floor, int branch, boolean isGap, boolean isGapDeferred) {
     return allocateHeader(
             3,
             floor.credential().getMemberId(),
@@ -120,7 +128,7 @@ record RecordHeader(
             floor.hash(),
             floor.clock(),
             floor.timestampMillis())
-        .copyWith(isGap, floor.reason(), 0, 0);
+        .copyWith(isGap, isGapDeferred, floor.reason(), 0, 0);
   }
 
   /** Reads either format. Format 3 has a zero where format 2 has the first sequence number. */
@@ -161,7 +169,14 @@ record RecordHeader(
                 floorTimestamp)
             .copyWith(
                 (flags & GAP_FLAG) != 0,
-                FeedFloor.Reason.fromCode((int) flags >>> REASON_SHIFT),
+                (flags & DEFERRED_GAP_FLAG) != 0,
+                FeedFloor.Reason.fromCode(
+                    (int)
+                        WireReader.requireRange(
+                            "floorReason",
+                            (flags >>> REASON_SHIFT) & 3,
+                            0,
+                            FeedFloor.Reason.PRUNED.code)),
                 reader.readCount(count == 0 ? 0 : RecordBody.MAX_BLOCK_BYTES),
                 reader.readVarint());
     for (int index = 0; index < count; index++) {
@@ -184,6 +199,7 @@ record RecordHeader(
       writer.writeVarint(0);
       writer.writeByte(
           (isGap ? GAP_FLAG : 0)
+              | (isGapDeferred ? DEFERRED_GAP_FLAG : 0)
               | (floorTimestamp == floorClock ? 0 : FLOOR_TIMESTAMP_FLAG)
               | (floorReason.code << REASON_SHIFT));
       writer.writeVarint(previousBranch + 1L);
@@ -219,18 +235,23 @@ record RecordHeader(
   }
 
   RecordHeader withSizes(int newBodyBytes, long newSyncedBytes) {
-    return copyWith(isGap, floorReason, newBodyBytes, newSyncedBytes);
+    return copyWith(isGap, isGapDeferred, floorReason, newBodyBytes, newSyncedBytes);
   }
 
   RecordHeader withGap() {
-    return copyWith(true, floorReason, bodyBytes, syncedBytes);
+    return copyWith(true, isGapDeferred, floorReason, bodyBytes, syncedBytes);
   }
 
   private RecordHeader copyWith(
-      boolean newIsGap, FeedFloor.Reason newFloorReason, int newBodyBytes, long newSyncedBytes) {
+      boolean newIsGap,
+      boolean newIsGapDeferred,
+      FeedFloor.Reason newFloorReason,
+      int newBodyBytes,
+      long newSyncedBytes) {
     return new RecordHeader(
         format,
         newIsGap,
+        newIsGapDeferred,
         newFloorReason,
         author,
         firstSequence,
@@ -293,6 +314,7 @@ record RecordHeader(
       long floorTimestamp) {
     return new RecordHeader(
         format,
+        false,
         false,
         FeedFloor.Reason.UNKNOWN,
         author,

@@ -122,6 +122,19 @@ class PrunedPrefixTest extends SmallStoreFixture {
     assertThat(readPostIds(0)).containsExactly(1L, 2L);
   }
 
+  @Test
+  void showsGapAtEndOfFeedToReaderFromStartOnlyBeforeSuccessor() throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    store.getLog().addFloor(createPrunedFloor(10), true, true);
+    store.appendSingly(List.of(TestMessage.createAt(BOB, null, 99, 99)));
+    store.restartStore();
+    store.appendSingly(List.of(feed.get(10)));
+    store.rebuildIndex();
+
+    assertThat(listGaps()).containsExactly(4L, 6L);
+    assertThat(listGaps()).filteredOn(store.getReader()::isLeadingGap).containsExactly(4L);
+  }
+
   private FeedFloor createPrunedFloor(int sequence) {
     return feed.get(sequence - 1).toFloor().withReason(FeedFloor.Reason.PRUNED);
   }

@@ -167,9 +167,15 @@ public interface ChannelLog {
    * messages that are appended do not reach the application.
    *
    * @param isGap whether the application must be told of missing messages before it gets later ones
+   * @param isGapDeferred for a floor without a known successor: a reader from the start is told
+   *     only before the first one, and not by the gap of {@code isGap}
    * @return false if the feed has {@link #MAX_BRANCH_COUNT} branches
    */
-  boolean addFloor(FeedFloor floor, boolean isGap);
+  boolean addFloor(FeedFloor floor, boolean isGap, boolean isGapDeferred);
+
+  default boolean addFloor(FeedFloor floor, boolean isGap) {
+    return addFloor(floor, isGap, false);
+  }
 
   /**
    * Finds a late message on the chain to {@code head} such that it and all held messages before it

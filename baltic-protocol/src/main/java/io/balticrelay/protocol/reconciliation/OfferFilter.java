@@ -12,8 +12,8 @@ public interface OfferFilter {
    */
   boolean admitOffer(ChannelPeer peer, FeedPosition head);
 
-  /** Returns whether to drop the messages of {@code author} that {@code peer} sends, for now. */
-  boolean isAppendDeferred(ChannelPeer peer, MemberId author);
+  /** Returns whether to drop a range from {@code first} that {@code peer} sends, for now. */
+  boolean isAppendDeferred(ChannelPeer peer, FeedPosition first);
 
   /** Returns where to start fetching an admitted head that is not above the feed's end, or 0. */
   long getStartSequence(FeedPosition head);

@@ -176,7 +176,12 @@ final class RangeVerifier {
     if (claim != null && claim.blockedSequence > 0) {
       return;
     }
-    if (filter.isAppendDeferred(incoming.sender(), incoming.getRange().author())
+    FeedPosition first =
+        new FeedPosition(
+            incoming.getRange().author(),
+            incoming.getRange().firstSequence(),
+            incoming.verified().hashes().get(0));
+    if (filter.isAppendDeferred(incoming.sender(), first)
         || wouldUndercutFloor(incoming.getRange(), claim)) {
       if (claim != null) {
         missingFeeds.dropOffer(claim.offer);

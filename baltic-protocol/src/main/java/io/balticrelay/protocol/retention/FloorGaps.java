@@ -7,7 +7,7 @@ import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StateStore;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Decides which pruned floors readers are told of. A pruned message is at least a day old, so a
@@ -56,15 +56,21 @@ final class FloorGaps {
         && Math.abs(context.getWallTimeMillis() - wallTimeMillis) < COVER_MILLIS;
   }
 
-  /** Runs {@code writer}, which adds {@code floor} and takes whether that is a gap. */
-  void addFloor(FeedFloor floor, Consumer<Boolean> writer) {
-    MemberId author = floor.credential().getMemberId();
-    boolean isInner = log.countBranches(author) > 0;
+  /**
+   * Runs {@code writer}, which adds {@code floor} with the two gap arguments of {@link
+   * ChannelLog#addFloor}.
+   *
+   * @param isFeedEnd whether no peer is known to have a successor of the floor
+   */
+  void addFloor(FeedFloor floor, boolean isFeedEnd, BiConsumer<Boolean, Boolean> writer) {
+    boolean isKnownFeed = log.countBranches(floor.credential().getMemberId()) > 0;
+    boolean isInner = isKnownFeed && !isFeedEnd;
     boolean isRecent = isRecent(lastGapMillis);
     boolean followsInnerGap = isRecent && innerGapPosition == log.getAppendPosition();
-    boolean isGap = floor.isPruned() && isUnread(floor) && !(isInner ? followsInnerGap : isRecent);
+    boolean isUnread = floor.isPruned() && isUnread(floor);
+    boolean isGap = isUnread && !(isInner ? followsInnerGap : isRecent);
     long previousOffset = log.getLastOffset();
-    writer.accept(isGap);
+    writer.accept(isGap, isUnread && isKnownFeed && isFeedEnd);
     boolean isAdded = log.getLastOffset() > previousOffset;
     lastGapMillis = isAdded ? context.getWallTimeMillis() : lastGapMillis;
     innerGapPosition = followsInnerGap || (isAdded && isInner) ? log.getAppendPosition() : -1;

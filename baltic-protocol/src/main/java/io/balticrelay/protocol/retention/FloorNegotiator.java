@@ -83,6 +83,11 @@ public final class FloorNegotiator implements OfferFilter {
   /** The latest positions below a floor whose messages a poll has shown to be pruned. */
   private final Set<FeedPosition> expiredPositions = new LinkedHashSet<>();
 
+  /** Each peer's latest heads above floors whose history is being fetched, by author. */
+  private final Map<ChannelPeer, Map<MemberId, FeedPosition>> postponedHeads =
+      new LinkedHashMap<>();
+
+  private Channel.Role polledRole;
   private boolean isOwnFloorPolled;
   private @Nullable FloorPoll poll;
   private long pollCount;
@@ -119,6 +124,9 @@ public final class FloorNegotiator implements OfferFilter {
     long intervalMillis = OWED_POLL_INTERVAL_MILLIS;
     boolean mayBeOwed;
 
+    /** Whether a poll without this peer's vote has since added a floor. */
+    boolean isStale;
+
     /** For each author, a head for which the peer lacks history that this device needs. */
     final Map<MemberId, FeedPosition> detachedHeads = new LinkedHashMap<>();
   }
@@ -129,6 +137,7 @@ public final class FloorNegotiator implements OfferFilter {
     this.context = channel.getContext();
     this.log = channel.getLog();
     this.host = host;
+    this.polledRole = channel.getRole();
     this.proof = new RetentionProof(channel, statements, this::restartPolls);
     this.provisionalFloors = new ProvisionalFloors(channel, proof);
     this.gaps = new FloorGaps(channel);
@@ -189,9 +198,16 @@ public final class FloorNegotiator implements OfferFilter {
     }
   }
 
-  /** Returns whether the log lacks messages of {@code author} that retention has not ended. */
+  /**
+   * Returns whether the log lacks messages of {@code author} that retention has not ended. The
+   * caller then refuses an acknowledgement.
+   */
   public boolean isHistoryExcluded(MemberId author) {
-    return provisionalFloors.isHistoryExcluded(author);
+    boolean isExcluded = provisionalFloors.isHistoryExcluded(author);
+    if (isExcluded && provisionalFloors.recordRefusal(author)) {
+      restartPolls();
+    }
+    return isExcluded;
   }
 
   @Override
@@ -202,11 +218,17 @@ public final class FloorNegotiator implements OfferFilter {
       }
       return getStartSequence(head) > 0;
     }
+    if (provisionalFloors.isAboveOwedFloor(head)) {
+      postponedHeads
+          .computeIfAbsent(peer, unused -> new LinkedHashMap<>())
+          .put(head.author(), head);
+      return false;
+    }
     if (mayHaveFloor(peer, head) && log.getCredential(head.author()) == null) {
       addQuery(peer, head);
       return false;
     }
-    if (isAppendDeferred(peer, head.author())) {
+    if (barrier.isDeferred(peer, head.author())) {
       boolean isNew = !queries.containsKey(head);
       addQuery(peer, head).isDeferredOffer |= isNew;
       return false;
@@ -215,8 +237,8 @@ public final class FloorNegotiator implements OfferFilter {
   }
 
   @Override
-  public boolean isAppendDeferred(ChannelPeer peer, MemberId author) {
-    return barrier.isDeferred(peer, author);
+  public boolean isAppendDeferred(ChannelPeer peer, FeedPosition first) {
+    return barrier.isDeferred(peer, first.author()) || provisionalFloors.isAboveOwedFloor(first);
   }
 
   public void onPeerCompared() {
@@ -253,7 +275,7 @@ public final class FloorNegotiator implements OfferFilter {
    * peer do not if another peer is current, nor do recent ones once the channel is.
    */
   public boolean hasWithheldOffers() {
-    if (barrier.hasDeferredOffers()) {
+    if (barrier.hasDeferredOffers() || !postponedHeads.isEmpty()) {
       return true;
     }
     if (queries.isEmpty() && stalePeers.isEmpty()) {
@@ -346,9 +368,9 @@ public final class FloorNegotiator implements OfferFilter {
   public void onPeerAdded() {
     if (channel.getPeers().size() == 1) {
       firstPeerMillis = context.getTimeMillis();
-      if (gaps.mayNeedGap()) {
-        barrier.start();
-      }
+    }
+    if (gaps.mayNeedGap()) {
+      barrier.addPeer();
     }
     if (!queries.isEmpty()) {
       alarm.scheduleWithin(0);
@@ -359,6 +381,11 @@ public final class FloorNegotiator implements OfferFilter {
   /** Asks the peers for the history below those provisional floors that may be too high. */
   public void runMaintenance() {
     holdingTimes.recordPosition(log.getAppendPosition());
+    if (polledRole != channel.getRole()) {
+      polledRole = channel.getRole();
+      restartPolls();
+    }
+    releasePostponedHeads();
     proof.storeProof();
     selector.removeFetchedHeads();
     barrier.updateState(queries.values());
@@ -381,6 +408,19 @@ public final class FloorNegotiator implements OfferFilter {
       }
       channel.getPeers().forEach(this::consultPeer);
     }
+  }
+
+  private void releasePostponedHeads() {
+    postponedHeads.forEach(
+        (peer, heads) -> {
+          for (FeedPosition head : new ArrayList<>(heads.values())) {
+            if (!peer.isOpen() || !provisionalFloors.isAboveOwedFloor(head)) {
+              heads.remove(head.author());
+              host.addAdmittedOffer(peer, head);
+            }
+          }
+        });
+    postponedHeads.values().removeIf(Map::isEmpty);
   }
 
   private AwaitedMessage askNewestPeer(MemberId author, AwaitedMessage awaited) {
@@ -435,6 +475,9 @@ public final class FloorNegotiator implements OfferFilter {
 
   private boolean isConsultationDue(Consultation previous, long peerMessageCount) {
     long elapsedMillis = context.getTimeMillis() - previous.timeMillis;
+    if (previous.isStale) {
+      return true;
+    }
     if (peerMessageCount == previous.peerMessageCount) {
       return previous.mayBeOwed && elapsedMillis >= previous.intervalMillis;
     }
@@ -476,8 +519,14 @@ public final class FloorNegotiator implements OfferFilter {
         return;
       }
       poll = null;
+      long previousCount = selector.getPutCount();
       for (int index = 0; index < finished.getRequest().positions().size(); index++) {
         finishQuery(finished, index);
+      }
+      if (selector.getPutCount() != previousCount) {
+        // A peer whose head equals a new floor offers nothing, and may hold the messages below it.
+        consultations.forEach(
+            (peer, consultation) -> consultation.isStale |= !finished.hasAnswered(peer));
       }
       context.requestSync();
     }

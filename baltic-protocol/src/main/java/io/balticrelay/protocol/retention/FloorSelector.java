@@ -7,6 +7,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.port.ChannelLog;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +39,12 @@ final class FloorSelector {
   /** Where to start fetching each owed head that is not above the log's floors. */
   private final Map<FeedPosition, Start> starts = new HashMap<>();
 
-  /** With {@code isResumable}, a higher head of the log is presumed to be on the fetched chain. */
+  private long putCount;
+
+  /**
+   * With {@code isResumable}, a higher head or floor of the log is presumed to be on the fetched
+   * chain.
+   */
   private record Start(long sequence, boolean isResumable) {}
 
   /** Takes the {@code staleListener} of the peers whose comparisons must be repeated. */
@@ -67,11 +73,8 @@ final class FloorSelector {
    */
   long getSinceMillis(FeedPosition position, FloorQuery query) {
     long sinceMillis = provisionalFloors.getSinceMillis(position.author());
-    long maxMillis =
-        context.getNetworkClock().correctTimestamp(context.getWallTimeMillis())
-            + RetentionPolicy.DAY_MILLIS;
     return sinceMillis == 0
-            || (sinceMillis > maxMillis && !query.isOpenFloor)
+            || (provisionalFloors.isSinceFromWrongClock() && !query.isOpenFloor)
             || log.countBranches(position.author()) >= MAX_SINCE_BRANCH_COUNT
         ? 0
         : sinceMillis;
@@ -83,13 +86,27 @@ final class FloorSelector {
     if (start == null) {
       return 0;
     }
-    long sequence = start.sequence();
-    for (FeedPosition held : log.getHeads(head.author())) {
-      if (start.isResumable() && held.sequence() < head.sequence()) {
-        sequence = Math.max(sequence, held.sequence() + 1);
-      }
-    }
-    return sequence;
+    return start.isResumable()
+        ? Math.max(start.sequence(), findEndBelow(head) + 1)
+        : start.sequence();
+  }
+
+  /**
+   * Returns the sequence number of the log's highest head or floor below {@code position}, or 0.
+   */
+  private long findEndBelow(FeedPosition position) {
+    List<FeedPosition> ends = new ArrayList<>(log.getHeads(position.author()));
+    log.getFloors(position.author()).forEach(floor -> ends.add(floor.getPosition()));
+    return ends.stream()
+        .mapToLong(FeedPosition::sequence)
+        .filter(sequence -> sequence < position.sequence())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the number of floors that polls have added or given another reason. */
+  long getPutCount() {
+    return putCount;
   }
 
   void removeFetchedHeads() {
@@ -105,7 +122,7 @@ final class FloorSelector {
         && floor.isPruned()
         && floor.sequence() > channel.getFeedEnd(context.getSelf())
         && context.getAuthenticator().isTrusted(floor.credential())) {
-      putFloor(floor, 0, findSoleWitness(chosen, votes, context.getSelf()));
+      putFloor(floor, true, 0, findSoleWitness(chosen, votes, context.getSelf()));
     }
   }
 
@@ -140,12 +157,15 @@ final class FloorSelector {
     return witnessCount > 1 || chosen.peer().getId().equals(author) ? null : chosen.peer().getId();
   }
 
-  private void putFloor(FeedFloor floor, long sinceMillis, @Nullable MemberId soleWitness) {
+  private void putFloor(
+      FeedFloor floor, boolean isFeedEnd, long sinceMillis, @Nullable MemberId soleWitness) {
     gaps.addFloor(
         floor,
-        isGap ->
+        isFeedEnd,
+        (isGap, isGapDeferred) ->
             provisionalFloors.putFloor(
-                floor, isGap, floor.isPruned() ? 0 : sinceMillis, soleWitness));
+                floor, isGap, isGapDeferred, floor.isPruned() ? 0 : sinceMillis, soleWitness));
+    putCount++;
     host.onFloorAdded(floor.credential().getMemberId());
   }
 
@@ -193,14 +213,18 @@ final class FloorSelector {
       return;
     }
     FeedFloor floor = chosen.floor();
-    if (floor != null && isFloorNeeded(position, floor, query, votes)) {
+    boolean isResumable = query.isOpenFloor && query.refusers.isEmpty();
+    if (floor != null
+        && !(isResumable && floor.sequence() < findEndBelow(position))
+        && (query.refusers.contains(chosen.peer()) || !isBelowAttachment(floor, position))
+        && isFloorNeeded(position, floor, query, votes)) {
       if (!context.getAuthenticator().isTrusted(floor.credential())) {
         context.rejectPeer(
             chosen.peer().getLink(), "forged credential of author " + position.author());
         staleListener.accept(query.announcers);
         return;
       }
-      putFloor(floor, query.sinceMillis, soleWitness);
+      putFloor(floor, floor.sequence() >= position.sequence(), query.sinceMillis, soleWitness);
       if (query.isDependency) {
         // The floor has voided any offers of a shorter branch.
         staleListener.accept(query.announcers);
@@ -211,9 +235,7 @@ final class FloorSelector {
     }
     if (log.isBelowFloor(position)
         || position.sequence() <= channel.getFeedLength(position.author())) {
-      starts.put(
-          position,
-          new Start(chosen.getSequence() + 1, query.isOpenFloor && query.refusers.isEmpty()));
+      starts.put(position, new Start(chosen.getSequence() + 1, isResumable));
     }
     Set<ChannelPeer> sources =
         new LinkedHashSet<>(query.isOpenFloor ? List.of() : query.announcers);
@@ -228,6 +250,17 @@ final class FloorSelector {
     sources.forEach(peer -> barrier.addOffer(peer, position));
   }
 
+  /**
+   * Returns whether the chain to {@code position} seems to pass a higher floor than {@code floor}.
+   */
+  private boolean isBelowAttachment(FeedFloor floor, FeedPosition position) {
+    FeedFloor highest = channel.findHighestFloor(position.author());
+    return highest != null
+        && position.sequence() > channel.getFeedEnd(position.author())
+        && floor.sequence() < highest.sequence()
+        && highest.coversTimes(floor.clock(), floor.timestampMillis());
+  }
+
   /** Records what {@code vote} shows of {@code floor}. Returns false if it is to be lowered. */
   private boolean confirmFloor(
       FeedFloor floor, FloorQuery query, FloorPoll.Vote vote, @Nullable MemberId soleWitness) {
@@ -240,20 +273,21 @@ final class FloorSelector {
     FeedFloor excluded = floor.withReason(FeedFloor.Reason.EXCLUDED);
     if (provisionalFloors.isPruned(floor)) {
       if ((isCovered && vote.isPruned()) || isShownEnded(floor, vote)) {
-        provisionalFloors.putFloor(pruned, false, 0, witness);
+        provisionalFloors.putFloor(pruned, false, false, 0, witness);
       } else if (vote.isHeld()) {
-        putFloor(excluded, isCovered ? query.sinceMillis : 0, null);
+        putFloor(excluded, true, isCovered ? query.sinceMillis : 0, null);
         return isCovered;
       }
     } else if (isCovered && vote.isPruned() && (mayBeOwed || soleWitness == null)) {
       starts.remove(position);
-      putFloor(pruned, 0, soleWitness);
+      putFloor(pruned, true, 0, soleWitness);
     } else if (isCovered
         || (!mayBeOwed
             && provisionalFloors.isExcludedBySince(position.author(), vote.timestampMillis()))) {
       // A holder that received old messages late votes lower. They would follow newer ones.
       provisionalFloors.putFloor(
           excluded,
+          false,
           false,
           provisionalFloors.getSinceMillis(position.author()),
           mayBeOwed ? soleWitness : witness);

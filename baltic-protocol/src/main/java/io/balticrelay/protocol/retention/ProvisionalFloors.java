@@ -11,6 +11,7 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,12 +29,21 @@ final class ProvisionalFloors {
   private static final String KEY_PREFIX = "floor-";
   private static final String FORGOTTEN_KEY_PREFIX = "forgotten-floor-";
 
+  /** Has the last {@code since} that the wall clock had almost reached when it was set. */
+  private static final String REACHED_SINCE_KEY = "reached-since";
+
+  /** The time in which an author can recruit another replica. */
+  private static final int REFUSAL_TIMEOUT_MILLIS = 10_000;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelLog log;
   private final StateStore state;
   private final RetentionProof proof;
   private final Map<FeedPosition, Entry> entries = new HashMap<>();
+
+  /** For each author, the first and the last refusal of a series of acknowledgements. */
+  private final Map<MemberId, Refusals> refusalsByAuthor = new HashMap<>();
 
   /** The owed floors that an operator has told the device not to wait for. */
   private final Set<String> forgottenKeys;
@@ -47,6 +57,7 @@ final class ProvisionalFloors {
   private Channel.@Nullable Role snapshotRole;
 
   private long sinceMillis;
+  private boolean wasSinceReached;
 
   /**
    * What a poll has confirmed of the floor at {@code position}.
@@ -67,6 +78,12 @@ final class ProvisionalFloors {
       position.writeTo(writer);
       writer.writeVarint(sinceMillis);
       writer.writeOptional(soleWitness, MemberId::writeTo);
+    }
+  }
+
+  private record Refusals(long firstMillis, long lastMillis) {
+    boolean isTimedOut() {
+      return lastMillis - firstMillis >= REFUSAL_TIMEOUT_MILLIS;
     }
   }
 
@@ -96,6 +113,22 @@ final class ProvisionalFloors {
   void setSinceMillis(long newSinceMillis) {
     sinceMillis = newSinceMillis;
     invalidateSnapshot();
+    byte[] value = WireWriter.encodeValue(writer -> writer.writeVarint(newSinceMillis));
+    wasSinceReached = Arrays.equals(value, state.readValue(REACHED_SINCE_KEY));
+    if (!wasSinceReached && sinceMillis > 0 && !isSinceAhead(context.getWallTimeMillis())) {
+      wasSinceReached = true;
+      context.tryStoreOperation(() -> state.writeValue(REACHED_SINCE_KEY, value));
+    }
+  }
+
+  /** Returns whether {@code since} was taken from a clock that has turned out to be far ahead. */
+  boolean isSinceFromWrongClock() {
+    return wasSinceReached
+        && isSinceAhead(context.getNetworkClock().correctTimestamp(context.getWallTimeMillis()));
+  }
+
+  private boolean isSinceAhead(long timeMillis) {
+    return sinceMillis > timeMillis + RetentionPolicy.DAY_MILLIS;
   }
 
   void invalidateSnapshot() {
@@ -131,8 +164,9 @@ final class ProvisionalFloors {
   }
 
   /**
-   * Returns whether the device must fetch the message at {@code floor}. A replica fetches none that
-   * an application has excluded and read beyond: it would reach that one's stream out of order.
+   * Returns whether the device must fetch the message at {@code floor}. What an application has
+   * excluded and read beyond would reach its stream out of order, so a replica fetches that only if
+   * the author finds no other holder.
    */
   boolean isOwed(FeedFloor floor) {
     Entry entry = entries.get(floor.getPosition());
@@ -140,7 +174,49 @@ final class ProvisionalFloors {
         && !isExcludedBySince(floor.credential().getMemberId(), floor.timestampMillis())
         && (channel.getRole() == Channel.Role.FOLLOWER
             || (entry != null && entry.sinceMillis() == 0)
-            || (channel.getRole() == Channel.Role.REPLICA && !hasSuccessor(floor)));
+            || (channel.getRole() == Channel.Role.REPLICA
+                && (!hasSuccessor(floor) || isLastResort(floor.credential().getMemberId()))));
+  }
+
+  /** Records a refused acknowledgement. Returns true if that makes the author's history owed. */
+  boolean recordRefusal(MemberId author) {
+    if (channel.getRole() != Channel.Role.REPLICA || isLastResort(author)) {
+      return false;
+    }
+    long nowMillis = context.getTimeMillis();
+    Refusals previous = refusalsByAuthor.get(author);
+    boolean isSeries =
+        previous != null && nowMillis - previous.lastMillis() <= 3 * REFUSAL_TIMEOUT_MILLIS;
+    refusalsByAuthor.put(
+        author,
+        new Refusals(previous != null && isSeries ? previous.firstMillis() : nowMillis, nowMillis));
+    return isLastResort(author);
+  }
+
+  private boolean isLastResort(MemberId author) {
+    Refusals refusals = refusalsByAuthor.get(author);
+    return refusals != null && refusals.isTimedOut();
+  }
+
+  /**
+   * Returns whether an owed floor without a successor is below {@code position}, and no lowered
+   * {@code since} is the reason. A successor must then wait for its history.
+   */
+  boolean isAboveOwedFloor(FeedPosition position) {
+    refreshSnapshot();
+    for (FeedFloor floor : owedFloors) {
+      if (floor.credential().getMemberId().equals(position.author())
+          && floor.sequence() < position.sequence()) {
+        Entry entry = entries.get(floor.getPosition());
+        if ((channel.getRole() == Channel.Role.REPLICA
+                || (entry != null && entry.sinceMillis() == 0))
+            && !hasSuccessor(floor)
+            && findFloor(floor.getPosition()) != null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**
@@ -245,7 +321,12 @@ final class ProvisionalFloors {
    *
    * @throws StoreException if a write fails
    */
-  void putFloor(FeedFloor floor, boolean isGap, long floorSinceMillis, @Nullable MemberId witness) {
+  void putFloor(
+      FeedFloor floor,
+      boolean isGap,
+      boolean isGapDeferred,
+      long floorSinceMillis,
+      @Nullable MemberId witness) {
     invalidateSnapshot();
     Entry entry = new Entry(floor.getPosition(), floorSinceMillis, witness);
     boolean needsEntry = !floor.isPruned() || witness != null;
@@ -254,7 +335,7 @@ final class ProvisionalFloors {
           KEY_PREFIX + formatPosition(entry.position()), WireWriter.encodeValue(entry::writeTo));
       entries.put(entry.position(), entry);
     }
-    log.addFloor(floor, isGap);
+    log.addFloor(floor, isGap, isGapDeferred);
     proof.storeProof();
     if (!needsEntry) {
       removeEntry(entry.position());

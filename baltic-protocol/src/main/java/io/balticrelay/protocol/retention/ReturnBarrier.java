@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * After a long absence under a retention policy, defers all appends until the first comparison and
- * its polls have ended. The gaps of all feeds then precede the later messages of any.
+ * After a long absence under a retention policy, defers all appends until the comparisons and their
+ * polls have ended. The gaps of all feeds then precede the later messages of any.
  */
 final class ReturnBarrier {
   private static final int TIMEOUT_MILLIS = 10_000;
@@ -32,8 +32,9 @@ final class ReturnBarrier {
     this.offerReceiver = offerReceiver;
   }
 
-  void start() {
-    deadlineMillis = context.getTimeMillis() + TIMEOUT_MILLIS;
+  /** Also waits for a further peer, since the first ones may have been absent as long. */
+  void addPeer() {
+    deadlineMillis = Math.min(deadlineMillis, context.getTimeMillis() + TIMEOUT_MILLIS);
     comparedMillis = UNSET;
   }
 
@@ -58,13 +59,13 @@ final class ReturnBarrier {
     }
   }
 
-  /** Ends the barrier if none of the open {@code queries} is as old as the first comparison. */
+  /** Ends the barrier if none of the open {@code queries} is as old as the comparisons. */
   void updateState(Collection<FloorQuery> queries) {
     long nowMillis = context.getTimeMillis();
     if (deadlineMillis == UNSET) {
       return;
     }
-    if (channel.countPeers(ChannelPeer::isCompared) > 0) {
+    if (channel.countPeers() > 0 && channel.countPeers(peer -> !peer.isCompared()) == 0) {
       comparedMillis = Math.min(comparedMillis, nowMillis);
     }
     if (nowMillis >= deadlineMillis

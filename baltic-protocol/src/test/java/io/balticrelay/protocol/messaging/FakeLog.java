@@ -45,6 +45,8 @@ final class FakeLog implements ChannelLog {
   /** The number of floors that were added as gaps. */
   int gapCount;
 
+  int deferredGapCount;
+
   /** The number of held messages when the last gap was added. */
   int messageCountAtGap;
 
@@ -338,7 +340,7 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
-  public boolean addFloor(FeedFloor floor, boolean isGap) {
+  public boolean addFloor(FeedFloor floor, boolean isGap, boolean isGapDeferred) {
     FeedPosition position = floor.getPosition();
     if (!canAddBranch(position.author())) {
       return false;
@@ -351,6 +353,7 @@ final class FakeLog implements ChannelLog {
       floors.put(position, floor);
       floorCounts.merge(position.author(), previous == null ? 1 : 0, Integer::sum);
       gapCount += isGap ? 1 : 0;
+      deferredGapCount += isGapDeferred ? 1 : 0;
       messageCountAtGap = isGap ? messages.size() : messageCountAtGap;
       credentials.put(position.author(), floor.credential());
       updateHeads(

@@ -15,6 +15,7 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.reconciliation.FeedSpan;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
+import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import io.balticrelay.protocol.retention.FloorResponse;
 import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
@@ -289,7 +290,13 @@ class FloorReasonTest extends RetentionFleet {
   @Test
   void excludesNothingBySinceOfClockThatWasDaysAhead() {
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
-    phone.service.setSince(CHANNEL, getWallTimeMillis() + 10 * DAY_MILLIS);
+    sinceMillis = getWallTimeMillis() + 10 * DAY_MILLIS;
+    phone.wallClockOffsetMillis = 10 * DAY_MILLIS;
+    phone.service.setSince(CHANNEL, sinceMillis);
+    phone.wallClockOffsetMillis = 0;
+    phone.restartProcess();
+    phone.service.followChannel(CHANNEL);
+    phone.service.setSince(CHANNEL, sinceMillis);
     List<Long> postIds = postMessages(3);
 
     fleet.linkToAll(phone, laptops);
@@ -298,20 +305,104 @@ class FloorReasonTest extends RetentionFleet {
     assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
   }
 
-  @Test
-  void keepsFloorOfSinceAsReplica() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fetchesExcludedHistoryAsReplicaOnlyIfAuthorHasNoOtherHolder(boolean hasOtherNeighbor) {
     FakeDevice phone = addSinceFollower();
-    List<Long> recentIds = new ArrayList<>(phone.getLog().getPostIds());
-    phone.service.unfollowChannel(CHANNEL);
-    fleet.advanceTime(5_000);
-    phone.restartProcess();
-    laptops.remove(3).disconnect();
-    fleet.linkToAll(phone, laptops);
+    restartAsReplica(phone);
 
-    recentIds.add(author.postMessage());
+    long postId = author.postMessage();
+    fleet.advanceTime(5_000);
+    assertThat(phone.getLog().getPostIds()).endsWith(postId);
+    if (hasOtherNeighbor) {
+      fleet.linkToAll(fleet.addDevice(DeviceClass.LAPTOP), laptops);
+    }
+    fleet.advanceTime(40_000);
+
+    assertThat(author.getHolders(postId)).hasSize(3);
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(hasOtherNeighbor ? 3 : 6);
+  }
+
+  @Test
+  void fetchesWhollyExcludedFeedAsReplicaBeforeItsNewPost() {
+    List<Long> postIds = postMessages(3);
+    skipDays(1);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, getWallTimeMillis());
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+    phone.disconnect();
+    restartAsReplica(phone);
+
+    postIds.add(author.postMessage());
     fleet.advanceTime(30_000);
 
-    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
+    assertThat(author.getHolders(postIds.get(3))).contains(phone.id);
+  }
+
+  @Test
+  void fetchesExcludedHistoryWhenReplicaFollowsWithoutSince() {
+    FakeDevice phone = addSinceFollower();
+    restartAsReplica(phone);
+    author.postMessage();
+    fleet.advanceTime(4_000);
+
+    phone.service.followChannel(CHANNEL);
+    fleet.advanceTime(4_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(6);
+  }
+
+  @Test
+  void appendsNoLivePostBeforeHistoryThatHolderHasShownToBeOwed() {
+    setRetention(1, 7);
+    List<Long> postIds = postMessages(3);
+    author.disconnect();
+    setRetention(2, 30);
+    skipDays(8);
+    FakeDevice phone = addFollowerOf(laptops.get(1));
+    fleet.linkDevices(phone, author);
+    List<Frame> responses = new ArrayList<>();
+    FakeLink link = author.findLink(phone);
+    link.filter = frame -> frame instanceof ResponseFrame && responses.add(frame) ? null : frame;
+    fleet.advanceTime(3_000);
+
+    postIds.add(author.postMessage());
+    fleet.advanceTime(1_000);
+    link.filter = frame -> frame;
+    responses.forEach(link::sendFrame);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
+  }
+
+  @Test
+  void marksGapFirstAlthoughFirstPeerHasBeenAbsentToo() {
+    List<FakeDevice> phones = List.of(addLinkedPhone(), addLinkedPhone());
+    setRetention(1, 30);
+    postMessages(1);
+    phones.forEach(FakeDevice::disconnect);
+    laptops.get(1).postMessage();
+    fleet.advanceTime(1_000);
+    setRetention(2, 7);
+    skipDays(8);
+    postMessages(1);
+    FakeDevice phone = phones.get(0);
+    fleet.linkDevices(phone, phones.get(1));
+    fleet.advanceTime(5_000);
+
+    fleet.linkDevices(phone, laptops.get(2));
+    List<Frame> responses = new ArrayList<>();
+    FakeLink link = laptops.get(2).findLink(phone);
+    link.filter = frame -> frame instanceof FloorResponse && responses.add(frame) ? null : frame;
+    fleet.advanceTime(1_000);
+    link.filter = frame -> frame;
+    responses.forEach(link::sendFrame);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+    assertThat(phone.getLog().messageCountAtGap).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -409,6 +500,86 @@ class FloorReasonTest extends RetentionFleet {
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 
+  @Test
+  void fetchesNothingAgainThatItHasPrunedWhenLoweringHigherFloor() {
+    setRetention(1, 7);
+    postMessages(2);
+    FakeDevice phone = addLinkedPhone();
+    fleet.advanceTime(10_000);
+    phone.disconnect();
+    phone.getLog().pruneBefore(phone.getLog().getAppendPosition());
+    List<Long> postIds = postMessages(2);
+    laptops.get(1).getLog().pruneBefore(laptops.get(1).getLog().getAppendPosition());
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(10_000);
+
+    fleet.linkDevices(phone, author);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
+    assertThat(listRequestedSpans(phone)).allMatch(span -> span.firstSequence() >= 3);
+  }
+
+  @Test
+  void asksHolderThatWasLinkedDuringPollThatAddedStaleFloor() {
+    setRetention(1, 7);
+    List<Long> postIds = postMessages(3);
+    author.disconnect();
+    setRetention(getWallTimeMillis(), 0);
+    skipDays(8);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(phone, laptops.subList(1, 4));
+    FakeLink slowLink = laptops.get(1).findLink(phone);
+    slowLink.filter = frame -> frame instanceof FloorResponse ? null : frame;
+    phone.service.applyRetention(
+        CHANNEL, author.service.getStatements(CHANNEL).getItems(0, -1).get(0));
+    fleet.advanceTime(3_000);
+
+    fleet.linkDevices(phone, author);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
+  }
+
+  @Test
+  void findsFloorOfAwaitedDependencyThatNoComparisonNames() {
+    setRetention(1, 7);
+    FakeDevice phone = addFollowerOf(author);
+    author.findLink(phone).filter = frame -> frame instanceof FloorResponse ? frame : null;
+    List<VerifiedRange> feed = fleet.createFeed(3, 10);
+    MemberId feedAuthor = feed.get(0).range().author();
+    FakeFleet.storeRanges(List.of(author), feed);
+    author.getLog().pruneBefore(author.getLog().getAppendPosition());
+    phone.service.requestFloor(feedAuthor, new Dependency(CHANNEL, 4, 0));
+    fleet.advanceTime(3_000);
+    assertThat(phone.getLog().getFloors(feedAuthor)).isEmpty();
+
+    phone.service.requestFloor(feedAuthor, new Dependency(CHANNEL, 3, 0));
+    fleet.advanceTime(3_000);
+
+    assertThat(phone.getLog().getFloors(feedAuthor))
+        .extracting(FeedFloor::sequence)
+        .containsExactly(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersGapOfKnownFeedUnlessPeersHaveSuccessor(boolean hasSuccessor) {
+    FakeDevice phone = addLinkedPhone();
+    postMessages(1);
+    phone.disconnect();
+    setRetention(1, 7);
+    postMessages(2);
+    skipDays(8);
+    postMessages(hasSuccessor ? 1 : 0);
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+    assertThat(phone.getLog().deferredGapCount).isEqualTo(hasSuccessor ? 0 : 1);
+  }
+
   /** Returns an unlinked device that has excluded three messages and holds the next two. */
   private FakeDevice addSinceFollower() {
     postMessages(3);
@@ -421,6 +592,15 @@ class FloorReasonTest extends RetentionFleet {
     assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
     phone.disconnect();
     return phone;
+  }
+
+  /** Leaves the author with two other followers, so that its next post recruits {@code device}. */
+  private void restartAsReplica(FakeDevice device) {
+    device.service.unfollowChannel(CHANNEL);
+    fleet.advanceTime(5_000);
+    device.restartProcess();
+    laptops.remove(3).disconnect();
+    fleet.linkToAll(device, laptops);
   }
 
   private List<FeedSpan> listRequestedSpans(FakeDevice device) {

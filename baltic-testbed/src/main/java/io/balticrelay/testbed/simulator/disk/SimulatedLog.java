@@ -168,7 +168,7 @@ final class SimulatedLog extends ReadableLog {
   }
 
   @Override
-  public boolean addFloor(FeedFloor floor, boolean isGap) {
+  public boolean addFloor(FeedFloor floor, boolean isGap, boolean isGapDeferred) {
     Feed feed = archive.findFeed(floor.credential().getMemberId());
     StoredMessage message = feed == null ? null : feed.findMessage(floor.sequence(), floor.hash());
     if (feed == null || message == null || !canAddBranch(feed.getAuthor())) {
