@@ -5,5 +5,5 @@
 - **Cause:** Every summary was queued on the live lane, which precedes the bulk lane.
 - **Fix:** `SummaryPacer` keeps only the latest large summary for each route, and pauses between rounds. In one run of the script,
   every change arrived within 9.5 s.
-- **Cost:** A large summary may wait up to 7 s for another peer's round.
+- **Cost:** A large summary may wait up to 7 s for the previous one to [the same peer](bug-slow-peer-delays-digest.md).
 - **Test:** `ApplicationDigestTest#queuesOneLargeSummaryAtATimeAndSendsTheLatest`.

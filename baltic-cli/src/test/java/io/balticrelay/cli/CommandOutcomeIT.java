@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** A command exits with 0 only for a confirmed effect and written output. */
@@ -187,8 +189,9 @@ class CommandOutcomeIT {
     assertThat(result.output()).doesNotContain("saved");
   }
 
-  @Test
-  void linesAreNotSavedIfTheNodeHasLostEarlierOnes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linesAreNotSavedIfTheNodeHasLostEarlierOnes(boolean isLostAfterLastLine) throws Exception {
     Node contact = fleet.startCrew();
     Node phone = fleet.startNode("phone", "--offline", "--follow", CHANNEL);
     Path outputFile = directory.resolve("output");
@@ -211,10 +214,18 @@ class CommandOutcomeIT {
       input.flush();
       TestClient.waitUntil(
           "a line is stored", () -> ProcessFleet.readText(outputFile).contains("stored"));
+      if (isLostAfterLastLine) {
+        input.write("second\n".getBytes(UTF_8));
+        input.flush();
+        TestClient.waitUntil(
+            "two lines are stored", () -> ProcessFleet.readText(outputFile).lines().count() == 2);
+      }
       phone.killProcess();
       Files.move(directory.resolve("phone/store"), directory.resolve("lost-store"));
       fleet.startFollower("phone", contact);
-      input.write("second\n".getBytes(UTF_8));
+      if (!isLostAfterLastLine) {
+        input.write("second\n".getBytes(UTF_8));
+      }
     }
 
     assertThat(process.waitFor()).isEqualTo(1);

@@ -108,14 +108,19 @@ public final class PostCommand implements Callable<Integer> {
     long awaitedBytes = 0;
     long messageCount = 0;
     String previousId = null;
+    // The last post before the last request, which awaitBatch does not repeat.
+    String earlierId = null;
+    long earlierCount = 0;
     boolean hasAllLines = true;
     for (byte[] body = batcher.readBatch(); body.length > 0; body = batcher.readBatch()) {
       Batch batch = new Batch("/lines?first_index=" + messageCount + "&", body);
       JsonNode ids = sendPost(client, batch.target(), body, baseKey, State.STORED).path("ids");
-      printStoredIds(ids);
       if (previousId != null && key == null && awaitedState == State.SAVED) {
         hasAllLines &= checkEarlierLines(client, previousId, messageCount);
+        earlierId = previousId;
+        earlierCount = messageCount;
       }
+      printStoredIds(ids);
       previousId = ids.path(ids.size() - 1).asText();
       messageCount += ids.size();
       if (key == null || awaitedState == State.STORED) {
@@ -138,7 +143,9 @@ public final class PostCommand implements Callable<Integer> {
     }
     while (awaitedState == State.SAVED && !awaitedBatches.isEmpty()) {
       JsonNode reply = awaitBatch(client, awaitedBatches.remove(), baseKey);
-      if (!isSaved(reply) || awaitedBatches.isEmpty()) {
+      if (earlierId != null && !checkEarlierLines(client, earlierId, earlierCount)) {
+        return ExitCodes.FAILURE;
+      } else if (!isSaved(reply) || awaitedBatches.isEmpty()) {
         return printOutcome(reply);
       }
     }

@@ -12,8 +12,8 @@ import java.util.Map;
 
 /**
  * Keeps the large summaries of a busy digest from filling the live lane, which precedes the deltas.
- * Only the latest for each route waits. They leave in rounds, and the pause after a round is as
- * long as the round took, up to a limit.
+ * Only the latest for each route waits. A peer gets one at a time, and the pause after it is as
+ * long as it took to leave, up to a limit.
  */
 final class SummaryPacer {
   /** A summary of up to one packet is sent at once. */
@@ -30,11 +30,23 @@ final class SummaryPacer {
   private final Alarm timer;
   private final Map<Route, DigestFrame> waitingFrames = new LinkedHashMap<>();
 
-  /** For each peer of the present round, the queued live bytes at which its summaries have left. */
-  private final Map<ChannelPeer, Long> drainedBytesByPeer = new LinkedHashMap<>();
+  /** The peers whose last summary is leaving, or whose pause is running. */
+  private final Map<ChannelPeer, Round> rounds = new LinkedHashMap<>();
 
-  private long roundStartMillis;
-  private long nextRoundMillis;
+  private static final class Round {
+    final long startMillis;
+
+    /** The queued live bytes at which the summary has left. */
+    final long drainedBytes;
+
+    /** The end of the pause, once the summary has left. */
+    long endMillis = Long.MAX_VALUE;
+
+    Round(long startMillis, long drainedBytes) {
+      this.startMillis = startMillis;
+      this.drainedBytes = drainedBytes;
+    }
+  }
 
   private record Route(ChannelPeer peer, List<Long> passedMembers, List<Long> remainingMembers) {}
 
@@ -71,7 +83,7 @@ final class SummaryPacer {
 
   void removePeer(ChannelPeer peer) {
     waitingFrames.keySet().removeIf(route -> route.peer == peer);
-    drainedBytesByPeer.remove(peer);
+    rounds.remove(peer);
   }
 
   void discardFrames() {
@@ -80,33 +92,29 @@ final class SummaryPacer {
 
   private void advanceRounds() {
     long nowMillis = context.getTimeMillis();
-    if (!drainedBytesByPeer.isEmpty()) {
-      long roundMillis = nowMillis - roundStartMillis;
-      drainedBytesByPeer
-          .entrySet()
-          .removeIf(
-              entry ->
-                  roundMillis >= MAX_ROUND_MILLIS
-                      || getQueuedBytes(entry.getKey()) <= entry.getValue());
-      nextRoundMillis = nowMillis + Math.min(roundMillis, MAX_PAUSE_MILLIS);
-    }
-    if (drainedBytesByPeer.isEmpty() && nowMillis >= nextRoundMillis) {
-      startRound(nowMillis);
-    }
-    if (!drainedBytesByPeer.isEmpty() || !waitingFrames.isEmpty()) {
+    rounds.forEach(
+        (peer, round) -> {
+          long roundMillis = nowMillis - round.startMillis;
+          if (roundMillis >= MAX_ROUND_MILLIS || getQueuedBytes(peer) <= round.drainedBytes) {
+            round.endMillis =
+                Math.min(round.endMillis, nowMillis + Math.min(roundMillis, MAX_PAUSE_MILLIS));
+          }
+        });
+    rounds.values().removeIf(round -> nowMillis >= round.endMillis);
+    startRounds(nowMillis);
+    if (!rounds.isEmpty() || !waitingFrames.isEmpty()) {
       timer.scheduleWithin(POLL_MILLIS);
     }
   }
 
   /** Sends one summary to each peer that is reading. Its routes take turns. */
-  private void startRound(long nowMillis) {
-    roundStartMillis = nowMillis;
+  private void startRounds(long nowMillis) {
     for (Route route : new ArrayList<>(waitingFrames.keySet())) {
       ChannelPeer peer = route.peer;
-      if (!drainedBytesByPeer.containsKey(peer) && peer.getLink().isLiveLaneWritable()) {
+      if (!rounds.containsKey(peer) && peer.getLink().isLiveLaneWritable()) {
         DigestFrame frame = waitingFrames.remove(route);
         if (frame != null) {
-          drainedBytesByPeer.put(peer, getQueuedBytes(peer) + frame.body().size() / 4);
+          rounds.put(peer, new Round(nowMillis, getQueuedBytes(peer) + frame.body().size() / 4));
           peer.sendFrame(frame);
         }
       }

@@ -137,6 +137,33 @@ class ApplicationDigestTest {
   }
 
   @Test
+  void slowPeerDelaysNoSummaryForAnother() {
+    FakeDevice author = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeDevice slow = fleet.addFollower(DeviceClass.PHONE);
+    FakeDevice fast = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(author, List.of(slow, fast));
+    LevelDigest writer = new LevelDigest(10_000);
+    LevelDigest reader = new LevelDigest(10_000);
+    author.service.attachDigest(FakeFleet.CHANNEL, writer);
+    slow.service.attachDigest(FakeFleet.CHANNEL, new LevelDigest(10_000));
+    fast.service.attachDigest(FakeFleet.CHANNEL, reader);
+    fleet.advanceTime(10_000);
+    FakeLink link = author.findLink(slow);
+    link.filter =
+        frame -> {
+          link.queuedLiveBytes += frame instanceof DigestFrame step ? step.body().size() : 0;
+          return frame;
+        };
+
+    for (int index = 0; index < 5; index++) {
+      writer.level++;
+      author.service.announceDigest(FakeFleet.CHANNEL);
+      fleet.advanceTime(500);
+      assertThat(reader.level).isEqualTo(writer.level);
+    }
+  }
+
+  @Test
   void rejectedRequestsDoNotDelayTheCatchUp() {
     List<FakeDevice> laptops = fleet.addMesh(4);
     for (FakeDevice laptop : laptops) {
