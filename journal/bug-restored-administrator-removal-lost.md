@@ -10,7 +10,7 @@ Found by a tester, a model (`access/restored_administrator_removal_lost`).
 replaces it, before it encrypts or grants anything. A removal is also stored until the channel has been compared with a peer.
 An addition never is: a backup with it would readmit a device that was removed later.
 
-**Cost.** A backup that is taken between an offline removal and the next comparison repeats that removal when it is restored. The
+**Cost.** The first version [repeated a removal from a backup](bug-restored-backup-repeats-removal.md). The
 removal can still be lost if no peer has the contrary addition until after a further restart.
 
 **Test.** `RosterChangeTest#removalOutlastsAnAdditionFromBeforeARestoreAlsoAfterARestart`.

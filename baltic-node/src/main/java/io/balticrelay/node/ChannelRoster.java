@@ -42,6 +42,9 @@ final class ChannelRoster {
   /** 557 years of milliseconds. Keeps an administrator from exhausting its successor's versions. */
   private static final long MAX_VERSIONS_PER_TERM = 1L << 44;
 
+  private static final int CHANGE_HEADER_BYTES = 1 + Long.BYTES;
+  private static final int MAX_REMOVAL_ID_COUNT = 64;
+
   /** The version of a device that the appointment omits. Any later listing ends its exclusion. */
   private static final long OMITTED_VERSION = -1;
 
@@ -143,16 +146,46 @@ final class ChannelRoster {
     }
   }
 
-  /** Returns 1 for an addition or 0, and the term, so that no reappointment revives the change. */
-  ByteString encodeChange(boolean isMember) {
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(1 + Long.BYTES).put((byte) (isMember ? 1 : 0)).putLong(term).array());
+  /**
+   * Returns the body of the administrator's next change: 1 for an addition or 0; the term, so that
+   * no reappointment revives it; and the ids of its latest removals of {@code member}.
+   *
+   * @param removalId a random id if this is a removal, and null for an addition
+   */
+  ByteString encodeChange(MemberId member, @Nullable Long removalId) {
+    List<Long> removalIds = getRemovalIds(member);
+    if (removalId != null) {
+      removalIds.add(removalId);
+    }
+    int count = Math.min(removalIds.size(), MAX_REMOVAL_ID_COUNT);
+    ByteBuffer body = ByteBuffer.allocate(CHANGE_HEADER_BYTES + count * Long.BYTES);
+    body.put((byte) (removalId == null ? 1 : 0)).putLong(term);
+    removalIds.subList(removalIds.size() - count, removalIds.size()).forEach(body::putLong);
+    return ByteString.copyFrom(body.array());
+  }
+
+  /** Returns the removals that the administrator knew at its last change of {@code member}. */
+  List<Long> getRemovalIds(MemberId member) {
+    List<Long> removalIds = new ArrayList<>();
+    for (Statement change : statements) {
+      if (change.kind().equals(MEMBER_KIND)
+          && change.key() == member.value()
+          && administrator.equals(change.getSignerId())) {
+        ByteBuffer body = ByteBuffer.wrap(change.body().toByteArray());
+        for (int offset = CHANGE_HEADER_BYTES;
+            offset + Long.BYTES <= body.limit();
+            offset += Long.BYTES) {
+          removalIds.add(body.getLong(offset));
+        }
+      }
+    }
+    return removalIds;
   }
 
   private static Entry parseChange(Statement change, long latestSignerTerm) {
     ByteString body = change.body();
     long signedTerm =
-        body.size() == 1 + Long.BYTES
+        body.size() >= CHANGE_HEADER_BYTES
             ? body.substring(1).asReadOnlyByteBuffer().getLong()
             : latestSignerTerm;
     return new Entry(

@@ -46,8 +46,9 @@ final class KeyPublisher {
     }
   }
 
-  void publishMember(ChannelRoster roster, MemberId member, long version, boolean isMember) {
-    addStatement(ChannelRoster.MEMBER_KIND, member.value(), version, roster.encodeChange(isMember));
+  /** Takes a {@code body} from {@link ChannelRoster#encodeChange}. */
+  void publishMember(MemberId member, long version, ByteString body) {
+    addStatement(ChannelRoster.MEMBER_KIND, member.value(), version, body);
   }
 
   /**

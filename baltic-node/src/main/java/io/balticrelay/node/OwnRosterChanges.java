@@ -5,20 +5,20 @@ import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The roster changes that the administrator has made in this process. After a restore, peers may
  * have older own statements with higher versions, which replace them.
  *
- * <p>A removal is also stored until the statements have been compared. An addition never is,
- * because a backup with it would readmit a device that was removed later. Confined to the protocol
- * thread.
+ * <p>A removal is also stored until the statements have been compared. A backup may have it, so an
+ * addition that names its id ends it. An addition is never stored, because a backup with it would
+ * readmit a device that was removed later. Confined to the protocol thread.
  */
 final class OwnRosterChanges {
   private static final String STATE_KEY_PREFIX = "uncompared-removal-";
@@ -27,7 +27,8 @@ final class OwnRosterChanges {
   private final Map<MemberId, Change> changes = new TreeMap<>();
   private final Set<MemberId> storedRemovals = new TreeSet<>();
 
-  private record Change(long term, boolean isMember) {}
+  /** A change that was signed in {@code term}. An addition has no {@code removalId}. */
+  record Change(long term, @Nullable Long removalId) {}
 
   OwnRosterChanges(StateStore state) {
     this.state = state;
@@ -35,19 +36,27 @@ final class OwnRosterChanges {
       byte[] value = state.readValue(stateKey);
       if (value != null) {
         MemberId member = MemberId.parse(stateKey.substring(STATE_KEY_PREFIX.length()));
-        long term = WireReader.decodeValue(ByteBuffer.wrap(value), WireReader::readLong);
-        changes.put(member, new Change(term, false));
+        changes.put(
+            member,
+            WireReader.decodeValue(
+                ByteBuffer.wrap(value),
+                reader -> new Change(reader.readLong(), reader.readLong())));
         storedRemovals.add(member);
       }
     }
   }
 
-  /** Records a change that was signed in {@code term}. */
-  void recordChange(MemberId member, boolean isMember, long term, boolean isCompared) {
-    changes.put(member, new Change(term, isMember));
-    if (!isMember && !isCompared) {
+  void recordChange(MemberId member, Change change, boolean isCompared) {
+    changes.put(member, change);
+    Long removalId = change.removalId;
+    if (removalId != null && !isCompared) {
       state.writeValue(
-          STATE_KEY_PREFIX + member, WireWriter.encodeValue(writer -> writer.writeLong(term)));
+          STATE_KEY_PREFIX + member,
+          WireWriter.encodeValue(
+              writer -> {
+                writer.writeLong(change.term);
+                writer.writeLong(removalId);
+              }));
       storedRemovals.add(member);
     }
   }
@@ -57,16 +66,19 @@ final class OwnRosterChanges {
     changes.remove(member);
   }
 
-  /** Returns the devices whose membership in {@code roster} contradicts a change in its term. */
-  List<MemberId> findReplacedChanges(ChannelRoster roster) {
-    List<MemberId> members = new ArrayList<>();
+  /** Returns the changes in the term of {@code roster} that an earlier statement has undone. */
+  Map<MemberId, Change> findReplacedChanges(ChannelRoster roster) {
+    Map<MemberId, Change> replacedChanges = new TreeMap<>();
     changes.forEach(
         (member, change) -> {
-          if (change.term == roster.getTerm() && change.isMember != roster.isMember(member)) {
-            members.add(member);
+          if (change.term == roster.getTerm()
+              && (change.removalId == null) != roster.isMember(member)
+              && (change.removalId == null
+                  || !roster.getRemovalIds(member).contains(change.removalId))) {
+            replacedChanges.put(member, change);
           }
         });
-    return members;
+    return replacedChanges;
   }
 
   boolean hasStoredRemovals() {

@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.node.OwnRosterChanges.Change;
 import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -263,8 +264,9 @@ final class PrivateChannel {
     }
     long version = roster.computeNextVersion(engine.scheduler.getWallTimeMillis());
     ownChanges.forgetChange(member);
-    publisher.publishMember(roster, member, version, isMember);
-    ownChanges.recordChange(member, isMember, roster.getTerm(), isComparedWithPeer());
+    Change change = new Change(roster.getTerm(), isMember ? null : engine.random.nextLong());
+    publisher.publishMember(member, version, roster.encodeChange(member, change.removalId()));
+    ownChanges.recordChange(member, change, isComparedWithPeer());
     publishChanges();
     if (keyRing.getRoster().isMember(member) != isMember) {
       throw new IllegalStateException(
@@ -279,15 +281,17 @@ final class PrivateChannel {
 
   /** Signs each own change again that a statement from before a restore has replaced. */
   private void repeatReplacedChanges() {
-    for (MemberId member : ownChanges.findReplacedChanges(keyRing.getRoster())) {
+    for (Map.Entry<MemberId, Change> replaced :
+        ownChanges.findReplacedChanges(keyRing.getRoster()).entrySet()) {
       ChannelRoster roster = keyRing.getRoster();
-      boolean isAddition = !roster.isMember(member);
-      if (!isAddition || (roster.hasCapacityFor(member) && !engine.revocations.isRevoked(member))) {
+      MemberId member = replaced.getKey();
+      Long removalId = replaced.getValue().removalId();
+      if (removalId != null
+          || (roster.hasCapacityFor(member) && !engine.revocations.isRevoked(member))) {
         publisher.publishMember(
-            roster,
             member,
             roster.computeNextVersion(engine.scheduler.getWallTimeMillis()),
-            isAddition);
+            roster.encodeChange(member, removalId));
         refreshKeyRing();
       }
     }

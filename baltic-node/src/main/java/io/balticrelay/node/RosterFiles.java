@@ -129,6 +129,19 @@ final class RosterFiles implements AutoCloseable {
     }
   }
 
+  /** Renames an unreadable file, so that a new one can be written without destroying it. */
+  synchronized void renameUnreadableFile(ChannelId id, long wallTimeMillis) {
+    Path target = directory.resolve(id + ".unreadable-" + wallTimeMillis);
+    try {
+      Files.move(getFile(id), target);
+    } catch (IOException e) {
+      throw new StoreException("cannot rename " + getFile(id) + ": " + e, false, e);
+    }
+    storedNames.remove(id.toString());
+    LoggerFactory.getLogger(BalticNode.class)
+        .warn("{} stays unreadable, and is replaced from the store; see {}", getFile(id), target);
+  }
+
   private static ByteString readSealedKey(WireReader reader) {
     return ByteString.copyFrom(reader.readBytes(ChannelCrypto.SEALED_KEY_BYTES));
   }

@@ -23,6 +23,9 @@ final class StatementCopy {
   /** Coalesces the statements that no acknowledgement waits for. */
   private static final int UPDATE_DELAY_MILLIS = 1_000;
 
+  /** How long reads of the file may fail before the store and the peers replace it. */
+  private static final int READ_TIMEOUT_MILLIS = 10_000;
+
   private final NodeEngine engine;
   private final ChannelId id;
   private final StatementSet statements;
@@ -36,6 +39,7 @@ final class StatementCopy {
   private boolean hasNewStatements = true;
   private boolean isWriting;
   private boolean isOpen = true;
+  private long readDeadlineMillis = Long.MAX_VALUE;
 
   StatementCopy(NodeEngine engine, ChannelId id, StatementSet statements, RosterFiles files) {
     this.engine = engine;
@@ -86,12 +90,26 @@ final class StatementCopy {
     if (latestContents != null) {
       return latestContents;
     }
-    Contents contents = files.readContents(id);
+    Contents contents = readFile();
     contents.statements().forEach(statements::keepStatement);
     latestContents = contents;
     // An earlier session may have left them unwritten.
     startWrite(contents);
     return contents;
+  }
+
+  private Contents readFile() {
+    try {
+      return files.readContents(id);
+    } catch (StoreException e) {
+      long nowMillis = engine.scheduler.getTimeMillis();
+      readDeadlineMillis = Math.min(readDeadlineMillis, nowMillis + READ_TIMEOUT_MILLIS);
+      if (nowMillis < readDeadlineMillis) {
+        throw e;
+      }
+      files.renameUnreadableFile(id, engine.scheduler.getWallTimeMillis());
+      return Contents.EMPTY;
+    }
   }
 
   /** Starts to write the present statements and {@code sealedKeys}, unless the file has them. */

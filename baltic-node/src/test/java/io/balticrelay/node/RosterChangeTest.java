@@ -174,6 +174,21 @@ final class RosterChangeTest extends OfflineChannelFixture {
   }
 
   @Test
+  void reappointmentRevivesNoRemovalThatTheSuccessorHasEnded() throws IOException {
+    NodeEngine successor = startMember("successor");
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, successor);
+    appointAdministrator(successor, successor);
+    setMember(OTHER_ID, false);
+    addStatements(successor, List.of(copyChange(creator, OTHER_ID, FUTURE_VERSION)));
+    awaitResult(new BalticNode(successor).addChannelMember(channel, OTHER_ID));
+
+    appointAdministrator(successor, creator);
+
+    assertThat(getMembers(successor).members()).contains(OTHER_ID);
+  }
+
+  @Test
   void formerMembersTakeNoSpaceInAnAppointment() throws IOException {
     NodeEngine successor = startMember("successor");
     List<Statement> removals = new ArrayList<>();

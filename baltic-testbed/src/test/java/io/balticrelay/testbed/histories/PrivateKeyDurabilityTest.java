@@ -172,6 +172,47 @@ class PrivateKeyDurabilityTest {
   }
 
   @Test
+  void unreadableRosterFileIsKeptAndReplaced() throws IOException {
+    addMember(member);
+    followChannel(member);
+    member.closeProcess();
+    Path file =
+        member.directory.resolve("identity/private-channels/" + ChannelId.fromName(channel));
+    Files.delete(file);
+    // Each read of a directory fails.
+    Files.createFile(Files.createDirectory(file).resolve("unread"));
+    member.bringOnline();
+    world.runFor(SETTLE_MILLIS);
+
+    saveText(member, "first");
+
+    assertThat(file).isRegularFile();
+    assertThat(listFiles(file.getParent())).anyMatch(path -> path.endsWith("unread"));
+  }
+
+  @Test
+  void restoredBackupRepeatsNoRemovalThatALaterAdditionHasEnded() throws IOException {
+    addMember(member);
+    followChannel(member);
+    creator.setDisconnected(true);
+    world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
+    Path backup = world.directory.resolve("backup");
+    Device.copyTree(creator.directory, backup);
+    creator.setDisconnected(false);
+    addMember(member);
+    world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
+    addMember(member);
+
+    creator.killProcess();
+    Device.copyTree(backup, creator.directory);
+    creator.bringOnline();
+    world.runFor(SETTLE_MILLIS);
+    saveText(creator, "first");
+
+    assertThat(readTexts(member)).containsExactly("first");
+  }
+
+  @Test
   void backupWhoseSegmentsAreNewerHasTheKeyOfItsDraft() throws IOException {
     Path backup = storeDraftAndCopyDirectory();
 
