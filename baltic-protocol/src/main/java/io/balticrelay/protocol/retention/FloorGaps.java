@@ -6,7 +6,11 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
 
 /**
@@ -15,6 +19,11 @@ import java.util.function.BiConsumer;
  */
 final class FloorGaps {
   private static final String OPENED_KEY = "opened";
+
+  /** In the device's state: when a store without {@link #OPENED_KEY} was upgraded, or 0. */
+  private static final String UPGRADE_KEY = "floor-gaps-upgrade";
+
+  private static final long UPGRADE_MILLIS = 60_000;
   private static final long COVER_MILLIS = RetentionPolicy.DAY_MILLIS / 2;
 
   private final Channel channel;
@@ -32,12 +41,28 @@ final class FloorGaps {
     this.context = channel.getContext();
     this.log = channel.getLog();
     StateStore state = context.getStore().getChannelState(channel.getId());
+    boolean isUpgrade = checkUpgrade();
     if (channel.getRole() == Channel.Role.FOLLOWER
         && log.getAppendPosition() == 0
         && state.readValue(OPENED_KEY) == null) {
-      lastGapMillis = context.getWallTimeMillis();
+      lastGapMillis = isUpgrade ? -1 : context.getWallTimeMillis();
       context.tryStoreOperation(() -> state.writeValue(OPENED_KEY, new byte[1]));
     }
+  }
+
+  /** Returns whether this is the start at which an earlier release's channels are first opened. */
+  private boolean checkUpgrade() {
+    MessageStore store = context.getStore();
+    byte[] stored = store.getState().readValue(UPGRADE_KEY);
+    long nowMillis = context.getWallTimeMillis();
+    if (stored != null) {
+      long upgradeMillis = WireReader.decodeValue(ByteBuffer.wrap(stored), WireReader::readLong);
+      return upgradeMillis != 0 && Math.abs(nowMillis - upgradeMillis) < UPGRADE_MILLIS;
+    }
+    boolean hasMessages = store.listLogs().stream().anyMatch(id -> store.getLogBytes(id) > 0);
+    byte[] value = WireWriter.encodeValue(writer -> writer.writeLong(hasMessages ? nowMillis : 0));
+    context.tryStoreOperation(() -> store.getState().writeValue(UPGRADE_KEY, value));
+    return hasMessages;
   }
 
   /** Forgets the last gap, which the log may have lost. */

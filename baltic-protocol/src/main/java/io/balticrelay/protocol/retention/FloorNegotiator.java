@@ -188,6 +188,9 @@ public final class FloorNegotiator implements OfferFilter {
   @Override
   public void forgetOwedHistory() {
     provisionalFloors.forgetOwedHistory();
+    for (Consultation consultation : consultations.values()) {
+      consultation.detachedHeads.keySet().forEach(provisionalFloors::forgetFeed);
+    }
   }
 
   /** Reports that a peer waits for the acknowledgement of an offered {@code position}. */
@@ -711,7 +714,7 @@ public final class FloorNegotiator implements OfferFilter {
       if (consultation != null && consultation.detachedHeads.size() < MAX_QUERY_COUNT) {
         consultation.detachedHeads.put(head.author(), head);
       }
-      if (answer.isHeld()) {
+      if (answer.isHeld() && !provisionalFloors.isFeedForgotten(head.author())) {
         host.requestEvidence(peer, head);
       }
     }

@@ -32,6 +32,9 @@ final class ProvisionalFloors {
   /** Has the last {@code since} that the wall clock had almost reached when it was set. */
   private static final String REACHED_SINCE_KEY = "reached-since";
 
+  /** Has the end that the log had of a feed when an operator erased the evidence of its rest. */
+  private static final String FORGOTTEN_FEED_KEY_PREFIX = "forgotten-feed-";
+
   /** The time in which an author can recruit another replica. */
   private static final int REFUSAL_TIMEOUT_MILLIS = 10_000;
 
@@ -295,6 +298,24 @@ final class ProvisionalFloors {
       forgottenKeys.add(key);
       invalidateSnapshot();
     }
+  }
+
+  /**
+   * Makes {@link #isFeedForgotten} true until the feed grows.
+   *
+   * @throws StoreException if the write fails
+   */
+  void forgetFeed(MemberId author) {
+    state.writeValue(FORGOTTEN_FEED_KEY_PREFIX + author, encodeFeedEnd(author));
+  }
+
+  boolean isFeedForgotten(MemberId author) {
+    return Arrays.equals(
+        state.readValue(FORGOTTEN_FEED_KEY_PREFIX + author), encodeFeedEnd(author));
+  }
+
+  private byte[] encodeFeedEnd(MemberId author) {
+    return WireWriter.encodeValue(writer -> writer.writeVarint(channel.getFeedEnd(author)));
   }
 
   /** Returns the time from which the device has all messages, once it is current. */

@@ -96,8 +96,10 @@ final class RetentionProof {
         context.getNetworkClock().correctTimestamp(context.getWallTimeMillis()) - clock;
     long shortestMillis = Math.max(getPeriodMillis(shortest), RetentionPolicy.DAY_MILLIS);
     if (current != null && current.dayCount() == 0) {
-      // The command line takes a policy's version from the clock.
-      return hasSuccessor && current.version() - clock >= shortestMillis;
+      // The command line takes a policy's version from the clock. A program may use a counter.
+      boolean isVersionTime = current.version() > clock / 2;
+      return hasSuccessor
+          && (isVersionTime ? current.version() - clock : ageMillis) >= shortestMillis;
     }
     return ageMillis
         >= (hasSuccessor || current == null ? shortestMillis : current.getPeriodMillis());

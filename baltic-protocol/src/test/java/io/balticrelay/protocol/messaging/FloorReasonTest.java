@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
@@ -578,6 +579,52 @@ class FloorReasonTest extends RetentionFleet {
 
     assertThat(phone.getLog().gapCount).isEqualTo(1);
     assertThat(phone.getLog().deferredGapCount).isEqualTo(hasSuccessor ? 0 : 1);
+  }
+
+  @Test
+  void keepsOrderIfVersionOfPolicyThatTurnsRetentionOffIsNoTime() {
+    setRetention(1, 7);
+    postMessages(3);
+    List<VerifiedRange> oldRanges = author.getLog().getRanges();
+    skipDays(8);
+    List<Long> recentIds = postMessages(2);
+    setRetention(2, 0);
+    FakeDevice phone = addFollowerOf(laptops.get(1));
+    FakeDevice lateHolder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(lateHolder), oldRanges);
+
+    fleet.linkDevices(phone, lateHolder);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+  }
+
+  @Test
+  void marksGapInEmptyChannelThatEarlierReleaseHasFollowed() {
+    FakeDevice phone = fleet.addDevice(DeviceClass.PHONE);
+    phone.store.openLog(ChannelId.fromName("other")).appendRange(fleet.createFeed(1, 10).get(0));
+    createPrunedHistory();
+
+    phone.service.followChannel(CHANNEL);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
+  }
+
+  @Test
+  void fetchesNoEvidenceAgainOfFeedThatOperatorHasForgotten() {
+    FakeDevice peer = addSinceFollower();
+    FakeDevice phone = addFollowerOf(peer);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+
+    phone.service.forgetBacklog(CHANNEL);
+    phone.restartProcess();
+    phone.service.followChannel(CHANNEL);
+    fleet.linkDevices(phone, peer);
+    fleet.advanceTime(60_000);
+
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 
   /** Returns an unlinked device that has excluded three messages and holds the next two. */
