@@ -39,7 +39,8 @@ final class SignedVersions {
     } catch (NoSuchFileException e) {
       return 0;
     } catch (NumberFormatException e) {
-      throw new IllegalStateException(file + " must hold a decimal version; delete it", e);
+      throw new UncheckedIOException(
+          new IOException(file + " must hold a decimal version; delete it", e));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + file, e);
     }
