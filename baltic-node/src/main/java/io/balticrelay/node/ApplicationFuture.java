@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,17 @@ class ApplicationFuture<T> extends GuardedFuture<T> {
   /** Must be complete before this future succeeds. */
   private final @Nullable ApplicationFuture<?> predecessor;
 
+  /** Whether a callback gets the failure inside a {@link CompletionException}. */
+  private final boolean wrapsFailure;
+
   private record Outcome<T>(@Nullable T value, @Nullable Throwable failure) {}
 
-  ApplicationFuture(ApplicationFutures owner, @Nullable ApplicationFuture<?> predecessor) {
+  ApplicationFuture(
+      ApplicationFutures owner, @Nullable ApplicationFuture<?> predecessor, boolean wrapsFailure) {
     super(owner.scheduler);
     this.owner = owner;
     this.predecessor = predecessor;
+    this.wrapsFailure = wrapsFailure;
   }
 
   /** Returns false if the outcome was decided before. */
@@ -48,7 +54,12 @@ class ApplicationFuture<T> extends GuardedFuture<T> {
     if (decided.failure() == null) {
       complete(decided.value());
     } else {
-      completeExceptionally(decided.failure());
+      Throwable failure = decided.failure();
+      Throwable cause =
+          failure instanceof CompletionException && failure.getCause() != null
+              ? failure.getCause()
+              : failure;
+      completeExceptionally(wrapsFailure ? new CompletionException(cause) : cause);
     }
     owner.removeFuture(this);
   }

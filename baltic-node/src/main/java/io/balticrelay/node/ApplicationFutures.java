@@ -27,9 +27,22 @@ final class ApplicationFutures {
     this.executor = executor;
   }
 
-  /** Returns the application's copy of {@code source}. Cancelling it stops no step of the node. */
+  /**
+   * Returns the application's copy of {@code source}. Cancelling it stops no step of the node. Its
+   * callbacks get a failure inside a {@code CompletionException}.
+   */
   <T> ApplicationFuture<T> publishResult(CompletableFuture<T> source) {
-    ApplicationFuture<T> future = new ApplicationFuture<>(this, null);
+    return publishFuture(source, /* wrapsFailure= */ true);
+  }
+
+  /** Like {@link #publishResult}, but its callbacks get the failure without a wrapper. */
+  <T> ApplicationFuture<T> publishCall(CompletableFuture<T> source) {
+    return publishFuture(source, /* wrapsFailure= */ false);
+  }
+
+  private <T> ApplicationFuture<T> publishFuture(
+      CompletableFuture<T> source, boolean wrapsFailure) {
+    ApplicationFuture<T> future = new ApplicationFuture<>(this, null, wrapsFailure);
     addFuture(future);
     source.whenComplete(
         (value, failure) -> {
@@ -43,8 +56,8 @@ final class ApplicationFutures {
   /**
    * Like {@link #publishResult}, for a wait that the application's cancellation or timeout ends.
    */
-  <T> CompletableFuture<T> publishWait(CompletableFuture<T> source) {
-    CompletableFuture<T> future = publishResult(source);
+  <T> CompletableFuture<T> publishWait(CompletableFuture<T> source, boolean wrapsFailure) {
+    CompletableFuture<T> future = publishFuture(source, wrapsFailure);
     future.whenComplete((value, failure) -> source.cancel(false));
     return future;
   }
@@ -54,7 +67,8 @@ final class ApplicationFutures {
       CompletableFuture<?> stored,
       ApplicationFuture<?> publishedStored,
       CompletableFuture<T> saved) {
-    ApplicationFuture<T> future = new ApplicationFuture<>(this, publishedStored);
+    ApplicationFuture<T> future =
+        new ApplicationFuture<>(this, publishedStored, /* wrapsFailure= */ true);
     addFuture(future);
     saved.whenComplete(
         (value, failure) -> {

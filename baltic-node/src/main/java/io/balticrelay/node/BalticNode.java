@@ -130,7 +130,7 @@ public final class BalticNode implements AutoCloseable {
 
   /** Returns the state of an own post, or fails with {@link Reason#UNKNOWN_MESSAGE}. */
   public CompletableFuture<PostStatus> getPostStatus(String channel, MessageId id) {
-    return futures.publishResult(engine.posts.getPostStatus(resolveId(channel), id));
+    return futures.publishCall(engine.posts.getPostStatus(resolveId(channel), id));
   }
 
   /**
@@ -139,7 +139,7 @@ public final class BalticNode implements AutoCloseable {
    * Reason#OVERLOADED}.
    */
   public CompletableFuture<List<StoredPost>> getStoredPosts() {
-    return futures.publishResult(engine.posts.getStoredPosts());
+    return futures.publishCall(engine.posts.getStoredPosts());
   }
 
   /**
@@ -151,7 +151,7 @@ public final class BalticNode implements AutoCloseable {
    */
   public CompletableFuture<StoredPostPage> getStoredPosts(
       String afterChannel, @Nullable MessageId afterId, int maxBytes) {
-    return futures.publishResult(
+    return futures.publishCall(
         new StoredPostReader(engine, maxBytes).readPage(afterChannel, afterId));
   }
 
@@ -160,14 +160,15 @@ public final class BalticNode implements AutoCloseable {
    * oldest first. {@code postCount} is at most 100.
    */
   public CompletableFuture<List<StoredPost>> getNewestStoredPosts(String channel, int postCount) {
-    return futures.publishResult(
+    return futures.publishCall(
         new StoredPostReader(engine, StoredPostReader.MAX_PAGE_BYTES)
             .readNewest(resolveId(channel), postCount));
   }
 
   /** Returns {@link PostReceipt#saved} of an own post, which may precede a restart. */
   public CompletableFuture<List<MemberId>> awaitSaved(String channel, MessageId id) {
-    return futures.publishWait(engine.posts.awaitSaved(resolveId(channel), id));
+    return futures.publishWait(
+        engine.posts.awaitSaved(resolveId(channel), id), /* wrapsFailure= */ false);
   }
 
   /**
@@ -245,7 +246,8 @@ public final class BalticNode implements AutoCloseable {
    * @throws BalticException if the channel is not followed
    */
   public CompletableFuture<Void> awaitMessageCount(String channel, long messageCount) {
-    return futures.publishWait(engine.subscriptions.awaitMessageCount(channel, messageCount));
+    return futures.publishWait(
+        engine.subscriptions.awaitMessageCount(channel, messageCount), /* wrapsFailure= */ true);
   }
 
   /** Follows {@code channel} and fetches its history. Completes when the change is durable. */
@@ -341,7 +343,7 @@ public final class BalticNode implements AutoCloseable {
   public CompletableFuture<Void> attachDigest(String channel, Digest digest) {
     ChannelId id = resolveId(channel);
     Objects.requireNonNull(digest, "digest");
-    return futures.publishResult(
+    return futures.publishCall(
         runIfFollowed(
             channel,
             () -> {
@@ -360,7 +362,7 @@ public final class BalticNode implements AutoCloseable {
   /** Tells the neighbors that the application has changed the state of its attached digest. */
   public CompletableFuture<Void> announceDigest(String channel) {
     ChannelId id = resolveId(channel);
-    return futures.publishResult(runIfFollowed(channel, () -> messaging.announceDigest(id)));
+    return futures.publishCall(runIfFollowed(channel, () -> messaging.announceDigest(id)));
   }
 
   private CompletableFuture<Void> runIfFollowed(String channel, Runnable call) {
@@ -377,17 +379,17 @@ public final class BalticNode implements AutoCloseable {
    * when the network has changed, so that the node dials at once instead of after its backoff.
    */
   public CompletableFuture<Void> connect() {
-    return futures.publishResult(engine.calls.runCall(membership::connect));
+    return futures.publishCall(engine.calls.runCall(membership::connect));
   }
 
   /** Goes offline. Posting and reading continue on the local disk. */
   public CompletableFuture<Void> disconnect() {
-    return futures.publishResult(engine.calls.runCall(membership::disconnect));
+    return futures.publishCall(engine.calls.runCall(membership::disconnect));
   }
 
   /** On a metered network, the node serves only what no other member can. Not persistent. */
   public CompletableFuture<Void> setMetered(boolean isMetered) {
-    return futures.publishResult(engine.calls.runCall(() -> engine.setMetered(isMetered)));
+    return futures.publishCall(engine.calls.runCall(() -> engine.setMetered(isMetered)));
   }
 
   /**
@@ -396,7 +398,7 @@ public final class BalticNode implements AutoCloseable {
    */
   public CompletableFuture<Void> forgetBacklog(String channel) {
     ChannelId id = resolveId(channel);
-    return futures.publishResult(runIfFollowed(channel, () -> messaging.forgetBacklog(id)));
+    return futures.publishCall(runIfFollowed(channel, () -> messaging.forgetBacklog(id)));
   }
 
   /** Returns the node's state, its links, and the progress of each followed channel. */
@@ -411,13 +413,13 @@ public final class BalticNode implements AutoCloseable {
 
   /** Returns an offer as text, to pass by hand to a member with which no broker is shared. */
   public CompletableFuture<String> createInvite() {
-    return futures.publishResult(
+    return futures.publishCall(
         callIfOnline(promise -> promise.setResult(membership.createInvite())));
   }
 
   /** Takes another member's offer and returns the answer to pass back. An offer works once. */
   public CompletableFuture<String> acceptInvite(String offer) {
-    return futures.publishResult(
+    return futures.publishCall(
         callIfOnline(promise -> promise.setResult(membership.acceptInvite(offer))));
   }
 
@@ -426,7 +428,7 @@ public final class BalticNode implements AutoCloseable {
    * is up, or fails within 12 s with {@link Reason#UNREACHABLE} and the cause.
    */
   public CompletableFuture<Void> completeInvite(String answer) {
-    return futures.publishResult(
+    return futures.publishCall(
         callIfOnline(
             promise ->
                 membership.completeInvite(
@@ -521,7 +523,7 @@ public final class BalticNode implements AutoCloseable {
   /** Returns the roster of a followed private channel. */
   public CompletableFuture<ChannelMembers> getChannelMembers(String channel) {
     String name = resolveName(channel);
-    return futures.publishResult(
+    return futures.publishCall(
         engine.calls.supplyResult(
             engine.createLogGate(name),
             () -> engine.privateChannels.getChannel(name).getMembers()));
@@ -529,7 +531,7 @@ public final class BalticNode implements AutoCloseable {
 
   /** Returns where the history of a followed channel starts on this device. */
   public CompletableFuture<HistoryFloor> getHistoryFloor(String channel) {
-    return futures.publishResult(
+    return futures.publishCall(
         engine.calls.supplyResult(
             engine.createLogGate(resolveName(channel)),
             () -> RetentionPolicies.readFloor(engine, messaging, channel)));

@@ -15,7 +15,7 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   private volatile boolean isTaken;
 
   BatchRead(ApplicationFutures owner) {
-    super(owner, null);
+    super(owner, null, /* wrapsFailure= */ false);
   }
 
   /** Returns whether {@code messages} has completed this read, and no default value has. */
