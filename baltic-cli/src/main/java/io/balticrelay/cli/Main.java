@@ -23,11 +23,7 @@ public final class Main {
           nodeRun == null
               ? BalticCommand.createCommandLine(arguments).execute(arguments)
               : nodeRun.call();
-      // System.out swallows the exceptions of its writes.
-      if (System.out.checkError()) {
-        throw new IOException(
-            "cannot write to standard output; any change that the command has made remains");
-      }
+      StandardOutput.checkWrites(arguments);
       System.exit(exitCode);
     } catch (IOException | InterruptedException | RuntimeException e) {
       System.exit(

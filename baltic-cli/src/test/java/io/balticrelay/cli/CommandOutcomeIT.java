@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.balticrelay.cli.ProcessFleet.Node;
 import io.balticrelay.cli.ProcessFleet.Result;
+import io.balticrelay.protocol.identity.ChannelId;
 import java.io.File;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -140,6 +141,55 @@ class CommandOutcomeIT {
       assertThat(process.exitValue()).as("%s: %s", commandLine, error).isEqualTo(1);
       assertThat(error).as(commandLine).containsAnyOf("standard output", "No space left");
     }
+  }
+
+  @Test
+  void aClosedPipeFailsOnlyCommandsThatChangeState() throws Exception {
+    assumeTrue(new File("/bin/sh").exists());
+    fleet.startNode("phone", "--offline", "--follow", CHANNEL);
+
+    assertThat(runWithClosedPipe("post --data phone --wait stored crew text")).isEqualTo(1);
+    assertThat(runWithClosedPipe("device request --data new --class phone")).isEqualTo(1);
+    for (String commandLine :
+        List.of(
+            "status --data phone", "posts --data phone", "device list --deployment authority")) {
+      assertThat(runWithClosedPipe(commandLine)).as(commandLine).isZero();
+    }
+  }
+
+  /**
+   * Returns the exit code. The shell starts the command only after the pipe's reader has closed.
+   */
+  private int runWithClosedPipe(String commandLine) throws Exception {
+    Process process =
+        fleet.startProcess(
+            new ProcessBuilder(
+                    "/bin/sh",
+                    "-c",
+                    "read line; exec \"$0\" " + commandLine,
+                    System.getProperty("baltic.launcher"))
+                .directory(directory.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD));
+    process.getInputStream().close();
+    process.getOutputStream().close();
+    assertThat(process.waitFor(TestClient.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    return process.exitValue();
+  }
+
+  @Test
+  void anEmptyVersionFileIsReportedWithoutAStackTrace() throws Exception {
+    String[] arguments = "channel set-retention --deployment authority crew --days 30".split(" ");
+    fleet.runSuccessfully(arguments);
+    String channelId = ChannelId.fromName(CHANNEL).toString();
+    Files.writeString(directory.resolve("authority/versions/" + channelId), "");
+
+    Result result = fleet.runCommand(arguments);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.error().lines().filter(line -> line.contains(channelId)))
+        .singleElement()
+        .asString()
+        .startsWith("baltic: ");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.balticrelay.cli.device;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.StandardOutput;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -96,7 +97,7 @@ public final class TailCommand implements Callable<Integer> {
       }
     } catch (IOException e) {
       // A consumer such as head closes the pipe when it has read enough.
-      if (!"Broken pipe".equals(e.getMessage())) {
+      if (!StandardOutput.isBrokenPipe(e)) {
         throw e;
       }
       return ExitCodes.SUCCESS;
