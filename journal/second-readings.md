@@ -335,3 +335,35 @@ This reader then narrowed `check_record.py` as required, which has had no second
 | `neverReleasesDependencyThatWasSaved` | It had required a false `caughtUp`. The original assertions follow the operator's step. |
 | `check_android.py` and `key_arrival_has_no_event` let a member follow first | They relied on a `saved` that promise 1 forbids. The assertions are unchanged. |
 | `archive_backlog` tells deflated segments by size | The workload, limit and timeout are the same. The original requires a segment's name to vanish within 30 s, which a slower copy can always miss, so no fix without the race passes it. |
+
+## After c5910364: the last reading
+
+Model-reviewed, by another model that wrote none of these changes. It covers each commit's changes to existing tests, bug scripts and
+checkers, those of this round included. The runs used temporary copies, instrumented or mutated as the rows say.
+
+### Refused
+
+| Change | Evidence | Required |
+| --- | --- | --- |
+| `RandomFaultTest` runs `forgetBacklog` on a reader that was served a message which no device has | The old oracle was right. Promise 2 keeps a reader `behind` on evidence of a **saved** backlog, and requires `caughtUp` of a complete one. In seeds 102 and 125 no such message was ever on more than two devices (instrumented run), so none was saved. Both seeds pass the old oracle on c5910364: this is a regression from the fix of `full_disk_false_caught_up`. Seed 57 no longer reaches the excuse. | The excuse only for a message that was saved. Seeds 102 and 125 as expected failures, and a known issue. The fix can stay, since a false `caughtUp` is worse. |
+| `QuietPeriod.hasKeyRecipient`, which corrects the acceptance above | Its premise is right: promise 1 forbids `saved` while no other member can get the key. But a member counts only if it is online, following and not paused, or was so in a quiet period of all devices since its last addition. One that published its key at another time, and has since left, paused or unfollowed, excuses a post that the node must save. The excuse is not counted. It can apply only to the administrator's posts, and applied to none in the 25 seeds of `RandomHistoryTest` (instrumented run). | Count it, and end it once the author has another member's public key. |
+| What remains of the excuses in `check_record.py` | The narrowing only tightens, and meets the earlier refusals except in three checks. `check_saving` excuses an author, and `check_device_holds` a reader, during an error of any file. `check_device_holds` also skips every post of an author with an erased one. Any failing operation on `state` counts as a failed append, a read too. The skipped posts and the restart of `slow_save` are not counted. | Only the files and operations that each step needs, only posts after the erased one, and a count for each. |
+| `clients/lines_fail_after_pruning` is deleted | It passed, by its author, so it was not wrong, and nothing replaces it. `checkEarlierLines` still takes any failure for a lost store, and its callers changed afterwards. | Keep it among the scripts that must pass. |
+
+### Accepted
+
+| Change | Reason |
+| --- | --- |
+| `PruningScheduleTest` steps only the witnesses' clocks at first | Stricter. With the detection of shared steps disabled, both new cases fail and both old ones pass. The old ones also pass on the unchanged code. |
+| `findsFloorOfAwaitedDependencyThatNoComparisonNames` | It answers its refusal: it fails with the service's call of `requestFloor` deleted. |
+| `busyAuthorSignsOneStatementForEachChannel` at 500 ms and 2 s | It answers its refusal. Both results are exact. |
+| `keepsFloorOfSinceAsReplica` became `fetchesExcludedHistoryAsReplicaOnlyIfAuthorHasNoOtherHolder` | **Weaker, and accepted only as the partial undoing of a fix** that left posts unsaved. Its case without another holder asserts the cause of `since_replica_order`, which is open again and an expected failure. |
+| `excludesNothingBySinceOfClockThatWasDaysAhead` sets `since` under a wrong clock | The old setup had a correct clock, so the application had really excluded those posts. The assertion is unchanged. |
+| `FakeStreams`, `SimulatedDeviceStream`, `SimulatedLog`, `FakeStore`, `FakeLog`, `FakeLink`, `FaultyDisk`, `TestMember` | They follow an interface, or add faults and settings whose defaults are the old behavior. |
+| `check_android.py`, `key_arrival_has_no_event`, `archive_backlog` | The verdicts above stand. The member with the key is offline before the reader starts, so the trigger remains. `archive_backlog` also requires one deflated segment. |
+| `bad_segment_sector_stops_node` waits for `stored` | `saved` needed the damaged device, which made the bug a setup error. That device must still deliver every post within the same timeout. |
+| `forgotten_detached_head_returns`, `read_error_endless_refetch` | A wait that ended as a setup error is now a broken promise; 200 faults instead of 80. |
+| `LogRepairTest`, `StoreFaultStreamTest`, `releasesLostPostOfPausedChannel` | Setups that reach the bug, a shorter deadline, one more case and one more assertion. None is removed. |
+| `CommandOutcomeIT`, `LauncherIT`, `StoreExclusionTest`, `PrivateKeyDurabilityTest`, `ReleasedFeaturesTest`, `OwnFeedRecoveryTest`, `CompressionTest` | More cases or assertions beside the old ones, or a helper's change. |
+| `OpenHistoryBugsTest` runs seeds 77100903 and 5170708 by default | They were expected failures already, among the slow ones. |
+| `run.py --expected-failures` always exits with 0 | Only for the scripts in `open.txt`. An unexpected pass is only printed, so a fixed script that stays listed guards nothing. |
