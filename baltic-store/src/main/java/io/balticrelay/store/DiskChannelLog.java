@@ -64,6 +64,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     this.context = context;
     log = OpenLog.recoverLog(channel, context, this::requestCommit, progressListener);
     initialOffset = log.getDurableEnd().lastOffset();
+    log.startUpkeep();
   }
 
   /** Returns the last offset at the opening. Thread-safe. */
@@ -521,6 +522,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
                 recoveryTasks.clear();
                 if (recovered != null) {
                   log = recovered;
+                  recovered.startUpkeep();
                   context.listener().onDamage(channel);
                   context.listener().onDelivery(channel);
                 }

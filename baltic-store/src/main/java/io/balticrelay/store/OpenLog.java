@@ -109,10 +109,17 @@ final class OpenLog implements Closeable {
     checkSuspectSegments();
     directory.deleteSegmentsBefore(checkpoint.floor().position(), context.files());
     isClosed = false;
+  }
+
+  /**
+   * Schedules the work that the opening has found. The protocol thread may run it at once, so the
+   * owner must already use this log.
+   */
+  void startUpkeep() {
     if (directory.findArchiveEnd() > directory.getStartPositions().first()) {
       context.committer().scheduleTask(() -> archiver.startIfDue(durableEnd.position()));
     }
-    if (floors.isStale(checkpoint.floor().position())) {
+    if (floors.isStale(index.getView().getFloor().position())) {
       context.committer().scheduleTask(this::requestCheckpoint);
     }
   }
