@@ -11,9 +11,9 @@ Reads of a holder's channel files failed for 3 s during its start. Its segment t
 and is retried. Derived files may still be unreadable for good, so two fallbacks remain, and neither decides where a log ends:
 
 - Without its `.index`, a segment is scanned, and for 10 s the opening fails unless the scan explains every byte. Then that file counts as lost,
-  since a bad sector in it and a torn tail would keep the log closed for good. An unreadable segment still fails the opening.
+  since a bad sector in it and a torn tail would keep the log closed for good.
 - Without `checkpoint` or a run, the index is rebuilt. The unread `checkpoint` is deleted only once the rebuild has succeeded.
 
-**Cost.** A bad sector among the last, unindexed records keeps that channel closed until the operator removes the file that the error names.
+**Cost.** A bad sector among the last, unindexed records keeps that channel closed [for 10 s](bug-bad-tail-sector-stops-channel.md).
 
 **Tests.** `ReadErrorTest.failsOpeningOfUnreadableLogAndChangesNoFile`, `cutsNoRecordsBehindDamagedHeaderWhileIndexFileIsUnreadable`.

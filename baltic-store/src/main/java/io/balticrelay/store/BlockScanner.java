@@ -73,9 +73,14 @@ final class BlockScanner implements Closeable {
       return null;
     }
     if (position < bufferPosition || position + byteCount > bufferPosition + buffer.limit()) {
-      buffer =
-          source.readBytes(
-              position, (int) Math.min(fileBytes - position, byteCount + BUFFER_BYTES));
+      try {
+        buffer =
+            source.readBytes(
+                position, (int) Math.min(fileBytes - position, byteCount + BUFFER_BYTES));
+      } catch (UnreadableFileException e) {
+        // The bad sector may lie beyond these bytes.
+        buffer = source.readBytes(position, byteCount);
+      }
       bufferPosition = position;
     }
     int start = (int) (position - bufferPosition);

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays a log's records from its index files, and from the segments where those end. */
 final class LogRecovery {
+  /** One bad sector can make both ends of a file of this size unreadable. */
+  private static final int SECTOR_BYTES = 4096;
+
   private final StoreContext context;
   private final SegmentDirectory directory;
   private final long startPosition;
@@ -33,6 +36,9 @@ final class LogRecovery {
    * it.
    */
   private @Nullable IOException formFailure;
+
+  /** The failure that has ended the scan of the records which the index file lacks. */
+  private @Nullable IOException tailFailure;
 
   private LogRecovery(
       StoreContext context,
@@ -144,7 +150,10 @@ final class LogRecovery {
   /** Makes the replayed segment the log's last. */
   private ActiveSegment activateSegment() throws IOException {
     long recordBytes = getRecordBytes();
-    if (segmentFileBytes < recordBytes || formFailure != null) {
+    if (segmentFileBytes < recordBytes || formFailure != null || tailFailure != null) {
+      if (tailFailure != null) {
+        context.files().syncFile(directory.getSegmentPath(startPosition));
+      }
       completeIndexFile();
       // An append would share a bad sector, or fill the missing end with zeros and so hide the
       // loss.
@@ -171,13 +180,28 @@ final class LogRecovery {
             < (isSealed ? maxSegmentBytes : Math.min(maxSegmentBytes, segmentFileBytes))) {
       throw indexFailure;
     }
-    if (formFailure != null
-        && getRecordBytes()
-            != (isSealed
-                ? maxSegmentBytes
-                : Disk.readFileBytes(directory.getSegmentPath(startPosition)))) {
-      throw formFailure;
+    Path segmentPath = directory.getSegmentPath(startPosition);
+    long fileBytes = Disk.readFileBytes(segmentPath);
+    IOException failure =
+        formFailure != null && getRecordBytes() != (isSealed ? maxSegmentBytes : fileBytes)
+            ? formFailure
+            : tailFailure;
+    if (failure == null) {
+      context.clock().recordSuccess(segmentPath);
+      return;
     }
+    // Only a lasting error in one part of one file ends the segment early. Its bytes stay as they
+    // are.
+    boolean isLocal =
+        indexFailure == null
+            && getRecordBytes() > 0
+            && (formFailure == null || fileBytes <= SECTOR_BYTES);
+    if (!isLocal
+        || context.clock().recordFailure(segmentPath) < CheckSchedule.LOSS_DELAY_TICK_COUNT) {
+      throw failure;
+    }
+    context.reportFailure(
+        "read the last records, which peers must supply again,", directory.getPath(), failure);
   }
 
   private BlockScanner scanSegment() throws IOException {
@@ -210,6 +234,7 @@ final class LogRecovery {
           return;
         }
         unindexedRecords.clear();
+        tailFailure = null;
       }
       indexFileBytes = checkpoint.headerBytes();
       indexedBytes = checkpointBytes;
@@ -250,15 +275,24 @@ final class LogRecovery {
     long keptEnd = indexedBytes;
     long keptHeaderBytes = indexFileBytes;
     while (position < maxSegmentBytes) {
-      int headerBytes = segment.readBlockBytes(position);
-      RecordHeader header = segment.readBlock(position, headerBytes, RecordHeader::readFrom);
-      if (header == null) {
+      int headerBytes;
+      RecordHeader header;
+      boolean isIntact;
+      try {
+        headerBytes = segment.readBlockBytes(position);
+        header = segment.readBlock(position, headerBytes, RecordHeader::readFrom);
+        if (header == null) {
+          break;
+        }
+        isIntact =
+            header.isFloor()
+                || segment.readBlock(
+                        position + headerBytes, header.bodyBytes(), RecordBody::readFrom)
+                    != null;
+      } catch (UnreadableFileException e) {
+        tailFailure = e;
         break;
       }
-      boolean isIntact =
-          header.isFloor()
-              || segment.readBlock(position + headerBytes, header.bodyBytes(), RecordBody::readFrom)
-                  != null;
       position += headerBytes + header.bodyBytes();
       undecidedRecords.add(new ScannedRecord(header, position, isIntact));
       long syncedBytes =

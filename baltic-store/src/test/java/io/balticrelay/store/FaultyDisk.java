@@ -31,6 +31,9 @@ final class FaultyDisk extends Disk {
   /** Selects further files whose reads fail. */
   Predicate<Path> isUnreadable = path -> false;
 
+  /** The first position of {@link #unreadableFile} whose read fails. */
+  long unreadablePosition;
+
   Path unopenableFile;
   Path unsyncableDirectory;
   String unwritableSuffix;
@@ -137,7 +140,8 @@ final class FaultyDisk extends Disk {
 
     @Override
     public int read(ByteBuffer target, long position) throws IOException {
-      if (path.equals(unreadableFile) || isUnreadable.test(path)) {
+      if ((path.equals(unreadableFile) && position + target.remaining() > unreadablePosition)
+          || isUnreadable.test(path)) {
         throw new IOException("Input/output error");
       }
       int byteCount = file.read(target, position);

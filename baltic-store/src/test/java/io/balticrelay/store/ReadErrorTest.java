@@ -287,6 +287,42 @@ class ReadErrorTest extends SmallStoreFixture {
     store.assertDelivered(feed.subList(0, 2));
   }
 
+  @Test
+  void continuesInNewSegmentOnceUnindexedTailHasStayedUnreadable() throws IOException {
+    store.appendSingly(feed.subList(0, 1));
+    Path segment = store.listSegments().getSegmentPath(0);
+    store.appendChain(feed.subList(1, 2));
+    store.disk.unreadablePosition = Files.size(segment);
+    store.appendChain(feed.subList(2, 3));
+    store.restartStore();
+    byte[] bytes = Files.readAllBytes(segment);
+    store.disk.unreadableFile = segment;
+    assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+
+    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+
+    store.assertDelivered(feed.subList(0, 2));
+    store.appendSingly(feed.subList(2, 4));
+    store.restartStore();
+    store.assertDelivered(feed.subList(0, 4));
+    assertThat(segment).hasBinaryContent(bytes);
+  }
+
+  @Test
+  void givesUpNoRecordWhileAllFilesStayUnreadable() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    store.disk.isUnreadable = path -> path.startsWith(store.getLogDirectory());
+
+    for (int count = 0; count < 4; count++) {
+      assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+      store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    }
+
+    store.disk.isUnreadable = path -> false;
+    store.assertDelivered(feed);
+  }
+
   private void savePosts(int firstPostId, int lastPostId) {
     for (int postId = firstPostId; postId <= lastPostId; postId++) {
       store.store.getOutbox().markSaved(CHANNEL, postId, List.of(BOB));
