@@ -19,11 +19,14 @@ class ApplicationFuture<T> extends GuardedFuture<T> {
   /** Whether a callback gets the failure inside a {@link CompletionException}. */
   private final boolean wrapsFailure;
 
+  private volatile boolean isScheduled;
+  private volatile boolean isAwaited;
+
   private record Outcome<T>(@Nullable T value, @Nullable Throwable failure) {}
 
   ApplicationFuture(
       ApplicationFutures owner, @Nullable ApplicationFuture<?> predecessor, boolean wrapsFailure) {
-    super(owner.scheduler);
+    super(owner.scheduler, null);
     this.owner = owner;
     this.predecessor = predecessor;
     this.wrapsFailure = wrapsFailure;
@@ -36,7 +39,31 @@ class ApplicationFuture<T> extends GuardedFuture<T> {
 
   /** Completes this future in a task of its own, if its outcome is decided. */
   void scheduleCompletion() {
-    owner.executor.execute(this::runCompletion);
+    isScheduled = true;
+    if (isAwaited) {
+      CallbackExecutor.AwaitedTask task = this::runCompletion;
+      owner.executor.execute(task);
+    } else {
+      owner.executor.execute(this::runCompletion);
+    }
+  }
+
+  /**
+   * Schedules a queued completion again, with priority. The later of the two tasks does nothing.
+   */
+  @Override
+  void onAwaited() {
+    if (isAwaited || isDone()) {
+      return;
+    }
+    // First, or this future's task would be repeated forever ahead of the predecessor's.
+    if (predecessor != null) {
+      predecessor.onAwaited();
+    }
+    isAwaited = true;
+    if (isScheduled) {
+      scheduleCompletion();
+    }
   }
 
   /** Completes this future on the calling thread, which thereby runs the application's code. */

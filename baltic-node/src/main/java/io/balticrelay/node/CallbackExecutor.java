@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -32,8 +33,12 @@ final class CallbackExecutor implements Executor {
   private final AtomicInteger workerCount = new AtomicInteger();
   private final AtomicLong takenTaskCount = new AtomicLong();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> awaitedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isWorkerStarting = new AtomicBoolean();
   private final Executor threads;
+
+  /** A task that a thread waits for. It runs first, because that thread may be a worker. */
+  interface AwaitedTask extends Runnable {}
 
   CallbackExecutor() {
     this(new DefaultThreadFactory("baltic-callback", true));
@@ -52,12 +57,21 @@ final class CallbackExecutor implements Executor {
 
   @Override
   public void execute(Runnable task) {
-    tasks.add(task);
+    (task instanceof AwaitedTask ? awaitedTasks : tasks).add(task);
     startWorker();
   }
 
+  private boolean hasTasks() {
+    return !awaitedTasks.isEmpty() || !tasks.isEmpty();
+  }
+
+  private @Nullable Runnable pollTask() {
+    Runnable task = awaitedTasks.poll();
+    return task != null ? task : tasks.poll();
+  }
+
   private void startWorker() {
-    if (!tasks.isEmpty() && isWorkerStarting.compareAndSet(false, true)) {
+    if (hasTasks() && isWorkerStarting.compareAndSet(false, true)) {
       try {
         threads.execute(this::runWorker);
       } catch (OutOfMemoryError e) {
@@ -74,7 +88,7 @@ final class CallbackExecutor implements Executor {
     workerCount.incrementAndGet();
     isWorkerStarting.set(false);
     try {
-      for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      for (Runnable task = pollTask(); task != null; task = pollTask()) {
         takenTaskCount.incrementAndGet();
         startWorker();
         task.run();
@@ -90,7 +104,7 @@ final class CallbackExecutor implements Executor {
   private void awaitStall() {
     long previousCount = -1;
     while (workerCount.get() >= MIN_WORKER_COUNT
-        && !tasks.isEmpty()
+        && hasTasks()
         && takenTaskCount.get() != previousCount) {
       previousCount = takenTaskCount.get();
       LockSupport.parkNanos(

@@ -4,45 +4,61 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** A future that refuses a wait on the protocol thread, which would stop the node for good. */
 class GuardedFuture<T> extends CompletableFuture<T> {
   private final EventLoopScheduler scheduler;
 
-  GuardedFuture(EventLoopScheduler scheduler) {
+  /** The future that this stage depends on, or null if the node itself completes this one. */
+  private final @Nullable GuardedFuture<?> root;
+
+  GuardedFuture(EventLoopScheduler scheduler, @Nullable GuardedFuture<?> root) {
     this.scheduler = scheduler;
+    this.root = root;
   }
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
-    checkThread();
+    prepareWait();
     return super.get();
   }
 
   @Override
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
-    checkThread();
+    prepareWait();
     return super.get(timeout, unit);
   }
 
   @Override
   public T join() {
-    checkThread();
+    prepareWait();
     return super.join();
   }
 
   /** Creates the future of each dependent stage. Android calls it only from version 12. */
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new GuardedFuture<>(scheduler);
+    return new GuardedFuture<>(scheduler, root == null ? this : root);
   }
 
-  private void checkThread() {
-    if (!isDone() && scheduler.isProtocolThread()) {
+  /** Reports that a thread is about to wait for this future. */
+  void onAwaited() {
+    if (root != null) {
+      root.onAwaited();
+    }
+  }
+
+  private void prepareWait() {
+    if (isDone()) {
+      return;
+    }
+    if (scheduler.isProtocolThread()) {
       throw new IllegalStateException(
           "a NodeListener or Digest runs on the protocol thread, and must not wait for a future of"
               + " the node; add a callback to the future instead");
     }
+    onAwaited();
   }
 }
