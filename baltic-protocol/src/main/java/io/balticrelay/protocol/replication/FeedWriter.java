@@ -82,6 +82,11 @@ final class FeedWriter {
   /** Whether the first comparison of the own feed, and the fetch that it caused, have ended. */
   private boolean isRecoveryComplete;
 
+  /** The other channels whose recovery the first {@link #awaitingCount} drafts wait for. */
+  private List<FeedWriter> awaitedWriters = new ArrayList<>();
+
+  private int awaitingCount;
+
   private int unsyncedCount;
 
   /** At least the number of drafts that the log has from before a restart or damage. */
@@ -305,7 +310,7 @@ final class FeedWriter {
       return;
     }
     isLengthChecked = true;
-    if (!context.getNetworkClock().isSettled() || publisher.isRecoveringOtherFeed(this)) {
+    if (!context.getNetworkClock().isSettled() || !checkOtherFeeds()) {
       sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
       return;
     } else if (encryptor.needsKey(drafts.getFirst())) {
@@ -345,6 +350,7 @@ final class FeedWriter {
       }
       recoveredCount =
           Math.min(drafts.size(), Math.max(0, recoveredCount - (range == null ? postCount : 0)));
+      awaitingCount -= postCount;
       lastSequencedMillis = context.getTimeMillis();
       publisher.invalidateFrontier(this);
       if (range == null) {
@@ -355,6 +361,21 @@ final class FeedWriter {
       saves.addBatches(batches, holders, isPushed);
       sequenceAlarm.scheduleWithin(0);
     }
+  }
+
+  /**
+   * Returns whether the first {@link #awaitingCount} drafts may be signed. They wait for no channel
+   * that is followed after their wait has begun, or a series of follows would delay them forever.
+   */
+  private boolean checkOtherFeeds() {
+    List<FeedWriter> recovering = publisher.getRecoveringWriters(this);
+    if (recovering.isEmpty() || awaitingCount == 0) {
+      awaitedWriters = recovering;
+      awaitingCount = drafts.size();
+    } else {
+      awaitedWriters.retainAll(recovering);
+    }
+    return awaitedWriters.isEmpty();
   }
 
   /** A batch takes one coalescing interval on an uplink whose capacity is known. */
@@ -382,7 +403,8 @@ final class FeedWriter {
       Map<FeedPosition, List<Post>> knownPosts, List<Post> newPosts, Set<Dependency> heads) {
     List<RecoveredHeads.Head> omittedHeads = publisher.getOmittedHeads(channel.getId());
     omittedHeads.removeIf(head -> followedHeads.contains(head.dependency()));
-    int maxCount = Math.min(MAX_BATCH_COUNT, drafts.size() - unsyncedCount);
+    int maxCount =
+        Math.min(Math.min(MAX_BATCH_COUNT, awaitingCount), drafts.size() - unsyncedCount);
     int payloadBytes = 0;
     int headerBytes = 0;
     List<Post> prefix = drafts.stream().limit(maxCount + 1L).collect(Collectors.toList());

@@ -160,10 +160,12 @@ public final class Publisher {
     }
   }
 
-  /** Returns whether peers may be about to supply own messages that {@code writer} must follow. */
-  boolean isRecoveringOtherFeed(FeedWriter writer) {
+  /** Returns the other writers for which peers may be about to supply own messages. */
+  List<FeedWriter> getRecoveringWriters(FeedWriter writer) {
     unrecoveredWriters.removeIf(FeedWriter::isRecoveryComplete);
-    return unrecoveredWriters.stream().anyMatch(other -> other != writer && other.isRecovering());
+    List<FeedWriter> recovering = new ArrayList<>(unrecoveredWriters);
+    recovering.removeIf(other -> other == writer || !other.isRecovering());
+    return recovering;
   }
 
   List<RecoveredHeads.Head> getOmittedHeads(ChannelId channel) {

@@ -79,6 +79,27 @@ class RecoveredOrderTest {
   }
 
   @Test
+  void postWaitsForNoChannelThatIsFollowedLater() {
+    followUncomparedChannel(0);
+    long chatId = postMessage(CHAT);
+    for (int index = 1; index <= 30; index++) {
+      fleet.advanceTime(500);
+      followUncomparedChannel(index);
+    }
+
+    assertThat(author.getHolders(chatId)).hasSize(3);
+  }
+
+  /** Follows a channel whose only other carrier never answers. */
+  private void followUncomparedChannel(int index) {
+    FakeDevice carrier = jobHolders.get(0);
+    carrier.findLink(author).filter = frame -> frame instanceof ChannelFrame ? null : frame;
+    carrier.service.followChannel(ChannelId.fromName("room" + index));
+    fleet.advanceTime(20);
+    author.service.followChannel(ChannelId.fromName("room" + index));
+  }
+
+  @Test
   void frontierOmitsRestoredDraftThatTheLogHas() {
     Post restored = fleet.createPost(10);
     author.service.postMessage(JOBS, restored, failure -> {});
