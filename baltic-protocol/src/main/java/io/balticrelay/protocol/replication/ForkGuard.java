@@ -36,6 +36,9 @@ final class ForkGuard {
 
   private long claimWaitMillis;
 
+  /** The total time with a link, over all connections. */
+  private long onlineMillis;
+
   /** The time of the previous check, or -1 if there was no link then. */
   private long lastCheckMillis = -1;
 
@@ -86,6 +89,7 @@ final class ForkGuard {
     lastCheckMillis = nowMillis;
     boolean isClaimed = offeredSequence > 0 || departedSequence > ownFeed.getLength();
     comparisonWaitMillis += elapsedMillis;
+    onlineMillis += elapsedMillis;
     claimWaitMillis += isClaimed ? elapsedMillis : 0;
     isCompared =
         isCompared || isComparisonConclusive() || comparisonWaitMillis > COMPARISON_TIMEOUT_MILLIS;
@@ -96,12 +100,14 @@ final class ForkGuard {
 
   /**
    * Returns whether peers may be about to supply own messages, as of the last {@link #checkFeed}.
-   * It is false after the timeouts, and for a channel that has no carrier in reach.
+   * It is false after the timeouts, and once every carrier in reach is compared and offers none.
    */
   boolean isRecovering() {
-    boolean hasNoCarrier =
-        channel.isSettled() && channel.countPeers() == 0 && !archives.hasUncomparedArchive();
-    return (!isCompared && !hasNoCarrier)
+    boolean hasUncomparedCarrier =
+        !channel.isSettled()
+            || channel.countPeers(peer -> !peer.isCompared()) > 0
+            || archives.hasUncomparedArchive();
+    return (!isCompared && hasUncomparedCarrier && onlineMillis <= COMPARISON_TIMEOUT_MILLIS)
         || (offeredSequence > 0 && claimWaitMillis <= CLAIM_TIMEOUT_MILLIS);
   }
 

@@ -90,6 +90,26 @@ class RecoveredOrderTest {
     assertThat(author.getHolders(chatId)).hasSize(3);
   }
 
+  @Test
+  void shortConnectionSavesPostWhileAnotherChannelHasNoCurrentPeer() {
+    ChannelId room = ChannelId.fromName("room");
+    FakeDevice carrier = fleet.addDevice(DeviceClass.LAPTOP);
+    // Without a sync, the carrier never becomes current.
+    carrier.store.isSyncFailing = true;
+    carrier.service.followChannel(room);
+    author.disconnect();
+    author.service.followChannel(room);
+    fleet.advanceTime(100);
+    fleet.linkDevices(author, carrier);
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(500);
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(500);
+
+    assertThat(author.service.getChannelStatus(room).isCaughtUp()).isFalse();
+    assertThat(author.getHolders(chatId)).hasSize(3);
+  }
+
   /** Follows a channel whose only other carrier never answers. */
   private void followUncomparedChannel(int index) {
     FakeDevice carrier = jobHolders.get(0);
