@@ -20,6 +20,7 @@ public final class Link {
   private final MemberId id;
 
   private long scheduledBytes;
+  private long previewMillis;
 
   // The live bytes that were queued at a time, followed by the pushes since then.
   private long markMillis = -1;
@@ -82,6 +83,15 @@ public final class Link {
   /** Returns the live bytes that wait for this link, in the transport or before it. */
   public long getUnsentLiveBytes() {
     return scheduledBytes + neighbor.getQueuedBytes(Lane.LIVE);
+  }
+
+  /** Returns when the neighbor last delivered a preview, in any channel, or 0. */
+  public long getPreviewMillis() {
+    return previewMillis;
+  }
+
+  public void recordPreview(long nowMillis) {
+    previewMillis = nowMillis;
   }
 
   public void sendFrame(Frame frame) {

@@ -113,7 +113,7 @@ final class PreviewFetcher {
   void requestPreview() {
     // On a slow downlink an open preview waits behind the other responses.
     long delayMillis = hasOpenPreview() ? 2 * scheduler.getDrainMillis() : 0;
-    if (hasNewestMessages || context.getTimeMillis() < nextPreviewMillis + delayMillis) {
+    if (hasNewestMessages || context.getTimeMillis() < getRetryMillis() + delayMillis) {
       return;
     }
     List<ChannelPeer> peers = download.channel.getPeers();
@@ -131,6 +131,18 @@ final class PreviewFetcher {
         return;
       }
     }
+  }
+
+  /** A peer sends the previews of several channels in turn, so each of them restarts the timer. */
+  private long getRetryMillis() {
+    long retryMillis = nextPreviewMillis;
+    for (OpenRequest request : requests) {
+      long previewMillis = request.peer.getLink().getPreviewMillis();
+      if (request.frame.head() == null && previewMillis > request.sentMillis) {
+        retryMillis = Math.max(retryMillis, previewMillis + RETRY_MILLIS);
+      }
+    }
+    return retryMillis;
   }
 
   /**
@@ -256,6 +268,7 @@ final class PreviewFetcher {
     if (response.isLast()) {
       requests.remove(request);
       if (request.frame.head() == null && response.retryMillis() == 0) {
+        request.peer.getLink().recordPreview(context.getTimeMillis());
         hasNewestMessages |= request.peer.isCaughtUp();
         nextPreviewMillis = context.getTimeMillis();
       } else if (response.retryMillis() == 0) {
