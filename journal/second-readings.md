@@ -367,3 +367,5 @@ checkers, those of this round included. The runs used temporary copies, instrume
 | `CommandOutcomeIT`, `LauncherIT`, `StoreExclusionTest`, `PrivateKeyDurabilityTest`, `ReleasedFeaturesTest`, `OwnFeedRecoveryTest`, `CompressionTest` | More cases or assertions beside the old ones, or a helper's change. |
 | `OpenHistoryBugsTest` runs seeds 77100903 and 5170708 by default | They were expected failures already, among the slow ones. |
 | `run.py --expected-failures` always exits with 0 | Only for the scripts in `open.txt`. An unexpected pass is only printed, so a fixed script that stays listed guards nothing. |
+
+The later changes up to 0e7a9eca only add tests, and a setting of `FaultyDisk` whose default is the old behavior. They are accepted.
