@@ -412,7 +412,10 @@ final class OpenLog implements Closeable {
     try {
       tombstones.addMessages(records, position);
     } catch (IOException e) {
-      if (isClosed || e instanceof IndexDamagedException) {
+      if (isClosed
+          || e instanceof IndexDamagedException
+          || e instanceof UnreadableFileException
+          || !Disk.isDiskFull(directory.getPath(), e)) {
         throw e;
       }
       // These copies are redundant, and larger than the tombstones, which a full disk then takes.

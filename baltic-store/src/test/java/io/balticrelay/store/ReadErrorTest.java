@@ -323,6 +323,19 @@ class ReadErrorTest extends SmallStoreFixture {
     store.assertDelivered(feed);
   }
 
+  @Test
+  void keepsIndexFileOfSegmentThatAPruningCannotRead() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    store.getLog();
+    store.disk.unreadableFile = store.listSegments().getSegmentPath(0);
+
+    store.pruneBefore(store.getLog().getAppendPosition());
+
+    assertThat(store.getReader().getFloorOffset()).isZero();
+    assertThat(store.listSegments().getIndexPath(0)).exists();
+  }
+
   private void savePosts(int firstPostId, int lastPostId) {
     for (int postId = firstPostId; postId <= lastPostId; postId++) {
       store.store.getOutbox().markSaved(CHANNEL, postId, List.of(BOB));
