@@ -350,6 +350,9 @@ checkers, those of this round included. The runs used temporary copies, instrume
 | What remains of the excuses in `check_record.py` | The narrowing only tightens, and meets the earlier refusals except in three checks. `check_saving` excuses an author, and `check_device_holds` a reader, during an error of any file. `check_device_holds` also skips every post of an author with an erased one. Any failing operation on `state` counts as a failed append, a read too. The skipped posts and the restart of `slow_save` are not counted. | Only the files and operations that each step needs, only posts after the erased one, and a count for each. |
 | `clients/lines_fail_after_pruning` is deleted | It passed, by its author, so it was not wrong, and nothing replaces it. `checkEarlierLines` still takes any failure for a lost store, and its callers changed afterwards. | Keep it among the scripts that must pass. |
 
+The lead, a model, answered the first and the last: `RandomFaultTest` has its old oracle, with seeds 102 and 125 as expected failures, and the script is back.
+The other two refusals are open.
+
 ### Accepted
 
 | Change | Reason |

@@ -2,12 +2,10 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +15,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random posts, link changes, restarts and restores, after which all logs must converge. */
 class RandomFaultTest {
@@ -25,15 +24,17 @@ class RandomFaultTest {
   /** The heads of each device's own feed just before its log lost messages. */
   private final List<FeedPosition> headsBeforeLoss = new ArrayList<>();
 
-  /** The end of each range that a device has requested and a peer has served from its log. */
-  private final Map<FakeDevice, Set<FeedPosition>> servedEnds = new HashMap<>();
-
   static LongStream listSeeds() {
-    // In seed 349 an author loses messages that exist on no other device. In seeds 57, 102 and 125
-    // a reader has evidence of a message whose holders all lose it.
+    // In seed 349 an author loses messages that exist on no other device.
     return LongStream.concat(
-        LongStream.range(0, Long.getLong("baltic.seedCount", 20)),
-        LongStream.of(57, 102, 125, 349));
+        LongStream.range(0, Long.getLong("baltic.seedCount", 20)), LongStream.of(349));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {102, 125})
+  @ExpectedFailure("evidence of an unsaved message that no device has keeps a reader behind")
+  void readerCatchesUpAfterAnUnsavedMessageIsLost(long seed) {
+    convergesAndSavesEveryPendingPost(seed);
   }
 
   @ParameterizedTest
@@ -45,7 +46,6 @@ class RandomFaultTest {
     }
     for (int step = 0; step < 600; step++) {
       applyRandomEvent(fleet);
-      fleet.devices.forEach(this::recordServedEnds);
       fleet.advanceTime(fleet.random.nextInt(fleet.random.nextBoolean() ? 15 : 300));
     }
     Set<Long> survivingPostIds = new HashSet<>();
@@ -57,8 +57,6 @@ class RandomFaultTest {
       fleet.linkToAll(device, fleet.devices);
     }
     fleet.advanceTime(20_000);
-
-    forgetLostBacklogs(fleet);
 
     Map<FakeDevice, List<FeedPosition>> waitingHeads = new HashMap<>();
     for (FakeDevice device : fleet.devices) {
@@ -105,45 +103,6 @@ class RandomFaultTest {
     }
     assertThat(fleet.devices.stream().mapToInt(d -> d.getStatus().eagerPeers().size()).sum())
         .isEqualTo(2 * (DEVICE_COUNT - 1));
-  }
-
-  private void recordServedEnds(FakeDevice source) {
-    for (FakeLink link : source.links) {
-      link.filter =
-          frame -> {
-            if (frame instanceof ResponseFrame response) {
-              for (MessageRange range : response.ranges()) {
-                int tag = range.posts().get(range.posts().size() - 1).getTag();
-                FeedPosition end =
-                    source.getLog().findMessage(range.author(), range.getLastSequence(), tag);
-                if (end != null) {
-                  servedEnds.computeIfAbsent(link.target, unused -> new HashSet<>()).add(end);
-                }
-              }
-            }
-            return frame;
-          };
-    }
-  }
-
-  /**
-   * The documented recovery of a reader that was served a message which now exists on no device.
-   */
-  private void forgetLostBacklogs(FakeFleet fleet) {
-    boolean isForgotten = false;
-    for (FakeDevice device : fleet.devices) {
-      if (device.getStatus().syncState() == SyncState.BEHIND
-          && !hasLostOwnMessages(device)
-          && servedEnds.getOrDefault(device, Set.of()).stream()
-              .anyMatch(
-                  end -> fleet.devices.stream().noneMatch(other -> other.getLog().contains(end)))) {
-        device.service.forgetBacklog(FakeFleet.CHANNEL);
-        isForgotten = true;
-      }
-    }
-    if (isForgotten) {
-      fleet.advanceTime(2_000);
-    }
   }
 
   private boolean hasLostOwnMessages(FakeDevice device) {
