@@ -17,6 +17,9 @@ class OpenHistoryBugsTest {
   @ParameterizedTest(name = "seed {0}: {1}")
   @CsvSource({
     "5121, duplicate",
+    "8200351, order",
+    "9200159, order",
+    "51001167, page_duplicate",
     "77100903, order",
     "77102561, order",
     "5170708, device_order",
