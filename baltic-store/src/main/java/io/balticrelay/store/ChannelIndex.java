@@ -295,6 +295,11 @@ final class ChannelIndex {
     return changes;
   }
 
+  /** Returns whether the checkpoint file lacks rows of this index. */
+  synchronized boolean hasUnwrittenRows() {
+    return getMemtableWeight() > 0 || checkpoint.getMemoryBytes() > 0;
+  }
+
   /** Takes the checkpoint of the last {@link #freezeChanges}. */
   synchronized void installCheckpoint(Checkpoint written) {
     checkpoint = written;

@@ -63,11 +63,6 @@ public final class ChannelReader {
     return failure.getCause() instanceof IndexDamagedException;
   }
 
-  /** Like {@link #isIndexDamage}, for a log whose opening has yet to index many records. */
-  public static boolean isOpening(StoreException failure) {
-    return failure.getCause() instanceof IndexDamagedException cause && cause.isOpening;
-  }
-
   /** Returns the last pruned offset, or 0. */
   public long getFloorOffset() {
     return logSupplier.get().getOpenLog().getIndex().getView().getFloor().lastOffset();

@@ -96,6 +96,14 @@ record Checkpoint(
     context.replaceFile(path, output -> output.write(block));
   }
 
+  /** Returns the size of the runs that are only in memory. */
+  long getMemoryBytes() {
+    return listRuns().stream()
+        .filter(SortedRun::isInMemory)
+        .mapToLong(SortedRun::getFileBytes)
+        .sum();
+  }
+
   List<SortedRun> listRuns() {
     List<SortedRun> runs = new ArrayList<>(feedRuns.runs());
     runs.addAll(messageRuns.runs());

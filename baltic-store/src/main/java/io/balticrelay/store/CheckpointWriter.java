@@ -47,35 +47,31 @@ final class CheckpointWriter {
       directory.deleteIndexFilesBefore(changes.floor.position(), context.files());
     }
     try {
-      return writeFiles(changes, true);
+      return writeFiles(changes, RunMode.MERGE);
     } catch (IOException e) {
       if (isCancelled || !Disk.isDiskFull(directory.getPath(), e) || !hasPruned) {
         throw e;
       }
       context.reserve().releaseAfter(e);
-      return writeFiles(changes, false);
+      return writeFiles(changes, RunMode.APPEND);
     }
   }
 
-  /** A merge of runs needs the space of a second copy of them. */
-  private Checkpoint writeFiles(Changes changes, boolean mayMerge) throws IOException {
+  /**
+   * Returns a checkpoint whose new runs are in memory, where they take a fraction of the memtables'
+   * heap. The next {@link #writeCheckpoint} merges them into its runs.
+   */
+  synchronized Checkpoint encodeCheckpoint(Changes changes) throws IOException {
+    return addRuns(changes, RunMode.MEMORY);
+  }
+
+  private Checkpoint writeFiles(Changes changes, RunMode mode) throws IOException {
     Checkpoint base = changes.base;
     try {
-      int feedStart =
-          mayMerge
-              ? base.feedRuns().findMergeStart(changes.feedRows.size(), FEED_SIZE_RATIO)
-              : base.feedRuns().runs().size();
-      RowCursor feedRows =
-          base.feedRuns()
-              .mergeRows(
-                  feedStart,
-                  List.of(RowCursor.iterateRows(changes.feedRows)),
-                  FeedTable.KEY_LENGTH);
-      RunList feedRuns = base.feedRuns().replaceSuffix(feedStart, writeRun(feedRows, row -> row));
-      Checkpoint checkpoint = addMessageRun(changes, feedRuns, mayMerge);
+      Checkpoint checkpoint = addRuns(changes, mode);
       if (changes.floor.position() > base.floor().position()
           || floors.isStale(changes.floor.position())) {
-        floors.writeCopies(changes.floor, feedRuns);
+        floors.writeCopies(changes.floor, checkpoint.feedRuns());
       }
       checkpoint.writeFile(context, directory.getPath().resolve(Checkpoint.FILE_NAME));
       return checkpoint;
@@ -126,7 +122,26 @@ final class CheckpointWriter {
     }
   }
 
-  private Checkpoint addMessageRun(Changes changes, RunList feedRuns, boolean mayMerge)
+  private Checkpoint addRuns(Changes changes, RunMode mode) throws IOException {
+    RunList runs = changes.base.feedRuns();
+    int start = findMergeStart(runs, changes.feedRows.size(), FEED_SIZE_RATIO, mode);
+    RowCursor rows =
+        runs.mergeRows(
+            start, List.of(RowCursor.iterateRows(changes.feedRows)), FeedTable.KEY_LENGTH);
+    return addMessageRun(
+        changes, runs.replaceSuffix(start, writeRun(rows, row -> row, mode)), mode);
+  }
+
+  private static int findMergeStart(RunList runs, long newRowCount, double sizeRatio, RunMode mode)
+      throws IOException {
+    return switch (mode) {
+      case MERGE -> Math.min(runs.countWrittenRuns(), runs.findMergeStart(newRowCount, sizeRatio));
+      case APPEND -> runs.countWrittenRuns();
+      case MEMORY -> Math.max(runs.countWrittenRuns(), runs.findMergeStart(newRowCount, sizeRatio));
+    };
+  }
+
+  private Checkpoint addMessageRun(Changes changes, RunList feedRuns, RunMode mode)
       throws IOException {
     long floorPosition = changes.floor.position();
     List<SortedRun> keptRuns = new ArrayList<>(changes.base.messageRuns().runs());
@@ -142,11 +157,12 @@ final class CheckpointWriter {
       newRowCount += memtable.getRowCount();
     }
     RunList runs = new RunList(keptRuns);
-    int start = mayMerge ? runs.findMergeStart(newRowCount, MESSAGE_SIZE_RATIO) : keptRuns.size();
+    int start = findMergeStart(runs, newRowCount, MESSAGE_SIZE_RATIO, mode);
     SortedRun merged =
         writeRun(
             runs.mergeRows(start, newRows, Integer.MAX_VALUE),
-            row -> Rows.getPosition(row) < floorPosition ? null : row);
+            row -> Rows.getPosition(row) < floorPosition ? null : row,
+            mode);
     runEnds.subList(start, runEnds.size()).clear();
     runEnds.add(changes.end);
     return new Checkpoint(
@@ -156,20 +172,22 @@ final class CheckpointWriter {
   /**
    * The name is random, so that a checkpoint from a backup cannot name a run of another history.
    */
-  private SortedRun writeRun(RowCursor rows, RowMapper mapper) throws IOException {
-    return SortedRun.writeRun(
-            context,
-            RunList.getRunPath(directory.getPath(), ThreadLocalRandom.current().nextLong()),
-            () -> {
-              requireNotCancelled();
-              for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
-                long[] mapped = mapper.mapRow(row);
-                if (mapped != null) {
-                  return mapped;
-                }
-              }
-              return null;
-            })
+  private SortedRun writeRun(RowCursor rows, RowMapper mapper, RunMode mode) throws IOException {
+    Path path = RunList.getRunPath(directory.getPath(), ThreadLocalRandom.current().nextLong());
+    RowCursor mappedRows =
+        () -> {
+          requireNotCancelled();
+          for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
+            long[] mapped = mapper.mapRow(row);
+            if (mapped != null) {
+              return mapped;
+            }
+          }
+          return null;
+        };
+    return (mode == RunMode.MEMORY
+            ? SortedRun.encodeRun(context, path, mappedRows)
+            : SortedRun.writeRun(context, path, mappedRows))
         .asDerived();
   }
 
@@ -177,6 +195,17 @@ final class CheckpointWriter {
     if (isCancelled) {
       throw new InterruptedIOException("the log is closed");
     }
+  }
+
+  private enum RunMode {
+    /** Merges files of similar size, which needs the space of a second copy of them. */
+    MERGE,
+
+    /** Adds a file, and rewrites none. */
+    APPEND,
+
+    /** Writes no file, and merges only runs that are in memory. */
+    MEMORY
   }
 
   private interface RowMapper {

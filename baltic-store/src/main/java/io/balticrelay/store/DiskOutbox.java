@@ -132,10 +132,6 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
     }
   }
 
-  int countPendingPosts(ChannelId channel) {
-    return pendingPosts.getOrDefault(channel, Map.of()).size();
-  }
-
   @Override
   public void markSaved(ChannelId channel, long postId, List<MemberId> holders) {
     log.appendUpdate(encodeSaved(channel, postId, holders));

@@ -306,11 +306,6 @@ public final class DiskStore implements MessageStore, Closeable {
     return outbox.findPendingPost(channel, postId);
   }
 
-  /** Returns the number of own posts in {@code channel} that are not yet saved. */
-  public int countPendingPosts(ChannelId channel) {
-    return outbox.countPendingPosts(channel);
-  }
-
   /** Returns the ids of own posts in the log or the outbox, in an unsigned, inclusive range. */
   public List<Long> findOwnPostIds(ChannelId channel, long minPostId, long maxPostId) {
     Set<Long> postIds = getReader(channel).findOwnPostIds(minPostId, maxPostId);
@@ -390,7 +385,7 @@ public final class DiskStore implements MessageStore, Closeable {
               context,
               position ->
                   listener.onProgress(startBytes + Math.min(position, logBytes), totalBytes))) {
-        if (log.getOpenLog().getIndex().getMemtableWeight() > 0) {
+        if (log.getOpenLog().getIndex().hasUnwrittenRows()) {
           isComplete &= log.getOpenLog().writeCheckpointNow();
         }
       } catch (IOException e) {

@@ -111,7 +111,7 @@ final class HolderTable {
       try {
         installRuns(writeRun(runs, rows, nextRunId++), rows);
       } catch (IOException e) {
-        if (StoreLimits.exceedsHeapShare((long) rows.size() * ROW_WEIGHT)) {
+        if (context.limits().exceedsHeapShare((long) rows.size() * ROW_WEIGHT)) {
           throw new IOException(
               Disk.createFailure("write the holders of saved posts", context.getDirectory(), e)
                   .getMessage(),

@@ -6,15 +6,7 @@ import java.io.IOException;
 final class IndexDamagedException extends IOException {
   private static final long serialVersionUID = 1;
 
-  /** Whether the log is being opened, so that no message need be damaged. */
-  final boolean isOpening;
-
   IndexDamagedException(String message) {
-    this(message, false);
-  }
-
-  IndexDamagedException(String message, boolean isOpening) {
     super(message);
-    this.isOpening = isOpening;
   }
 }

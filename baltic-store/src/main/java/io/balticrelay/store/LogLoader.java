@@ -197,7 +197,7 @@ final class LogLoader {
         : new StoreException(
             "the index in " + getPath(channel) + " is being rebuilt",
             false,
-            new IndexDamagedException("it was missing or damaged when the log was opened", true));
+            new IndexDamagedException("it was missing or damaged when the log was opened"));
   }
 
   private Path getPath(ChannelId channel) {

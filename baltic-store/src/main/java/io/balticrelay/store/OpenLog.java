@@ -469,7 +469,8 @@ final class OpenLog implements Closeable {
 
   /**
    * Blocks for a checkpoint, and returns whether it is written. A holder with a full disk must
-   * still serve its log, so a failure is thrown only when the rows take too much heap.
+   * still serve its log, so the runs then stay in memory, and a failure is thrown only when they
+   * take too much heap. The floor must be that of the last checkpoint.
    */
   boolean writeCheckpointNow() throws IOException {
     CheckpointWriter.Changes changes = index.freezeChanges();
@@ -485,10 +486,11 @@ final class OpenLog implements Closeable {
       checkpoints.deleteUnusedFiles(written);
       return true;
     } catch (IOException e) {
-      long weight = changes.memtables().stream().mapToLong(Memtable::getWeight).sum();
-      if (e instanceof IndexDamagedException || StoreLimits.exceedsHeapShare(weight)) {
+      if (e instanceof IndexDamagedException
+          || context.limits().exceedsHeapShare(changes.base().getMemoryBytes())) {
         throw e;
       }
+      index.installCheckpoint(checkpoints.encodeCheckpoint(changes));
       context.reportFailure("write a checkpoint", directory.getPath(), e);
       return false;
     }

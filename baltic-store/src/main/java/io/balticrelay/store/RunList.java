@@ -41,6 +41,15 @@ record RunList(List<SortedRun> runs) {
     return start;
   }
 
+  /** Returns the number of runs before the first that is only in memory. */
+  int countWrittenRuns() {
+    int count = 0;
+    while (count < runs.size() && !runs.get(count).isInMemory()) {
+      count++;
+    }
+    return count;
+  }
+
   /**
    * Merges the runs from {@code start} with {@code newRows}; see {@link RowCursor#mergeCursors}.
    */

@@ -1,8 +1,10 @@
 package io.balticrelay.store;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.wire.WireReader;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,10 @@ final class SortedRun implements RowSource {
   private final long fileBytes;
   private final long cacheAddress;
   private final boolean isDerived;
+
+  /** The bytes of a run that has no file, or null. */
+  private final @Nullable ByteString content;
+
   private volatile @Nullable Footer footer;
 
   /** For each block whose last read has failed, the tick of the first such failure. */
@@ -31,10 +37,16 @@ final class SortedRun implements RowSource {
 
   /** Reads nothing until its first use. */
   SortedRun(StoreContext context, Path path, long fileBytes) {
-    this(context, path, fileBytes, false);
+    this(context, path, fileBytes, false, null);
   }
 
-  private SortedRun(StoreContext context, Path path, long fileBytes, boolean isDerived) {
+  private SortedRun(
+      StoreContext context,
+      Path path,
+      long fileBytes,
+      boolean isDerived,
+      @Nullable ByteString content) {
+    this.content = content;
     this.isDerived = isDerived;
     this.context = context;
     this.path = path;
@@ -49,9 +61,20 @@ final class SortedRun implements RowSource {
     return new SortedRun(context, path, fileBytes);
   }
 
+  /** Encodes {@code rows} in memory. Nothing is written to {@code path}. */
+  static SortedRun encodeRun(StoreContext context, Path path, RowCursor rows) throws IOException {
+    ByteString.Output output = ByteString.newOutput();
+    new TreeWriter(output).writeTree(rows);
+    return new SortedRun(context, path, output.size(), false, output.toByteString());
+  }
+
   /** Returns this run as part of an index, which is rebuilt after a read error too. */
   SortedRun asDerived() {
-    return new SortedRun(context, path, fileBytes, true);
+    return new SortedRun(context, path, fileBytes, true, content);
+  }
+
+  boolean isInMemory() {
+    return content != null;
   }
 
   Path getPath() {
@@ -129,11 +152,7 @@ final class SortedRun implements RowSource {
             && blockBytes <= Blocks.MAX_CONTENT_BYTES;
     T value;
     try {
-      value =
-          isInFile
-              ? Blocks.decodeBlock(
-                  context.files().readBytes(path, position, (int) blockBytes), decoder)
-              : null;
+      value = isInFile ? Blocks.decodeBlock(readBytes(position, (int) blockBytes), decoder) : null;
     } catch (UnreadableFileException e) {
       if (isDerived) {
         throw new IndexDamagedException(String.valueOf(e.getMessage()));
@@ -147,6 +166,13 @@ final class SortedRun implements RowSource {
       throw new IndexDamagedException(path + " is damaged at position " + position);
     }
     return value;
+  }
+
+  private ByteBuffer readBytes(long position, int byteCount) throws IOException {
+    return content == null
+        ? context.files().readBytes(path, position, byteCount)
+        : ByteBuffer.wrap(
+            content.substring((int) position, (int) position + byteCount).toByteArray());
   }
 
   /** The reads of a block have failed for a while. */

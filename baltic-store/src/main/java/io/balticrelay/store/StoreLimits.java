@@ -5,9 +5,14 @@ package io.balticrelay.store;
  *
  * @param segmentBytes the size after which a log starts a new segment
  * @param memtableBytes the weight of a memtable after which its log writes a checkpoint
+ * @param heapShareBytes the limit on the rows of one index that a full disk leaves in memory
  */
-record StoreLimits(int segmentBytes, int memtableBytes) {
+record StoreLimits(int segmentBytes, int memtableBytes, long heapShareBytes) {
   static final StoreLimits DEFAULT = new StoreLimits(32 << 20, 3 << 20);
+
+  StoreLimits(int segmentBytes, int memtableBytes) {
+    this(segmentBytes, memtableBytes, Runtime.getRuntime().maxMemory() / 4);
+  }
 
   /** Returns the size of the {@link SpaceReserve}. A checkpoint of one memtable is smaller. */
   int getReserveBytes() {
@@ -22,7 +27,7 @@ record StoreLimits(int segmentBytes, int memtableBytes) {
   /**
    * A store must open on a full disk, so it keeps the rows that it cannot write up to this limit.
    */
-  static boolean exceedsHeapShare(long weight) {
-    return weight > Runtime.getRuntime().maxMemory() / 4;
+  boolean exceedsHeapShare(long weight) {
+    return weight > heapShareBytes;
   }
 }
