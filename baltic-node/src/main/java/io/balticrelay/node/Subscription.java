@@ -1,8 +1,10 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -17,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * message: after a {@code get} that has timed out or was interrupted, the next read returns the
  * same batch, unless the application has taken it since, with {@code get}, {@code join} or a
  * callback.
+ *
+ * <p>The subscription cannot see a timeout of another future, such as that of {@code anyOf}. If a
+ * batch has reached only such a future, and the application has not accessed the list before its
+ * next read, that read returns the batch and the first list is empty.
  */
 public final class Subscription implements AutoCloseable {
   /** The default limit on the payload bytes of one batch. */
@@ -70,7 +76,9 @@ public final class Subscription implements AutoCloseable {
 
   /**
    * Like {@link #readNext}, but returns an empty list instead of waiting for a new message, and
-   * fails with {@link Reason#DAMAGED} instead of waiting for a repair.
+   * fails with {@link Reason#DAMAGED} instead of waiting for a repair. It cancels an incomplete
+   * {@code readNext} whose {@code get} has timed out. While the application still waits for one,
+   * that gets the messages, and this returns none.
    */
   public CompletableFuture<List<Message>> readAvailable() {
     return requestBatch(true);
@@ -134,12 +142,21 @@ public final class Subscription implements AutoCloseable {
     if (request != null) {
       boolean isDone = request.isDone();
       MessageSource.Batch batch = offeredBatch;
-      boolean hasBatch = isDone && batch != null && request.hasResult(batch.messages());
-      if (!isDone || (hasBatch && request.isMissed())) {
+      boolean hasBatch = isDone && batch != null && request.hasOfferedResult();
+      if (!isDone && !isRequestDecided && acceptsEmptyBatch && !this.acceptsEmptyBatch) {
+        if (!request.isUnobserved()) {
+          return CompletableFuture.completedFuture(new ArrayList<>());
+        }
+        request.decideOutcome(null, new CancellationException("readAvailable replaces this read"));
+        request.scheduleCompletion();
+      } else if (!isDone || (hasBatch && request.isMissed())) {
         request.onRepeated();
         return request;
       }
       if (hasBatch && batch != null) {
+        if (request.tryWithdrawBatch()) {
+          return repeatBatch(batch);
+        }
         cursor = batch.end();
       }
       shouldRead |= batch != null && !hasBatch;
@@ -154,6 +171,15 @@ public final class Subscription implements AutoCloseable {
     if (shouldRead || acceptsEmptyBatch) {
       onDelivery();
     }
+    return newRequest;
+  }
+
+  /** The read is complete before a future can depend on it, so no batch is withdrawn twice. */
+  private synchronized BatchRead repeatBatch(MessageSource.Batch batch) {
+    BatchRead newRequest = new BatchRead(futures);
+    newRequest.offerMessages(batch.messages());
+    newRequest.runCompletion();
+    request = newRequest;
     return newRequest;
   }
 
@@ -213,7 +239,11 @@ public final class Subscription implements AutoCloseable {
     if (!isCurrent) {
       return null;
     }
-    currentRequest.decideOutcome(batch == null ? null : batch.messages(), failure);
+    if (batch == null) {
+      currentRequest.decideOutcome(null, failure);
+    } else {
+      currentRequest.offerMessages(batch.messages());
+    }
     offeredBatch = batch == null || batch.messages().isEmpty() ? null : batch;
     isRequestDecided = true;
     isTaskRunning = false;

@@ -1,0 +1,131 @@
+package io.balticrelay.node;
+
+import static io.balticrelay.node.TestDeployment.CHANNEL;
+import static io.balticrelay.node.TestDeployment.awaitResult;
+import static io.balticrelay.node.TestDeployment.decodePayloads;
+import static io.balticrelay.node.TestDeployment.encodeText;
+import static io.balticrelay.node.TestDeployment.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each message is delivered once, however the application has waited for an earlier read. */
+class ReadAfterTimeoutTest {
+  private TestDeployment deployment;
+  private BalticNode node;
+  private Subscription subscription;
+  private CompletableFuture<List<Message>> firstRead;
+
+  @BeforeEach
+  void startRead(@TempDir Path directory) throws IOException {
+    deployment = new TestDeployment(directory);
+    node = deployment.startFollower("reader", deployment.startHolders());
+    subscription = node.subscribe(CHANNEL, Cursor.START);
+    firstRead = subscription.readNext();
+  }
+
+  @AfterEach
+  void closeDeployment() {
+    deployment.close();
+  }
+
+  private void saveText(String text) {
+    awaitResult(node.postMessage(CHANNEL, encodeText(text)).saved());
+  }
+
+  private List<String> readTexts() {
+    return decodePayloads(awaitResult(subscription.readNext()));
+  }
+
+  private static void assertTimesOut(CompletableFuture<?> future) {
+    assertThatThrownBy(() -> future.get(1, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+  }
+
+  @SuppressWarnings("unchecked") // The other future never completes.
+  private static CompletableFuture<List<Message>> relayRead(CompletableFuture<?> read) {
+    return (CompletableFuture<List<Message>>)
+        (CompletableFuture<?>) CompletableFuture.anyOf(read, new CompletableFuture<>());
+  }
+
+  @Test
+  void aTimedOutAnyOfConsumesNoMessage() {
+    assertTimesOut(relayRead(firstRead));
+    saveText("first");
+    waitUntil(firstRead::isDone);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("first");
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aBatchThatIsAccessedThroughAnyOfIsNotRepeated() {
+    CompletableFuture<List<Message>> relay = relayRead(firstRead);
+    saveText("first");
+    assertThat(decodePayloads(awaitResult(relay))).containsExactly("first");
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aReaderThatReadsAheadThroughAnyOfGetsEachMessageOnce() {
+    CompletableFuture<List<Message>> relay = relayRead(firstRead);
+    saveText("first");
+    List<Message> withdrawnBatch = awaitResult(relay);
+    List<Message> repeatedBatch = awaitResult(relayRead(subscription.readNext()));
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
+    assertThat(withdrawnBatch).isEmpty();
+    assertThat(decodePayloads(repeatedBatch)).containsExactly("first");
+  }
+
+  @Test
+  void aCallbackOfAnyOfKeepsItsBatch() {
+    CompletableFuture<List<Message>> batch =
+        relayRead(firstRead)
+            .thenApply(
+                messages -> {
+                  assertThat(subscription.readNext()).isNotDone();
+                  return messages;
+                });
+    // A thread that waits for batch could run the callback itself.
+    saveText("first");
+    waitUntil(batch::isDone);
+
+    assertThat(decodePayloads(batch.join())).containsExactly("first");
+  }
+
+  @Test
+  void readAvailableReplacesATimedOutRead() {
+    assertTimesOut(firstRead);
+
+    assertThat(awaitResult(subscription.readAvailable())).isEmpty();
+
+    saveText("first");
+    assertThat(readTexts()).containsExactly("first");
+    waitUntil(firstRead::isCancelled);
+  }
+
+  @Test
+  void readAvailableLeavesTheMessagesToAWaitingCallback() {
+    CompletableFuture<List<String>> texts = firstRead.thenApply(TestDeployment::decodePayloads);
+
+    assertThat(awaitResult(subscription.readAvailable())).isEmpty();
+
+    saveText("first");
+    assertThat(awaitResult(texts)).containsExactly("first");
+  }
+}
