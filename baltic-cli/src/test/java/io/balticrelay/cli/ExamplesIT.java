@@ -78,6 +78,52 @@ class ExamplesIT {
     }
   }
 
+  @Test
+  void chatOnANewDevicePrintsOnlyTheNewestPage() throws Exception {
+    compileExamples();
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      Node contact = fleet.startCrew();
+      byte[] lines = ("earlier\n".repeat(199) + "earlier, last\n").getBytes(StandardCharsets.UTF_8);
+      ProcessFleet.Result result =
+          fleet.runWithInput(
+              lines, "post", "--data", "contact", "--lines", "--wait", "stored", CHANNEL);
+      assertThat(result.exitCode()).isZero();
+      contact.client().awaitMessages(CHANNEL, 200);
+
+      Path output = startExample(fleet, "Chat", "phone", "", contact.udpAddress(), CHANNEL);
+      waitUntil("the page is printed", () -> readText(output).contains(": earlier, last"));
+      contact.client().saveMessage(CHANNEL, "later".getBytes(StandardCharsets.UTF_8));
+      waitUntil("the new message is printed", () -> readText(output).contains(": later"));
+
+      assertThat(readText(output).lines().filter(line -> line.contains(": earlier"))).hasSize(50);
+    }
+  }
+
+  @Test
+  void chatPrintsTheEarlierMessagesOnceItsDeviceIsAMember() throws Exception {
+    compileExamples();
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      Node contact = fleet.startCrew();
+      Node phone = fleet.startFollower("phone", contact);
+      String channel =
+          fleet.runSuccessfully("channel", "create", "hr", "--private", "--data", "contact");
+      fleet.runSuccessfully("follow", "--data", "phone", channel);
+      fleet.runSuccessfully("post", "--data", "contact", "--wait", "stored", channel, "earlier");
+      waitUntil(
+          "the phone has the ciphertext",
+          () ->
+              phone.client().getStatus().path("channels").path(channel).path("messageCount").asInt()
+                  == 1);
+      phone.process().destroy();
+      phone.process().waitFor();
+      fleet.runSuccessfully("channel", "add-member", channel, phone.id(), "--data", "contact");
+
+      Path output = startExample(fleet, "Chat", "phone", "", contact.udpAddress(), channel);
+
+      waitUntil("the earlier message is printed", () -> readText(output).contains(": earlier"));
+    }
+  }
+
   private void compileExamples() throws IOException {
     List<String> arguments =
         new ArrayList<>(List.of("-d", directory.resolve("classes").toString()));

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.node.ChannelNames;
+import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.History;
 import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
@@ -19,8 +21,10 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Prints a channel's newest 50 messages and the new ones, and posts each line of standard input.
@@ -34,8 +38,13 @@ public final class Chat {
   private final String channel;
   private final Set<MessageId> printedIds = ConcurrentHashMap.newKeySet();
 
-  /** Null after the oldest page. */
+  private final long startMillis = System.currentTimeMillis();
+
+  /** Null after the oldest page. Guarded by this. */
   private HistoryQuery nextPage = PAGE;
+
+  /** Up to this offset, only pages print the messages from before {@link #startMillis}. */
+  private long historyEndOffset;
 
   private Chat(BalticNode node, String channel) {
     this.node = node;
@@ -51,12 +60,14 @@ public final class Chat {
     try (BalticNode node =
         BalticNode.builder(Path.of(arguments[0]))
             .addContact(Addresses.parse(arguments[1]))
+            .setOffline(true) // Until the page on the disk is printed.
             .start()) {
       String channel = isCreating ? node.createPrivateChannel(arguments[2]).join() : arguments[2];
       node.followChannel(channel).join();
       System.out.println("member " + node.getId() + " in channel " + channel);
       Chat chat = new Chat(node, ChannelNames.normalizeName(channel));
       chat.openConversation();
+      node.connect().join();
       BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         try {
@@ -68,16 +79,41 @@ public final class Chat {
     }
   }
 
-  private void openConversation() {
+  private synchronized void openConversation() {
     // The offset is taken before the page is read, so that no message falls between the two.
     long lastOffset = node.getStatus().join().channels().get(channel).messageCount();
     printNextPage();
+    if (printedIds.isEmpty()) {
+      historyEndOffset = Long.MAX_VALUE;
+      awaitHistory();
+    }
     for (StoredPost post : node.getStoredPosts().join()) {
       if (post.channel().equals(channel)) {
         trackPost(post.id(), post.copyPayload());
       }
     }
     printNewMessages(node.subscribe(channel, lastOffset));
+  }
+
+  /** A new device or a new member has its first page only after it has caught up and has the keys. */
+  private void awaitHistory() {
+    node.getStatus()
+        .thenAcceptAsync(
+            status -> {
+              ChannelProgress progress = status.channels().get(channel);
+              if (progress.isCaughtUp() && progress.access() == ChannelAccess.READABLE) {
+                printFirstPage();
+              } else {
+                awaitHistory();
+              }
+            },
+            CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS));
+  }
+
+  private synchronized void printFirstPage() {
+    historyEndOffset = node.getStatus().join().channels().get(channel).messageCount();
+    nextPage = PAGE;
+    printNextPage();
   }
 
   private void handleLine(String line) {
@@ -104,7 +140,7 @@ public final class Chat {
             holders -> System.out.println("(saved by " + holders + ") " + formatPayload(payload)));
   }
 
-  private void printNextPage() {
+  private synchronized void printNextPage() {
     if (nextPage == null) {
       System.out.println("(no older messages)");
       return;
@@ -122,7 +158,7 @@ public final class Chat {
         .readNext()
         .thenAcceptAsync(
             messages -> {
-              messages.forEach(this::printMessage);
+              messages.stream().filter(this::isNew).forEach(this::printMessage);
               printNewMessages(subscription);
             })
         .exceptionally(
@@ -131,6 +167,12 @@ public final class Chat {
               resumeReading(failure.getCause());
               return null;
             });
+  }
+
+  private synchronized boolean isNew(Message message) {
+    Long timestampMillis = message.timestampMillis();
+    return message.offset() > historyEndOffset
+        || (timestampMillis != null && timestampMillis >= startMillis);
   }
 
   private void resumeReading(Throwable failure) {
