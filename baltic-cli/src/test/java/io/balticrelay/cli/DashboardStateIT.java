@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +63,27 @@ class DashboardStateIT extends DashboardFixture {
     findElement("post-text").sendKeys("gate 5", Keys.ENTER);
     waitForText(browser, "messages", "not yet saved: this device is offline");
     assertThat(countElements("#messages li")).isEqualTo(2);
+  }
+
+  @Test
+  void withdrawsTheLabelSavedWhenTheHoldersAreRevoked() throws Exception {
+    List<String> holderIds = new ArrayList<>();
+    for (String name : List.of("laptop1", "laptop2", "laptop3")) {
+      holderIds.add(fleet.startFollower(name, contact).id());
+    }
+    findElement("post-text").sendKeys("gate 4", Keys.ENTER);
+    waitUntil("the post is saved", () -> countElements("#messages .saved") == 1);
+
+    for (String id : holderIds) {
+      String revocation =
+          fleet.runSuccessfully("device", "revoke", "--deployment", "authority", id);
+      contact
+          .client()
+          .sendRequest("POST", "/v1/revocations", revocation.getBytes(StandardCharsets.UTF_8));
+    }
+
+    waitForText(browser, "messages", "not yet saved");
+    assertThat(countElements("#messages .saved")).isZero();
   }
 
   @Test

@@ -193,11 +193,15 @@ async function fetchHistory(channel, before, messageCount, requiredId = null) {
   return history;
 }
 
-/** Asks for the state of each listed own message that has none, and with asksAgain also of those that are not saved. */
+/**
+ * Asks for the state of each listed own message that has none, and with asksAgain also of those that are not saved. A saved post
+ * becomes unsaved when its holders are revoked. The status then counts it, although the list of posts omits it.
+ */
 async function fetchStates(target, asksAgain) {
   const postIds = new Set(target.posts.map(({ id }) => id));
+  const hasUnlistedPosts = target.unsavedCount > target.posts.length;
   for (const { id, author } of [...target.messages]) {
-    const needsState = asksAgain ? target.statesById.get(id) !== "saved" : !target.statesById.has(id);
+    const needsState = asksAgain ? hasUnlistedPosts || target.statesById.get(id) !== "saved" : !target.statesById.has(id);
     if (author === nodeStatus.id && !postIds.has(id) && needsState && target === view) {
       const { state } = await callApi("GET", `${getChannelPath(target.channel)}/messages/${id}`).catch((error) => {
         if (error.code !== "unknown_message") {
