@@ -206,6 +206,21 @@ class CommandOutcomeIT {
   }
 
   @Test
+  void theLinesBeforeARefusedOneAreReportedAsStored() throws Exception {
+    fleet.startNode("phone", "--offline", "--follow", CHANNEL);
+    fleet.runSuccessfully(
+        "post", "--data", "phone", "--wait", "stored", "--key", "k/2", CHANNEL, "earlier");
+
+    Result result =
+        fleet.runWithInput(
+            "a\nb\nconflict\nd\n".getBytes(UTF_8),
+            "post --data phone --lines --key k crew".split(" "));
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.output().lines()).hasSize(2).allMatch(line -> line.startsWith("stored "));
+  }
+
+  @Test
   void linesAreNotSavedWithTheirLastRequest() throws Exception {
     Node phone = fleet.startFollower("phone", fleet.startCrew());
     String target = "/v1/channels/crew/lines?timeout_ms=60000&first_index=1024";

@@ -39,6 +39,10 @@ class PrunedStreamIT {
         assertThat(lines.strip()).hasLineCount(1);
         String cursor = TestClient.parseJson(lines).path("cursor").asText();
 
+        HttpResponse<String> plainRead = client.sendRequest("GET", path);
+        assertThat(plainRead.body()).isEqualToIgnoringNewLines(lines);
+        assertThat(plainRead.headers().firstValue("Baltic-Truncated")).hasValue("pruned");
+
         HttpResponse<String> refusal = client.sendRequest("GET", path + "?cursor=" + cursor);
         JsonNode error = TestClient.parseJson(refusal.body());
         assertThat(refusal.statusCode()).isEqualTo(410);
@@ -48,9 +52,10 @@ class PrunedStreamIT {
             .endsWith("0\r\nBaltic-Resume-Cursor: " + error.path("cursor").asText() + "\r\n\r\n");
 
         String name = path.contains(CHANNEL) ? "after" : "cursor";
-        String rest =
-            client.sendRequest("GET", path + "?" + name + "=" + error.get(name).asText()).body();
-        assertThat(TestClient.parseJson(rest).path("sequence").asInt()).isEqualTo(11);
+        HttpResponse<String> rest =
+            client.sendRequest("GET", path + "?" + name + "=" + error.get(name).asText());
+        assertThat(TestClient.parseJson(rest.body()).path("sequence").asInt()).isEqualTo(11);
+        assertThat(rest.headers().firstValue("Baltic-Truncated")).isEmpty();
       }
 
       ProcessFleet.Result result = fleet.runCommand("tail", "--data", "phone", CHANNEL);

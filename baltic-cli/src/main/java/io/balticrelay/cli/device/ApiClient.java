@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client of the HTTP API of a data directory's running node. */
@@ -77,9 +78,15 @@ final class ApiClient {
 
   /**
    * Posts a message, and retries while the node answers 429, which it does only while it makes
-   * progress. {@code waitMillis} is the time for which the node may delay its response.
+   * progress. {@code waitMillis} is the time for which the node may delay its response. {@code
+   * errorListener} gets the body of a refusal before this method throws.
    */
-  JsonNode postPayload(String target, byte[] payload, String idempotencyKey, int waitMillis)
+  JsonNode postPayload(
+      String target,
+      byte[] payload,
+      String idempotencyKey,
+      int waitMillis,
+      Consumer<JsonNode> errorListener)
       throws IOException {
     while (true) {
       HttpURLConnection request = createRequest("POST", target);
@@ -87,8 +94,13 @@ final class ApiClient {
           (int) Math.min(Integer.MAX_VALUE, (long) RESPONSE_TIMEOUT_MILLIS + waitMillis));
       request.setRequestProperty("Idempotency-Key", idempotencyKey);
       writeBody(request, payload);
-      if (request.getResponseCode() != 429) {
+      int status = request.getResponseCode();
+      if (status < HttpURLConnection.HTTP_BAD_REQUEST) {
         return readJson(request);
+      } else if (status != 429) {
+        JsonNode error = MAPPER.readTree(request.getErrorStream());
+        errorListener.accept(error);
+        throw createFailure(status, error);
       }
       request.getErrorStream().close();
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(request.getHeaderFieldInt("Retry-After", 1)));
@@ -130,10 +142,15 @@ final class ApiClient {
     if (status < HttpURLConnection.HTTP_BAD_REQUEST) {
       return request.getInputStream();
     }
-    String message = MAPPER.readTree(request.getErrorStream()).path("message").asText();
+    throw createFailure(status, MAPPER.readTree(request.getErrorStream()));
+  }
+
+  /** Throws {@link IllegalArgumentException} instead if {@code status} blames the input. */
+  private static IOException createFailure(int status, JsonNode error) {
+    String message = error.path("message").asText();
     if (status == 400 || status == 413 || status == 422) {
       throw new IllegalArgumentException(message);
     }
-    throw new IOException(message + " (HTTP " + status + ")");
+    return new IOException(message + " (HTTP " + status + ")");
   }
 }

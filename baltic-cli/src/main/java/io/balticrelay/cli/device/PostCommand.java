@@ -199,7 +199,13 @@ public final class PostCommand implements Callable<Integer> {
             + timeoutMillis;
     long savedCount = state == State.SAVED ? getSavedCount(client) : 0;
     while (true) {
-      JsonNode reply = client.postPayload(target, body, postKey, Math.max(0, timeoutMillis));
+      JsonNode reply =
+          client.postPayload(
+              target,
+              body,
+              postKey,
+              Math.max(0, timeoutMillis),
+              error -> printStoredIds(error.path("ids")));
       if (state == State.STORED || isSaved(reply)) {
         return reply;
       }

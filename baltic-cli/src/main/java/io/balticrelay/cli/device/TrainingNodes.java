@@ -89,7 +89,7 @@ public final class TrainingNodes {
     try (ApiServer server = ApiServer.start(node, Addresses.parse(ANY_PORT), token)) {
       ApiClient client = new ApiClient("http://" + Addresses.format(server.getAddress()), token);
       String path = ApiClient.getChannelPath(CHANNEL) + "/messages";
-      client.postPayload(path, new byte[1], "key", ApiClient.RESPONSE_TIMEOUT_MILLIS);
+      client.postPayload(path, new byte[1], "key", ApiClient.RESPONSE_TIMEOUT_MILLIS, error -> {});
       ApiClient.MAPPER.writeValueAsString(client.getStatus());
       try (InputStream messages = client.openStream(path, false)) {
         messages.readAllBytes();

@@ -2,10 +2,12 @@ package io.balticrelay.cli.http;
 
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.Cursor;
+import io.balticrelay.node.MessageId;
 import io.balticrelay.protocol.port.StoreException;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -19,6 +21,7 @@ final class ApiException extends RuntimeException {
   private final int status;
   private final String code;
   private transient @Nullable Cursor resumeCursor;
+  private transient List<MessageId> postedIds = List.of();
 
   ApiException(int status, String code, @Nullable String message) {
     super(message, null, false, false);
@@ -65,6 +68,20 @@ final class ApiException extends RuntimeException {
     };
   }
 
+  /** Returns this error for a request whose first lines are posted with {@code ids}. */
+  ApiException withPostedIds(List<MessageId> ids) {
+    if (ids.isEmpty()) {
+      return this;
+    }
+    ApiException error =
+        new ApiException(
+            status,
+            code,
+            getMessage() + "; the request's first " + ids.size() + " lines are posted");
+    error.postedIds = ids;
+    return error;
+  }
+
   /** Returns null unless messages have been pruned. */
   @Nullable Cursor getResumeCursor() {
     return resumeCursor;
@@ -83,6 +100,9 @@ final class ApiException extends RuntimeException {
       if (isChannelStream) {
         body.put("after", resumeCursor.offset());
       }
+    }
+    if (!postedIds.isEmpty()) {
+      body.put("ids", postedIds);
     }
     FullHttpResponse response = Responses.createJson(HttpResponseStatus.valueOf(status), body);
     if (status == 429 || status == 503) {

@@ -3,13 +3,15 @@ package io.balticrelay.cli.http;
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -37,12 +39,14 @@ public final class ApiServer implements AutoCloseable {
   /** Serves {@code node} on {@code address}, to the clients that present {@code token}. */
   public static ApiServer start(BalticNode node, InetSocketAddress address, String token)
       throws IOException {
+    // Netty's epoll transport deregisters a half-closed socket, and its next stalled write fails.
     EventLoopGroup eventLoop =
-        Sockets.createEventLoopGroup(1, new DefaultThreadFactory("baltic-http", true));
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("baltic-http", true), NioIoHandler.newFactory());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
-            .channelFactory(Sockets.getServerChannelFactory())
+            .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(

@@ -163,7 +163,7 @@ final class Exchange {
 
   /** Sends the head of a 200 response of unknown length. */
   @SuppressWarnings("FutureReturnValueIgnored") // The write of the body reports a failure.
-  void sendStreamHead(String contentType, Map<String, Long> headers) {
+  void sendStreamHead(String contentType, Map<String, Object> headers) {
     HttpResponse head = Responses.createHead(contentType);
     headers.forEach(head.headers()::set);
     HttpUtil.setTransferEncodingChunked(head, supportsChunks());

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class MessageStream {
   private static final int KEEP_ALIVE_SECONDS = 5;
   private static final int PROBE_DELAY_MILLIS = 100;
+  private static final String TRUNCATED_HEADER = "Baltic-Truncated";
 
   private final Exchange exchange;
   private final Channel connection;
+  private final Supplier<Subscription> subscriptionFactory;
   private final Subscription subscription;
   private final StreamFormat format;
   private final boolean isChannelStream;
@@ -38,13 +42,13 @@ final class MessageStream {
   private final Executor batchExecutor;
   private final ChannelFutureListener closeListener = closed -> releaseResources();
   private @Nullable Future<?> keepAliveTimer;
-  private Map<String, Long> headers = Map.of();
+  private final Map<String, Object> headers = new HashMap<>();
   private boolean hasSentHead;
   private boolean isReleased;
 
   MessageStream(
       Exchange exchange,
-      Subscription subscription,
+      Supplier<Subscription> subscriptionFactory,
       StreamFormat format,
       boolean isChannelStream,
       boolean follows,
@@ -52,7 +56,8 @@ final class MessageStream {
       Executor batchExecutor) {
     this.exchange = exchange;
     this.connection = exchange.getConnection();
-    this.subscription = subscription;
+    this.subscriptionFactory = subscriptionFactory;
+    this.subscription = subscriptionFactory.get();
     this.format = format;
     this.isChannelStream = isChannelStream;
     this.follows = follows;
@@ -60,7 +65,7 @@ final class MessageStream {
     this.batchExecutor = batchExecutor;
   }
 
-  /** The first read never waits: it decides the status, which is sent at once. */
+  /** The first read never waits: it decides the status. */
   void startResponse(CompletableFuture<Map<String, Long>> extraHeaders) {
     connection.closeFuture().addListener(closeListener);
     exchange.setInputShutdownListener(this::probeClient);
@@ -72,9 +77,26 @@ final class MessageStream {
             .thenCombine(
                 extraHeaders,
                 (messages, values) -> {
-                  headers = values;
+                  headers.putAll(values);
                   return messages;
-                }));
+                })
+            .thenCompose(this::announceGap));
+  }
+
+  /** Without {@code follow}, a client would take the end at a gap for the end of the stream. */
+  private CompletableFuture<List<Message>> announceGap(List<Message> firstBatch) {
+    if (follows || firstBatch.isEmpty()) {
+      return CompletableFuture.completedFuture(firstBatch);
+    }
+    return new GapScan(subscriptionFactory.get(), connection, budget, batchExecutor)
+        .findGap()
+        .thenApply(
+            hasGap -> {
+              if (hasGap) {
+                headers.put(TRUNCATED_HEADER, "pruned");
+              }
+              return firstBatch;
+            });
   }
 
   private void awaitBatch(CompletableFuture<List<Message>> batch) {
@@ -152,14 +174,16 @@ final class MessageStream {
 
   /**
    * After the head, only a missing last chunk can tell the client that the stream is incomplete. At
-   * pruned messages it ends normally, with a trailer, and the next request gets the error.
+   * pruned messages, a stream that follows or whose head has announced them ends normally, with a
+   * trailer, and the next request gets the error.
    */
   private void sendFailure(Throwable failure) {
     releaseResources();
     ApiException error = ApiException.fromFailure(failure);
     if (!hasSentHead) {
       exchange.sendLast(error.toResponse(isChannelStream));
-    } else if (error.getResumeCursor() != null) {
+    } else if (error.getResumeCursor() != null
+        && (follows || headers.containsKey(TRUNCATED_HEADER))) {
       LastHttpContent last = new DefaultLastHttpContent();
       last.trailingHeaders().set("Baltic-Resume-Cursor", error.getResumeCursor().toString());
       exchange.sendLast(last);

@@ -90,7 +90,34 @@ final class PostRoutes {
                   Map<String, Object> fields = describePost(status);
                   fields.put("ids", receipt.ids());
                   return createResponse(status, fields);
-                }));
+                })
+            .exceptionallyCompose(
+                failure ->
+                    findPostedIds(pathParameters.get(0), receipt.ids(), 0, lines.size())
+                        .thenApply(
+                            ids ->
+                                ApiException.fromFailure(failure)
+                                    .withPostedIds(ids)
+                                    .toResponse())));
+  }
+
+  /**
+   * Returns the prefix of {@code ids} that the node has accepted before a refusal, by a binary
+   * search for its length from {@code minCount} to {@code maxCount}.
+   */
+  private CompletableFuture<List<MessageId>> findPostedIds(
+      String channel, List<MessageId> ids, int minCount, int maxCount) {
+    if (minCount == maxCount) {
+      return CompletableFuture.completedFuture(ids.subList(0, minCount));
+    }
+    int index = (minCount + maxCount) / 2;
+    return node.getPostStatus(channel, ids.get(index))
+        .handle((status, failure) -> failure == null)
+        .thenCompose(
+            isPosted ->
+                isPosted
+                    ? findPostedIds(channel, ids, index + 1, maxCount)
+                    : findPostedIds(channel, ids, minCount, index));
   }
 
   /** ISO-8859-1 maps bytes to characters one to one, so a line keeps its bytes. */

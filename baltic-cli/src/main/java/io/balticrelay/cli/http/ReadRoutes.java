@@ -73,13 +73,7 @@ final class ReadRoutes {
     StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getAcceptedTypes());
     boolean follows = exchange.getBooleanParameter("follow", format == StreamFormat.EVENTS);
     new MessageStream(
-            exchange,
-            subscriptionFactory.get(),
-            format,
-            isChannelStream,
-            follows,
-            budget,
-            batchExecutor)
+            exchange, subscriptionFactory, format, isChannelStream, follows, budget, batchExecutor)
         .startResponse(headers);
   }
 

@@ -54,6 +54,8 @@ class ApiServerTest {
           "stalled",
           "resume",
           "lines",
+          "refused-lines",
+          "half-close-stalled",
           "raw",
           "empty",
           "http10",
@@ -227,6 +229,41 @@ class ApiServerTest {
     assertThat(client.awaitMessages("lines", 3))
         .map(message -> new String(message.path("payload").binaryValue(), StandardCharsets.UTF_8))
         .containsExactly("a", "ī", "c");
+  }
+
+  @Test
+  void listsThePostedLinesOfARefusedRequest() {
+    String path = "/v1/channels/refused-lines/lines";
+    byte[] earlierLine = "earlier".getBytes(StandardCharsets.UTF_8);
+    client.sendRequest("POST", path + "?first_index=3", earlierLine, "Idempotency-Key", "k");
+    byte[] lines = "a\nb\nc\nconflict\ne".getBytes(StandardCharsets.UTF_8);
+
+    HttpResponse<String> refusal = client.sendRequest("POST", path, lines, "Idempotency-Key", "k");
+
+    assertThat(refusal.statusCode()).isEqualTo(422);
+    assertThat(parseJson(refusal.body()).path("ids"))
+        .containsExactlyElementsOf(
+            client.awaitMessages("refused-lines", 4).stream()
+                .skip(1)
+                .map(message -> message.path("id"))
+                .toList());
+  }
+
+  @Test
+  void completesAResponseThatStallsAfterAHalfClose() throws IOException {
+    String channel = "half-close-stalled";
+    nodes.get(3).postAll(channel, Collections.nCopies(200, new byte[65_536])).last().saved().join();
+    try (Socket socket =
+        sendText("GET /v1/channels/" + channel + "/messages HTTP/1.1\r\n" + HEADERS + "\r\n")) {
+      socket.shutdownOutput();
+      // The first response fills its socket while these are served beside it.
+      for (int index = 0; index < 2; index++) {
+        client.awaitMessages(channel, 200);
+      }
+
+      assertThat(createReader(socket).lines().filter(line -> line.startsWith("{")).count())
+          .isEqualTo(200);
+    }
   }
 
   @Test

@@ -1,0 +1,59 @@
+package io.balticrelay.cli.http;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.Message;
+import io.balticrelay.node.Subscription;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a stream ahead of its response, to learn before the head whether it ends at a gap. */
+final class GapScan {
+  /** Bounds the delay of the head. */
+  private static final long MAX_SCANNED_BYTES = 128 << 20;
+
+  private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
+  private final Subscription subscription;
+  private final Channel connection;
+  private final ReadBudget budget;
+  private final Executor batchExecutor;
+  private final CompletableFuture<Boolean> hasGap = new CompletableFuture<>();
+  private long scannedBytes;
+
+  GapScan(
+      Subscription subscription, Channel connection, ReadBudget budget, Executor batchExecutor) {
+    this.subscription = subscription;
+    this.connection = connection;
+    this.budget = budget;
+    this.batchExecutor = batchExecutor;
+  }
+
+  /** Never fails: the response's own reads report other failures. Closes the subscription. */
+  CompletableFuture<Boolean> findGap() {
+    readBatch();
+    return hasGap;
+  }
+
+  private void readBatch() {
+    subscription.setMaxBatchBytes(budget.getBatchBytes());
+    CompletableFuture<?> unused =
+        subscription.readAvailable().whenCompleteAsync(this::onBatch, batchExecutor);
+  }
+
+  private void onBatch(List<Message> messages, @Nullable Throwable failure) {
+    if (failure == null && !messages.isEmpty() && connection.isActive()) {
+      for (Message message : messages) {
+        scannedBytes += message.payload().remaining() + MESSAGE_OVERHEAD_BYTES;
+      }
+      if (scannedBytes <= MAX_SCANNED_BYTES) {
+        readBatch();
+        return;
+      }
+    }
+    subscription.close();
+    hasGap.complete(failure instanceof BalticException e && e.getResumeCursor() != null);
+  }
+}
