@@ -135,7 +135,7 @@ final class FeedWriter {
     draftIndex.addDraft(draft, mayBeInLog && isLogged(draft));
   }
 
-  private boolean isLogged(Post draft) {
+  boolean isLogged(Post draft) {
     try {
       FeedPosition position = channel.getLog().findOwnPost(draft.id());
       return position != null && isSamePost(channel.getLog().readPost(position), draft);

@@ -73,7 +73,8 @@ public final class Publisher {
    */
   public void addPost(ChannelId channel, Post post, MessageStore.SyncCallback onStored) {
     try {
-      if (!context.getStore().getOutbox().containsPost(channel, post.id())) {
+      if (!context.getStore().getOutbox().containsPost(channel, post.id())
+          && !isSavedInLog(channel, post)) {
         addDraft(channel, post);
       }
       context.getStore().syncWrites(channel, onStored);
@@ -81,6 +82,16 @@ public final class Publisher {
       context.incrementCounter(Counter.STORE_FAILURES);
       context.createAlarm(() -> onStored.onResult(e)).scheduleWithin(0);
     }
+  }
+
+  /**
+   * Returns whether {@code post} repeats a recovered message that holders of a successor have. The
+   * outbox does not know that message, and a draft would make it unsaved again.
+   */
+  private boolean isSavedInLog(ChannelId channel, Post post) {
+    FeedWriter writer = Objects.requireNonNull(writers.get(channel));
+    return writer.isLogged(post)
+        && !Objects.requireNonNullElse(getHolders(channel, post.id()), List.of()).isEmpty();
   }
 
   private void addDraft(ChannelId channel, Post post) {

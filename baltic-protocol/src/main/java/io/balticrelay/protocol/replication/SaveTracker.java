@@ -335,6 +335,7 @@ final class SaveTracker {
       return;
     }
     List<MemberId> holders = new ArrayList<>(batch.holders.keySet());
+    boolean isInOutbox = !batch.posts.isEmpty();
     while (!batch.posts.isEmpty()) {
       long postId = batch.posts.getFirst().id();
       try {
@@ -351,6 +352,10 @@ final class SaveTracker {
     }
     batches.remove(end);
     watermark.recordSaved(end, holders);
+    if (!isInOutbox) {
+      // Nothing else tells the next process that these messages are saved.
+      watermark.flush();
+    }
     batchListener.run();
     lastSavedMillis = context.getTimeMillis();
     context.requestSync();
