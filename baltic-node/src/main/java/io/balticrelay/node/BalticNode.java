@@ -128,9 +128,13 @@ public final class BalticNode implements AutoCloseable {
     return engine.posts.submitPosts(channel, requests);
   }
 
-  /** Returns the state of an own post, or fails with {@link Reason#UNKNOWN_MESSAGE}. */
+  /**
+   * Returns the state of an own post, or fails with {@link Reason#UNKNOWN_MESSAGE}.
+   *
+   * @param channel a name, or the id that {@link #getStoredPosts} lists for an unfollowed channel
+   */
   public CompletableFuture<PostStatus> getPostStatus(String channel, MessageId id) {
-    return futures.publishCall(engine.posts.getPostStatus(resolveId(channel), id));
+    return futures.publishCall(engine.posts.getPostStatus(resolveName(channel), id));
   }
 
   /**
@@ -168,7 +172,7 @@ public final class BalticNode implements AutoCloseable {
   /** Returns {@link PostReceipt#saved} of an own post, which may precede a restart. */
   public CompletableFuture<List<MemberId>> awaitSaved(String channel, MessageId id) {
     return futures.publishWait(
-        engine.posts.awaitSaved(resolveId(channel), id), /* wrapsFailure= */ false);
+        engine.posts.awaitSaved(resolveName(channel), id), /* wrapsFailure= */ false);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -19,11 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Passes posts to the protocol, and completes their futures. */
 final class PostTracker {
   private static final int HOLDER_POLL_MILLIS = 250;
+  private static final Pattern CHANNEL_ID_PATTERN = Pattern.compile("[0-9a-f]{16}");
 
   /** The limit on the memory of the posts that are not yet stored. */
   private static final int MAX_UNSTORED_BYTES = 16 << 20;
@@ -219,10 +222,11 @@ final class PostTracker {
   }
 
   /** Syncs first, because the post may be in the outbox and not yet be durable. */
-  CompletableFuture<PostStatus> getPostStatus(ChannelId channel, MessageId id) {
+  CompletableFuture<PostStatus> getPostStatus(String name, MessageId id) {
     return calls.submitCall(
-        task -> messaging.prepareHolders(channel, id.postId(), task),
+        task -> messaging.prepareHolders(resolveChannel(name), id.postId(), task),
         promise -> {
+          ChannelId channel = resolveChannel(name);
           PostStatus status = new PostStatus(id, getHolders(channel, id));
           if (status.isSaved()) {
             promise.setResult(status);
@@ -230,6 +234,18 @@ final class PostTracker {
             store.syncWrites(channel, createCompletion(promise, status));
           }
         });
+  }
+
+  /** Also accepts the id under which {@link StoredPostReader} lists an unfollowed channel. */
+  private ChannelId resolveChannel(String name) {
+    if (followedChannels.findId(name) == null && CHANNEL_ID_PATTERN.matcher(name).matches()) {
+      ChannelId listed = new ChannelId(Identifiers.parseHex(name));
+      if (store.getOutbox().getPendingChannels().contains(listed)
+          || store.getLogBytes(listed) > 0) {
+        return listed;
+      }
+    }
+    return ChannelId.fromName(name);
   }
 
   /** Returns all unsaved posts, or fails if they exceed the largest page. */
@@ -259,10 +275,11 @@ final class PostTracker {
     };
   }
 
-  CompletableFuture<List<MemberId>> awaitSaved(ChannelId channel, MessageId id) {
+  CompletableFuture<List<MemberId>> awaitSaved(String name, MessageId id) {
     return calls.submitCall(
-        task -> messaging.prepareHolders(channel, id.postId(), task),
+        task -> messaging.prepareHolders(resolveChannel(name), id.postId(), task),
         promise -> {
+          ChannelId channel = resolveChannel(name);
           List<MemberId> holders = getHolders(channel, id);
           if (holders.isEmpty()) {
             List<ProtocolCalls.Promise<List<MemberId>>> promises =
@@ -405,7 +422,7 @@ final class PostTracker {
           return;
         }
         int unsavedIndex = index;
-        CompletableFuture<List<MemberId>> waiter = awaitSaved(channel, getId(index));
+        CompletableFuture<List<MemberId>> waiter = awaitSaved(channelName, getId(index));
         saved.whenComplete((holders, failure) -> waiter.cancel(false));
         waiter.whenComplete(
             (holders, failure) -> {

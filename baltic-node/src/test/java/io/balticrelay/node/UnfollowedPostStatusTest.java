@@ -5,7 +5,6 @@ import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,10 +38,20 @@ final class UnfollowedPostStatusTest {
   }
 
   @Test
-  @ExpectedFailure("getPostStatus takes the listed id of an unfollowed channel for a name")
   void statusOfAListedPostIsAvailableAfterAnUnfollow() {
     awaitResult(node.unfollowChannel(CHANNEL));
     assertListedPostHasStatus();
+  }
+
+  @Test
+  void nameThatResemblesAnIdStaysAName() {
+    String name = "0123456789abcdef";
+    awaitResult(node.followChannel(name));
+    PostReceipt receipt = node.postMessage(name, encodeText("gate 5"));
+    awaitResult(receipt.stored());
+    awaitResult(node.unfollowChannel(name));
+
+    assertThat(awaitResult(node.getPostStatus(name, receipt.id())).isSaved()).isFalse();
   }
 
   private void assertListedPostHasStatus() {
