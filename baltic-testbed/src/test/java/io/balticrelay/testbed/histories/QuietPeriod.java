@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.histories;
 
+import io.balticrelay.node.ChannelMembers;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.NodeStatus;
@@ -253,15 +254,20 @@ final class QuietPeriod {
                             && member.getFollowing(channel).isFetched()));
   }
 
+  /** Returns whether {@code author} lists other members, and marks each of them as unconfirmed. */
+  private boolean lacksAllPublicKeys(Device author, ModelChannel channel) {
+    ChannelMembers roster = world.awaitResult(author.getNode().getChannelMembers(channel.name));
+    int otherCount = roster.members().size() - 1;
+    return otherCount > 0 && roster.unconfirmedMembers().size() == otherCount;
+  }
+
   private void checkSaved(Device device) {
     for (int index : device.store.unsavedPosts.stream().toArray()) {
       ModelPost post = world.posts.get(index);
       // A device that is no member cannot post, and one without the roster cannot choose a key.
       boolean mayPost =
           !post.channel.isPrivate()
-              || (device.getFollowing(post.channel).isMember
-                  && isAdministered(post.channel)
-                  && hasKeyRecipient(device, post.channel));
+              || (device.getFollowing(post.channel).isMember && isAdministered(post.channel));
       // A holder needs the author's whole feed, which an application may have excluded.
       long candidateCount =
           onlineDevices.stream()
@@ -270,7 +276,14 @@ final class QuietPeriod {
               .filter(
                   other -> other.highestSinceMillis == 0 && !(other.isFollowed && other.isPaused))
               .count();
-      if (mayPost && candidateCount >= Application.HOLDER_COUNT) {
+      if (!mayPost || candidateCount < Application.HOLDER_COUNT) {
+        continue;
+      }
+      if (post.channel.isPrivate()
+          && !hasKeyRecipient(device, post.channel)
+          && lacksAllPublicKeys(device, post.channel)) {
+        world.keyRecipientExcuseCount++;
+      } else {
         world.reportViolation("unsaved", "%s is still not saved", post);
       }
     }

@@ -35,6 +35,7 @@ final class RandomHistory {
       long savedCount,
       long deliveryCount,
       long prunedErrorCount,
+      long keyRecipientExcuseCount,
       Map<String, String> violations) {}
 
   private RandomHistory(World world) {
@@ -75,6 +76,7 @@ final class RandomHistory {
         world.posts.stream().filter(post -> post.savedMillis != ModelPost.NEVER).count(),
         world.deliveryCount,
         world.prunedErrorCount,
+        world.keyRecipientExcuseCount,
         world.violations);
   }
 

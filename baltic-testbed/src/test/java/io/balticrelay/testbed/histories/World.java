@@ -45,6 +45,9 @@ final class World {
   long deliveryCount;
   long prunedErrorCount;
 
+  /** The checks that have excused an unsaved private post, since no other member has followed. */
+  long keyRecipientExcuseCount;
+
   private final Map<String, ModelPost> postsByLabel = new HashMap<>();
   private final PrintStream trace;
 
