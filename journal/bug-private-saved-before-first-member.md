@@ -1,18 +1,26 @@
-# A post from before the first addition is lost with its author (open)
+# A post from before the first addition was lost with its author
 
-Found by the private channels' tester, a model (`access/private_saved_before_first_member`).
+- **Found by:** The private channels' tester, a model (`access/private_saved_before_first_member`).
+- **How it showed:** The sole member of a channel saved a post, added a member, and lost its device before that member had followed.
+  The member stayed at `awaiting_key`.
+- **Cause:** A grant needed the recipient's public key, which exists only once it follows. When the post was saved, its author was the
+  only member, so [the wait for a recipient](bug-private-saved-without-grant.md) did not apply.
+- **Fix:** While no other member has followed, a member grants its keys to the X25519 form of the Ed25519 key in each added device's
+  credential, in the same step as the addition. It takes the credential from those that it has verified, or asks the channel's carriers
+  with a statement (`CredentialExchange`). An ordinary grant still follows, so a member with an earlier build reads as before.
+- **Cost:** Three new kinds of statement, of about 300 bytes each, only for additions before the first follow. `device.key` now also
+  decrypts directly, where before only keys derived from it did. A carrier reveals that it has seen a device.
+- **Test:** `PrivateKeyDurabilityTest#firstAdditionCarriesTheKeyOfEarlierPosts`, with the credential at the author and only at the holders.
 
-**Symptom.** The sole member of a channel saves a post, adds a member, and loses its device before that member has followed. The
-member stays at `awaiting_key`.
+## What stays open
 
-**Cause.** A grant needs the recipient's public key, which exists only once it follows. When the post was saved, its author was the
-only member, so [the wait for a recipient](bug-private-saved-without-grant.md) did not apply.
+If neither the author nor a carrier in reach has verified the member's credential since its start, the post still depends on its author
+until the member follows (`#memberWithAnUnknownCredentialReadsASoleMembersPost`, expected to fail; `baltic channel list` marks that member).
+Storing credentials would narrow this, but cannot end it. A device that has never connected is known only by its id, a hash. Whatever
+the holders have then lets either everybody with the channel's name decrypt, or nobody.
 
-**Options, none of them built.**
-- Never save a sole member's post. The post is lost with the device all the same, and a private channel of one would never get `saved`,
-  although its author can read it again after the loss of `store/`.
-- Give the holders the key under a secret from the channel's name. Anyone who has the name could then read without being a member.
-- Grant at `add-member`, to a key in the new member's credential. The administrator has only the id, and may be offline, so this needs
-  a new credential format and a way to fetch credentials. It would close the case for devices whose credential is in reach.
+## Rejected, by reasoning
 
-Until then, `baltic channel list` marks each member that has no key yet.
+- Never saving a sole member's post. It is lost with the device all the same, and programs that post before the first addition would
+  hang, as the setup of `former_member_posts_skipped` does.
+- The key under a secret from the channel's name, or under the holders' keys: a non-member could read.

@@ -29,11 +29,13 @@ final class ChannelCrypto {
   /** The epoch id of a post that only its author can decrypt, until it gets the channel's key. */
   private static final ByteString DRAFT_ID = ByteString.copyFrom(new byte[KeyEpoch.ID_BYTES]);
 
+  private final DeviceIdentity identity;
   private final MemberId self;
   private final byte[] nameBytes;
   private final byte[] secret;
 
   ChannelCrypto(DeviceIdentity identity, String channelName) {
+    this.identity = identity;
     self = identity.getMemberId();
     nameBytes = channelName.getBytes(StandardCharsets.UTF_8);
     secret = computeMac(identity.getPrivateKey(), "channel secret", nameBytes);
@@ -58,6 +60,11 @@ final class ChannelCrypto {
   /** Returns 32 bytes that only this device can compute. */
   byte[] deriveSecret(String purpose, byte[]... inputs) {
     return computeMac(secret, purpose, inputs);
+  }
+
+  /** Returns the wrapper that opens the grants of {@link KeyGrant#CREDENTIAL_KIND}. */
+  KeyWrapper createCredentialWrapper() {
+    return new KeyWrapper(identity);
   }
 
   /** Keeps others from testing guesses of a key and a payload against the public post id. */

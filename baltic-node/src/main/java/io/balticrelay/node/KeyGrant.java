@@ -12,7 +12,15 @@ import java.util.List;
 /** The key of an epoch, encrypted for one member. A statement holds a list of grants. */
 record KeyGrant(ByteString epochId, MemberId recipient, ByteString wrappedKey) {
   static final String KIND = StatementSet.GRANT_KIND;
+
+  /** Grants for the key in the recipient's credential. They replace none of {@link #KIND}. */
+  static final String CREDENTIAL_KIND = StatementSet.PRIVATE_KIND_PREFIX + "credential grants 1";
+
   static final int MAX_COUNT_PER_STATEMENT = 128;
+
+  static boolean isForCredential(Statement statement) {
+    return statement.kind().equals(CREDENTIAL_KIND);
+  }
 
   /** Returns no grant if {@code statement} is malformed. */
   static List<KeyGrant> parseStatement(Statement statement) {

@@ -3,6 +3,7 @@ package io.balticrelay.node;
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.SharedQuota;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Authenticator;
@@ -113,6 +114,18 @@ final class KeyPublisher {
     return false;
   }
 
+  /** Grants the heads of {@code keyRing} that {@code member} lacks to its credential's key. */
+  void publishCredentialGrants(KeyRing keyRing, Credential member) {
+    ByteString publicKey = KeyWrapper.convertPublicKey(member);
+    for (KeyEpoch epoch : keyRing.findUngrantedHeads(member.getMemberId())) {
+      ByteString wrappedKey = wrapper.wrapKey(publicKey, epoch.id(), keyRing.getKey(epoch));
+      if (wrappedKey != null) {
+        KeyGrant grant = new KeyGrant(epoch.id(), member.getMemberId(), wrappedKey);
+        addImmutableStatement(KeyGrant.CREDENTIAL_KIND, 0, KeyGrant.encodeBody(List.of(grant)));
+      }
+    }
+  }
+
   /** Grants are numbered, so that the quota evicts the oldest. */
   private long getLastGrantVersion() {
     return statements.getStatements(KeyGrant.KIND).stream()
@@ -134,7 +147,10 @@ final class KeyPublisher {
   private void addStatement(String kind, long key, long version, ByteString body) {
     Statement statement = Statement.sign(authenticator, channel, kind, key, version, body);
     // Signing a grant or a public key again is harmless, so a full disk withholds neither.
-    boolean isRepeatable = kind.equals(KeyGrant.KIND) || kind.equals(ChannelRoster.PUBLIC_KEY_KIND);
+    boolean isRepeatable =
+        kind.equals(KeyGrant.KIND)
+            || KeyGrant.isForCredential(statement)
+            || kind.equals(ChannelRoster.PUBLIC_KEY_KIND);
     StatementSet.AddResult result =
         isRepeatable ? statements.keepStatement(statement) : statements.addStatement(statement);
     if (result == StatementSet.AddResult.OVER_QUOTA) {

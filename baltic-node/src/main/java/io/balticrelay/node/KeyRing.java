@@ -48,6 +48,9 @@ final class KeyRing {
   /** The statement that this device relies on, for each epoch and recipient. */
   private final Map<ByteString, Map<MemberId, Statement>> grants = new HashMap<>();
 
+  /** The recipients of this device's grants of {@link KeyGrant#CREDENTIAL_KIND}, by epoch. */
+  private final Map<ByteString, Set<MemberId>> credentialRecipients = new HashMap<>();
+
   /** Takes the {@code linkedParentIds} of the epochs whose links this device has verified. */
   KeyRing(
       MemberId self,
@@ -122,6 +125,14 @@ final class KeyRing {
           && roster.isMember(grant.recipient())
           && roster.isListed(epoch.creator())) {
         grantableIds.add(epoch.id());
+      }
+      if (KeyGrant.isForCredential(statement)) {
+        if (self.equals(signer)) {
+          credentialRecipients
+              .computeIfAbsent(epoch.id(), id -> new HashSet<>())
+              .add(grant.recipient());
+        }
+        continue;
       }
       // Another member's false grant must not suppress the creator's.
       if (self.equals(signer) || (!epoch.creator().equals(self) && roster.isMember(signer))) {
@@ -206,6 +217,16 @@ final class KeyRing {
         && !member.equals(self)
         && !member.equals(epoch.creator())
         && !grants.getOrDefault(epoch.id(), Map.of()).containsKey(member);
+  }
+
+  /** Returns the heads whose keys {@code member} gets from no grant that this device knows. */
+  List<KeyEpoch> findUngrantedHeads(MemberId member) {
+    List<KeyEpoch> ungranted = new ArrayList<>(heads);
+    ungranted.removeIf(
+        head ->
+            !needsGrant(head, member)
+                || credentialRecipients.getOrDefault(head.id(), Set.of()).contains(member));
+    return ungranted;
   }
 
   /** Returns the roster's exclusions that a child of {@code parents} would not inherit. */

@@ -91,7 +91,7 @@ final class KeyVault {
         parsedEpochs
             .computeIfAbsent(statement, key -> Optional.ofNullable(KeyEpoch.parseStatement(key)))
             .ifPresent(epoch -> epochs.put(epoch.id(), epoch));
-      } else if (statement.kind().equals(KeyGrant.KIND)
+      } else if ((statement.kind().equals(KeyGrant.KIND) || KeyGrant.isForCredential(statement))
           && (roster.isListed(statement.getSignerId()) || self.equals(statement.getSignerId()))) {
         grantStatements.add(statement);
       }
@@ -113,7 +113,7 @@ final class KeyVault {
         if (epoch != null
             && roster.isListed(epoch.creator())
             && !keys.containsKey(epoch.id())
-            && addKey(epoch, wrapper.unwrapKey(epoch.id(), grant.wrappedKey()))) {
+            && addKey(epoch, unwrapKey(statement, grant))) {
           ByteString key = Objects.requireNonNull(keys.get(epoch.id()));
           sealedKeys.put(epoch.id(), crypto.sealKey(storageKey, epoch.id(), key));
           unstoredIds.add(epoch.id());
@@ -123,6 +123,11 @@ final class KeyVault {
     }
     return new KeyRing(
         self, roster, epochs, new HashMap<>(keys), new HashMap<>(linkedParentIds), grantStatements);
+  }
+
+  private @Nullable ByteString unwrapKey(Statement statement, KeyGrant grant) {
+    return (KeyGrant.isForCredential(statement) ? crypto.createCredentialWrapper() : wrapper)
+        .unwrapKey(grant.epochId(), grant.wrappedKey());
   }
 
   private boolean addKey(KeyEpoch epoch, @Nullable ByteString key) {

@@ -5,6 +5,7 @@ import io.balticrelay.node.OwnRosterChanges.Change;
 import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
@@ -55,6 +56,8 @@ final class PrivateChannel {
   private final PrivateReader reader;
   private final Alarm updateAlarm;
   private final Alarm grantAlarm;
+  private final CredentialExchange credentials;
+  private final Alarm credentialAlarm;
 
   private volatile KeyRing keyRing;
 
@@ -84,6 +87,8 @@ final class PrivateChannel {
     reader = new PrivateReader(engine, id, crypto, this::getKeyRing);
     updateAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::applyChanges));
     grantAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::grantAllHeads));
+    credentials = new CredentialExchange(engine, id, copy);
+    credentialAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::retryCredentialGrants));
     statements.addListener(
         statement -> {
           if (StatementCopy.isPrivate(statement)) {
@@ -212,7 +217,35 @@ final class PrivateChannel {
     copy.updateFile(vault.getSealedKeys());
     boolean areKeysStored = tryTask(vault::storeKeys);
     publishGrants(KeyRing::getOwnHeads);
+    publishCredentialGrants();
     hasUnpublishedChanges = !areKeysStored;
+  }
+
+  /**
+   * Posts that were saved while this device was the only member must not depend on it until a new
+   * member follows. Their key therefore travels with the addition, under that member's credential.
+   */
+  private void publishCredentialGrants() {
+    if (!keyRing.getRoster().isMember(self) || hasKeyRecipient()) {
+      return;
+    }
+    for (MemberId member : keyRing.getRoster().getMembers()) {
+      if (!keyRing.findUngrantedHeads(member).isEmpty()) {
+        Credential credential = credentials.requestCredential(member);
+        if (credential == null) {
+          // This device may yet get a link to the member, which no statement reports.
+          credentialAlarm.scheduleWithin(RETRY_DELAY_MILLIS);
+        } else {
+          publisher.publishCredentialGrants(keyRing, credential);
+        }
+      }
+    }
+    refreshKeyRing();
+  }
+
+  private void retryCredentialGrants() {
+    publishChanges();
+    publishCredentialGrants();
   }
 
   ChannelAccess getAccess() {

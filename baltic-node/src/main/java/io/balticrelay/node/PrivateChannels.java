@@ -97,6 +97,7 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   public void onChannelOpened(ChannelId channel, StatementSet statements) {
     StatementCopy copy = new StatementCopy(engine, channel, statements, rosterFiles);
     copies.put(channel, copy);
+    new CredentialExchange(engine, channel, copy).startServing();
     if (isStarted) {
       scheduleRestore(channel, copy, 0);
     }

@@ -190,9 +190,19 @@ public final class DeviceIdentity {
     return privateKey.clone();
   }
 
+  /** Returns the credential of {@code member} if the cache of verified ones has it, or null. */
+  public @Nullable Credential findTrustedCredential(MemberId member) {
+    Credential cached = trustedCredentials.get(getCacheIndex(member));
+    return cached != null && cached.getMemberId().equals(member) ? cached : null;
+  }
+
+  private int getCacheIndex(MemberId member) {
+    return Math.floorMod(member.hashCode(), trustedCredentials.length());
+  }
+
   /** Returns whether this device's authority has signed {@code other}. */
   public boolean isTrusted(Credential other) {
-    int cacheIndex = Math.floorMod(other.getMemberId().hashCode(), trustedCredentials.length());
+    int cacheIndex = getCacheIndex(other.getMemberId());
     Credential cached = trustedCredentials.get(cacheIndex);
     if (cached != null
         && Arrays.equals(cached.getPublicKey(), other.getPublicKey())

@@ -11,6 +11,7 @@ import io.balticrelay.node.Cursor;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -62,9 +63,11 @@ class PrivateKeyDurabilityTest {
 
   @Test
   void streamWaitsForTheKeyOfAFormerMemberThatIsOffline() {
+    stopAndForgetDevice(member);
     saveText(creator, "first");
     addMember(member);
     creator.setDisconnected(true);
+    member.bringOnline();
     followChannel(member);
     BalticNode node = member.getNode();
     String appointment =
@@ -101,6 +104,53 @@ class PrivateKeyDurabilityTest {
     world.runFor(SETTLE_MILLIS);
 
     assertThat(readTexts(member)).containsExactly("first");
+  }
+
+  /** After a restart, only the holders have the credential of the absent member. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstAdditionCarriesTheKeyOfEarlierPosts(boolean isCreatorRestarted) throws IOException {
+    for (Device device : world.devices) {
+      world.awaitResult(device.getNode().followChannel("open"));
+    }
+    world.awaitResult(member.getNode().postMessage("open", new byte[1]).saved());
+    world.runFor(SETTLE_MILLIS);
+    member.closeProcess();
+    saveText(creator, "first");
+    if (isCreatorRestarted) {
+      creator.closeProcess();
+      creator.bringOnline();
+      world.runFor(SETTLE_MILLIS);
+    }
+
+    addMember(member);
+    creator.killProcess();
+    member.bringOnline();
+    followChannel(member);
+    followChannel(newcomer);
+
+    assertThat(readTexts(member)).containsExactly("first");
+    assertThat(readTexts(newcomer)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("no key can be encrypted for a device whose credential no carrier has")
+  void memberWithAnUnknownCredentialReadsASoleMembersPost() throws IOException {
+    stopAndForgetDevice(member);
+    saveText(creator, "first");
+    addMember(member);
+    creator.killProcess();
+    member.bringOnline();
+    followChannel(member);
+
+    assertThat(readTexts(member)).containsExactly("first");
+  }
+
+  /** Restarts the other devices, so that none has the credential of {@code absent}. */
+  private void stopAndForgetDevice(Device absent) {
+    world.devices.forEach(Device::closeProcess);
+    world.devices.stream().filter(device -> device != absent).forEach(Device::bringOnline);
+    world.runFor(SETTLE_MILLIS);
   }
 
   @Test
