@@ -185,7 +185,7 @@ public final class BalticNode implements AutoCloseable {
    */
   public Subscription subscribe(String channel, Cursor cursor) {
     return engine.subscriptions.resumeSubscription(
-        channel, cursor.offset(), reader -> reader.hasPrefix(cursor.offset(), cursor.prefixHash()));
+        channel, cursor, reader -> reader.hasPrefix(cursor.offset(), cursor.prefixHash()));
   }
 
   /**

@@ -83,6 +83,13 @@ final class ChannelSource implements MessageSource {
         }
         return new Batch(messages, resumeCursor, Remainder.AVAILABLE);
       }
+      if (!stored.isEmpty()
+          && reader.followsUnmarkedGap(stored.get(0))
+          && !cursor.isGapMarked()
+          && !(historyEnd > 0 && afterOffset == reader.getFloorOffset())) {
+        throw MessageSource.createPrunedException(
+            cursor, new Cursor(afterOffset, reader.getPrefixHash(afterOffset)).markGap());
+      }
       for (StoredMessage message : stored) {
         if (!messageFactory.addMessage(messages, name, message)) {
           return new Batch(messages, end, Remainder.NONE);

@@ -10,11 +10,15 @@ import io.balticrelay.protocol.identity.Identifiers;
  * @param offset the offset of the last message that was read
  * @param prefixHash a hash of the set of messages up to {@code offset}
  * @param prunedCount in the device stream, the number of pruned messages when the reader last
- *     skipped some. It is not told of those again. Otherwise 0.
+ *     skipped some. It is not told of those again. In either stream, a high bit marks a reported
+ *     gap that has no offset. Otherwise 0.
  */
 public record Cursor(long offset, int prefixHash, long prunedCount) {
   /** The position before the first message. */
   public static final Cursor START = new Cursor(0, 0);
+
+  /** In {@code prunedCount}: the reader has been told of the next gap, which has no offset. */
+  private static final long GAP_MARK = 1L << 59;
 
   public Cursor(long offset, int prefixHash) {
     this(offset, prefixHash, 0);
@@ -35,6 +39,18 @@ public record Cursor(long offset, int prefixHash, long prunedCount) {
         Long.parseLong(parts[0]),
         Integer.parseUnsignedInt(parts[1], 16),
         parts.length == 3 ? Long.parseLong(parts[2]) : 0);
+  }
+
+  Cursor markGap() {
+    return new Cursor(offset, prefixHash, prunedCount | GAP_MARK);
+  }
+
+  boolean isGapMarked() {
+    return (prunedCount & GAP_MARK) != 0;
+  }
+
+  long getUnmarkedCount() {
+    return prunedCount & ~GAP_MARK;
   }
 
   /** Returns a text of digits, letters and hyphens, for the application to persist. */

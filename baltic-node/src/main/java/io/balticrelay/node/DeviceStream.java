@@ -16,11 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +31,17 @@ import org.jspecify.annotations.Nullable;
  * only when a reader reaches the end, so it costs nothing while nobody reads. Thread-safe.
  */
 final class DeviceStream {
+  /** Stands for an unfollowed channel's unreadable floor, and exceeds every real one. */
+  private static final long UNKNOWN_FLOOR_OFFSET = 1L << 40;
+
   private final Path directory;
   private final StoreStreams streams;
   private final FollowedChannels followedChannels;
   private final MessageFactory messageFactory;
   private final Random random;
+
+  /** Read once, so that a reader opens no archive again and is not told of its prunings. */
+  private final Map<ChannelId, Long> unfollowedFloorOffsets = new ConcurrentHashMap<>();
 
   /** Null until the log is opened, or is known not to exist. */
   private volatile @Nullable Map<ChannelId, Long> heldCounts;
@@ -166,7 +174,14 @@ final class DeviceStream {
         log.markSkipped(record.channel());
       }
     }
-    return new Selection(after, records, names, hasSkipped, log.getSkipSalt(), remainder);
+    return new Selection(
+        after,
+        records,
+        names,
+        log.getMerger().getScannedChannels(),
+        hasSkipped,
+        log.getSkipSalt(),
+        remainder);
   }
 
   /** Throws unless {@code cursor} is valid. Returns whether its reader has skipped a record. */
@@ -195,8 +210,10 @@ final class DeviceStream {
   private Batch readMessages(
       Cursor cursor, ReaderState state, Selection selection, int maxPayloadBytes) {
     List<IndexRecord> records = limitPayloadBytes(selection.records(), maxPayloadBytes);
-    StoredMessage[] storedMessages = readStoredMessages(records, selection.names().keySet());
-    long prunedCount = cursor.prunedCount();
+    BitSet unmarkedGaps = new BitSet();
+    StoredMessage[] storedMessages =
+        readStoredMessages(records, selection.names().keySet(), unmarkedGaps);
+    long prunedCount = cursor.getUnmarkedCount();
     List<Message> messages = new ArrayList<>();
     boolean hasSkipped = selection.hasSkipped();
     boolean isPruningKnown = false;
@@ -212,7 +229,7 @@ final class DeviceStream {
       if (stored == null && name != null) {
         boolean isPruned = record.offset() <= streams.getFloorOffset(record.channel());
         if (!isPruned && !isGap(record)) {
-          // A read of consecutive records ends at the first lost one.
+          // The read may have ended at a lost message that has become a gap since.
           return new Batch(messages, end, hasLostMessage ? Remainder.AVAILABLE : Remainder.DAMAGED);
         }
         hasLostMessage |= !isPruned && !record.isGap();
@@ -241,6 +258,13 @@ final class DeviceStream {
               log.onChannelReplaced(record.channel());
               return new Batch(List.of(), cursor, Remainder.AVAILABLE);
             });
+      }
+      if (unmarkedGaps.get(index) && !(state.isAtStart && messages.isEmpty())) {
+        if (index > 0) {
+          return new Batch(messages, end, Remainder.AVAILABLE);
+        } else if (!cursor.isGapMarked()) {
+          throw MessageSource.createPrunedException(cursor, cursor.markGap());
+        }
       }
       Cursor next = new Cursor(offset, hash, prunedCount);
       if (stored != null
@@ -277,8 +301,27 @@ final class DeviceStream {
             && streams.getReader(gap.channel()).isLeadingGap(gap.offset()));
   }
 
+  /** An unfollow must not lower the count, or a later pruning could restore a reader's value. */
   private long countPrunedMessages(Selection selection) {
-    return selection.names().keySet().stream().mapToLong(streams::getFloorOffset).sum();
+    long count = 0;
+    for (ChannelId channel : selection.names().keySet()) {
+      unfollowedFloorOffsets.remove(channel);
+      count += streams.getFloorOffset(channel);
+    }
+    for (ChannelId channel : selection.scannedChannels()) {
+      if (!selection.names().containsKey(channel)) {
+        count += unfollowedFloorOffsets.computeIfAbsent(channel, this::readUnfollowedFloorOffset);
+      }
+    }
+    return count;
+  }
+
+  private long readUnfollowedFloorOffset(ChannelId channel) {
+    try {
+      return streams.getFloorOffset(channel);
+    } catch (StoreException e) {
+      return UNKNOWN_FLOOR_OFFSET;
+    }
   }
 
   private static List<IndexRecord> limitPayloadBytes(
@@ -293,8 +336,14 @@ final class DeviceStream {
     return records;
   }
 
-  /** Makes one read for each range of consecutive offsets. An unreadable message is null. */
-  private StoredMessage[] readStoredMessages(List<IndexRecord> records, Set<ChannelId> channels) {
+  /**
+   * Reads each range of consecutive offsets together. An unreadable message is null.
+   *
+   * @param unmarkedGaps receives the indexes for which {@link ChannelReader#followsUnmarkedGap}
+   *     holds
+   */
+  private StoredMessage[] readStoredMessages(
+      List<IndexRecord> records, Set<ChannelId> channels, BitSet unmarkedGaps) {
     Integer[] indexes = new Integer[records.size()];
     Arrays.setAll(indexes, index -> index);
     Arrays.sort(
@@ -316,9 +365,20 @@ final class DeviceStream {
       if (channels.contains(first.channel()) && !first.isGap()) {
         ChannelReader reader = streams.getReader(first.channel());
         long afterOffset = Math.max(first.offset() - 1, reader.getFloorOffset());
-        int count = (int) Math.max(0, first.offset() - 1 + end - start - afterOffset);
-        for (StoredMessage message : reader.read(afterOffset, count, Integer.MAX_VALUE)) {
-          messages[indexes[start + (int) (message.offset() - first.offset())]] = message;
+        long lastOffset = first.offset() - 1 + end - start;
+        while (afterOffset < lastOffset) {
+          List<StoredMessage> part =
+              reader.read(afterOffset, (int) (lastOffset - afterOffset), Integer.MAX_VALUE);
+          if (part.isEmpty() && !reader.isGap(afterOffset + 1)) {
+            break;
+          }
+          int position = start + (int) (afterOffset + 1 - first.offset());
+          unmarkedGaps.set(
+              indexes[position], !part.isEmpty() && reader.followsUnmarkedGap(part.get(0)));
+          for (StoredMessage message : part) {
+            messages[indexes[position++]] = message;
+          }
+          afterOffset += Math.max(1, part.size());
         }
       }
     }
@@ -378,6 +438,7 @@ final class DeviceStream {
       long after,
       List<IndexRecord> records,
       Map<ChannelId, String> names,
+      Set<ChannelId> scannedChannels,
       boolean hasSkipped,
       int skipSalt,
       Remainder remainder) {}

@@ -54,6 +54,13 @@ final class Subscriptions {
    */
   Subscription resumeSubscription(
       String channelName, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
+    // A plain offset cannot resume after a gap that has none, so that gap must not stop its reader.
+    return resumeSubscription(channelName, new Cursor(afterOffset, 0).markGap(), isExpectedPrefix);
+  }
+
+  Subscription resumeSubscription(
+      String channelName, Cursor start, Predicate<ChannelReader> isExpectedPrefix) {
+    long afterOffset = start.offset();
     checkOffset(afterOffset);
     String name = followedChannels.resolveFollowedName(channelName);
     ChannelId channel = ChannelId.fromName(name);
@@ -74,7 +81,7 @@ final class Subscriptions {
     return openSubscription(
         getSubscriptions(channel),
         new ChannelSource(name, () -> store.getReader(channel), messageFactory, startCheck),
-        new Cursor(afterOffset, 0));
+        start);
   }
 
   /** Returns -1 while the log is not open because its index is being rebuilt. */

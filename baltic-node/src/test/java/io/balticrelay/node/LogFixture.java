@@ -111,6 +111,24 @@ final class LogFixture {
         });
   }
 
+  /** Like {@link #storeAfterGap}, but as commit d823aec did: without a gap's offset. */
+  void storeAfterUnmarkedGap(String channel, boolean isMigrated)
+      throws IOException, InterruptedException {
+    VerifiedRange last = getRanges(channel).get(getRanges(channel).size() - 1);
+    MessageRange range = last.range();
+    FeedFloor floor =
+        new FeedFloor(author.getCredential(), range.firstSequence() - 1, range.previousHash(), 0);
+    updateLogs(
+        new String[] {channel},
+        (name, log) -> {
+          log.addFloor(floor, false);
+          log.appendRange(last);
+          if (isMigrated) {
+            log.addFloor(floor.withReason(FeedFloor.Reason.PRUNED), false);
+          }
+        });
+  }
+
   /** Adds the floor at the end of a range, as when peers have pruned up to there. */
   void storePrunedFloor(String channel, int rangeIndex) throws IOException, InterruptedException {
     VerifiedRange range = getRanges(channel).get(rangeIndex);

@@ -5,6 +5,8 @@ import static io.balticrelay.node.TestDeployment.decodePayloads;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.DeviceClass;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -57,6 +59,31 @@ class PrunedGapTest {
     assertThat(readUntil(startNode()::subscribeAll, cursor, "4")).containsExactly(GAP, "4");
   }
 
+  @Test
+  void reportsPruningThatEqualsThatOfUnfollowedChannel() throws Exception {
+    author.signMessages("chat", 1, 2);
+    author.signMessages("jobs", 3, 4);
+    author.storeMessages("chat", "jobs");
+    Cursor cursor;
+    try (BalticNode node = startNode()) {
+      cursor = TestDeployment.readMessages(node.subscribeAll(Cursor.START), 4).get(0).cursor();
+    }
+    author.pruneMessages("chat");
+    try (BalticNode node = startNode()) {
+      Subscription subscription = node.subscribeAll(cursor);
+      Throwable failure = catchThrowable(() -> awaitResult(subscription.readNext()));
+      cursor = ((BalticException) failure.getCause()).getResumeCursor();
+      awaitResult(node.unfollowChannel("chat"));
+    }
+    author.pruneMessages("jobs");
+    author.signMessages("jobs", 5);
+    author.storeMessages("jobs");
+
+    BalticNode node = deployment.startNode(deployment.createBuilder("device").setOffline(true));
+
+    assertThat(readUntil(node::subscribeAll, cursor, "5")).containsExactly(GAP, "5");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reportsLostMessagesBelowFloorOnce(boolean isDeviceStream) throws Exception {
@@ -67,17 +94,7 @@ class PrunedGapTest {
     try (BalticNode node = startNode()) {
       readUntil(node::subscribeAll, Cursor.START, "1000005");
     }
-    Path segment;
-    try (Stream<Path> paths = Files.walk(dataDirectory.resolve("store"))) {
-      segment =
-          paths
-              .filter(path -> path.toString().matches(".*[0-9a-f]\\.segment"))
-              .findFirst()
-              .orElseThrow();
-    }
-    String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
-    Files.writeString(
-        segment, content.replaceAll("100000[23]", "damaged"), StandardCharsets.ISO_8859_1);
+    damagePayloads("100000[23]");
     author.signMessages("jobs", 1_000_006);
     author.storePrunedFloor("jobs", 5);
     BalticNode node = startNode();
@@ -89,6 +106,66 @@ class PrunedGapTest {
                 Cursor.START,
                 "1000005"))
         .containsExactly("1000001", GAP, "1000004", "1000005");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsGapThatEarlierReleaseHasGivenNoOffset(boolean isMigrated) throws Exception {
+    author.signMessages("jobs", 1, 2);
+    author.storeMessages("jobs");
+    author.signMessages("jobs", 3);
+    author.signMessages("jobs", 4, 5);
+    author.storeAfterUnmarkedGap("jobs", isMigrated);
+    BalticNode node = startNode();
+    awaitResult(
+        node.applyRetention(
+            "jobs", RetentionPolicies.signPolicy(Authority.fromSeed(1), "jobs", 1, 1)));
+
+    for (Function<Cursor, Subscription> subscriber :
+        List.<Function<Cursor, Subscription>>of(
+            node::subscribeAll, cursor -> node.subscribe("jobs", cursor))) {
+      assertThat(readUntil(subscriber, Cursor.START, "5")).containsExactly("1", "2", GAP, "4", "5");
+      Cursor cursor = awaitResult(subscriber.apply(Cursor.START).readNext()).get(1).cursor();
+      assertThat(readUntil(subscriber, Cursor.parse(cursor.toString()), "5"))
+          .containsExactly(GAP, "4", "5");
+    }
+    assertThat(decodePayloads(awaitResult(node.subscribe("jobs", 2).readNext())))
+        .containsExactly("4", "5");
+  }
+
+  @Test
+  void deliversMessageThatPrecedesLostOneOfLowerOffsetInDeviceStream() throws Exception {
+    LogFixture other =
+        new LogFixture(dataDirectory, Authority.fromSeed(1).deriveDevice(7, DeviceClass.PHONE));
+    author.signMessages("chat", 1_000_001);
+    author.signMessages("jobs", 1_000_002);
+    author.storeMessages("jobs");
+    other.signMessages("jobs", 1_000_003);
+    other.storeMessages("jobs");
+    try (BalticNode node = startNode()) {
+      readUntil(node::subscribeAll, Cursor.START, "1000003");
+    }
+    author.storeMessages("chat");
+    try (BalticNode node = startNode()) {
+      readUntil(node::subscribeAll, Cursor.START, "1000002");
+    }
+    damagePayloads("1000002");
+    author.signMessages("jobs", 1_000_004);
+    author.storePrunedFloor("jobs", 1);
+
+    assertThat(readUntil(startNode()::subscribeAll, Cursor.START, "1000001"))
+        .containsExactly("1000003", "1000001");
+  }
+
+  private void damagePayloads(String pattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(dataDirectory.resolve("store"))) {
+      for (Path segment :
+          paths.filter(path -> path.toString().matches(".*[0-9a-f]\\.segment")).toList()) {
+        String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            segment, content.replaceAll(pattern, "damaged"), StandardCharsets.ISO_8859_1);
+      }
+    }
   }
 
   /** Returns the payloads up to {@code lastPayload}, with {@link #GAP} for each refusal. */

@@ -18,6 +18,8 @@ final class Branch {
   private static final int REASON_SHIFT = 60;
   private static final long SUPERSEDED_FLAG = 1L << 62;
 
+  private static final long MIGRATED_FLAG = 1L << 63;
+
   private final int index;
   private final long firstSequence;
 
@@ -36,6 +38,11 @@ final class Branch {
 
   /** Whether readers must be told of the floor at which the branch began. */
   private boolean isAfterGap;
+
+  /**
+   * Whether the floor at which the branch began was of format 3, and became pruned without a gap.
+   */
+  private boolean isFloorMigrated;
 
   // The last message that is pruned, or else the floor at which the branch began; 0 for neither.
   private long floorSequence;
@@ -74,6 +81,7 @@ final class Branch {
     branch.isSuperseded = (flags & SUPERSEDED_FLAG) != 0;
     branch.originReason = FeedFloor.Reason.fromCode((int) (flags >>> REASON_SHIFT) & 3);
     branch.isAfterGap = (flags & 2) != 0;
+    branch.isFloorMigrated = (flags & MIGRATED_FLAG) != 0;
     branch.floorTimestamp = ((flags >>> TIMESTAMP_SHIFT) & TIMESTAMP_MASK) - 1;
     branch.floorSequence = words.get();
     branch.floorClock = words.get();
@@ -89,6 +97,7 @@ final class Branch {
         .put(lastSequence)
         .put(
             (isSuperseded ? SUPERSEDED_FLAG : 0)
+                | (isFloorMigrated ? MIGRATED_FLAG : 0)
                 | ((long) originReason.code << REASON_SHIFT)
                 | ((floorTimestamp + 1) << TIMESTAMP_SHIFT)
                 | (isAfterGap ? 2 : 0))
@@ -149,6 +158,17 @@ final class Branch {
 
   boolean isEmpty() {
     return lastSequence < firstSequence;
+  }
+
+  void setFloorMigrated(boolean isFloorMigrated) {
+    this.isFloorMigrated = isFloorMigrated;
+  }
+
+  /** Returns whether the branch began at a floor of format 3 for which no offset is a gap. */
+  boolean isAfterUnmarkedFloor() {
+    return hasOpenFloor()
+        && !isAfterGap
+        && (isFloorMigrated || originReason == FeedFloor.Reason.UNKNOWN);
   }
 
   void markAfterGap() {

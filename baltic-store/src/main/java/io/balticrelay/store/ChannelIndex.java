@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ final class ChannelIndex {
   private final HeadIndex heads = new HeadIndex();
   private final HeadIndex floorEnds = new HeadIndex();
   private final Set<MemberId> openFloorAuthors = new TreeSet<>();
+
+  /** The non-empty results of {@link Feed#findSequencesAfterUnmarkedGaps}. */
+  private final Map<MemberId, Set<Long>> sequencesAfterUnmarkedGaps = new ConcurrentHashMap<>();
 
   /** The last one takes new rows. The others are waiting for a checkpoint. */
   private final List<Memtable> memtables = new ArrayList<>(List.of(new Memtable()));
@@ -113,6 +117,12 @@ final class ChannelIndex {
     return mayHaveFloors;
   }
 
+  /** Thread-safe. */
+  boolean followsUnmarkedGap(MemberId author, long sequence) {
+    return !sequencesAfterUnmarkedGaps.isEmpty()
+        && sequencesAfterUnmarkedGaps.getOrDefault(author, Set.of()).contains(sequence);
+  }
+
   LogPrefix getEnd() {
     return end;
   }
@@ -175,6 +185,15 @@ final class ChannelIndex {
         && getFeed(new MemberId(extent.getAuthor())).getBranches().get(0).isLostUpTo(sequence);
   }
 
+  /** Returns whether the gap of {@code extent} is not between two messages of one feed. */
+  synchronized boolean isLeadingGap(Extent extent) throws IOException {
+    Feed feed = getFeed(new MemberId(extent.getAuthor()));
+    // The history below the first branch's floor is on later branches.
+    return extent.isDeferredGap()
+        || (extent.getBranch() == 0
+            && !feed.hadMessagesBelow(feed.getBranches().get(0), extent.getPosition()));
+  }
+
   /** Returns the chain that leads to {@code head}, or null if that is not available. */
   synchronized @Nullable Chain findChain(FeedPosition head, RecordReader records)
       throws IOException {
@@ -191,7 +210,9 @@ final class ChannelIndex {
     Branch previous = feed.getBranches().get(header.previousBranch());
     return previous.isGapPending()
         && previous.getStartPosition()
-            >= (previous.getIndex() > 0 ? lastInnerGapPosition : lastGapPosition);
+            >= (previous.getIndex() > 0 || feed.hadMessagesBelow(previous, end.position())
+                ? lastInnerGapPosition
+                : lastGapPosition);
   }
 
   /** Adds a feed of the floor, before a rebuild replays the records above it. */
@@ -390,11 +411,17 @@ final class ChannelIndex {
     if (isNew) {
       branch.raiseFloor(sequence, header.lastHash(), header.floorClock(), header.floorTimestamp());
     }
+    branch.setFloorMigrated(!isNew && isPruned && !header.isGap() && branch.isAfterUnmarkedFloor());
     branch.setOriginReason(header.floorReason());
     getMemtable().addFloorRecord();
     boolean hasReason = header.floorReason() != FeedFloor.Reason.UNKNOWN;
     if (hasReason ? header.isGapDeferred() : header.isGap()) {
       branch.markAfterGap();
+      if (!isNew) {
+        // The gaps since the branch's start do not cover this one.
+        lastGapPosition = 0;
+        lastInnerGapPosition = 0;
+      }
     }
     if (hasReason && header.isGap()) {
       addGapExtent(branch, header);
@@ -545,6 +572,11 @@ final class ChannelIndex {
     }
     if (floorEnd != null) {
       floorEnds.addItem(floorEnd);
+    }
+    if (feed.getBranches().size() > 1) {
+      Set<Long> sequences = feed.findSequencesAfterUnmarkedGaps();
+      sequencesAfterUnmarkedGaps.compute(
+          feed.getAuthor(), (author, previous) -> sequences.isEmpty() ? null : sequences);
     }
   }
 }

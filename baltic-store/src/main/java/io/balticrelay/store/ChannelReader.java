@@ -140,7 +140,7 @@ public final class ChannelReader {
     }
     Extent extent = records.getView().getExtentAt(offset);
     return extent.isGap(offset)
-        ? extent.isLeadingGap()
+        ? log.getIndex().isLeadingGap(extent)
         : log.getIndex().isLostFromStart(extent, extent.getSequence(offset));
   }
 
@@ -154,6 +154,19 @@ public final class ChannelReader {
             log.getIndex().mayHaveFloors()
                 && log.getIndex().copyFeed(author).getBranches().stream()
                     .anyMatch(branch -> branch.getFloorSequence() == sequence - 1));
+  }
+
+  /**
+   * Returns whether messages that peers had pruned precede {@code message} without an offset, as in
+   * logs that commit d823aec wrote. {@link #read} returns such a message only as its first.
+   */
+  public boolean followsUnmarkedGap(StoredMessage message) {
+    return followsUnmarkedGap(logSupplier.get().getOpenLog(), message.author(), message.sequence());
+  }
+
+  private static boolean followsUnmarkedGap(OpenLog log, MemberId author, long sequence) {
+    return log.getIndex().followsUnmarkedGap(author, sequence)
+        && log.getRetentionProof().length > 0;
   }
 
   /** What the index knows of a message without a read of its record. */
@@ -487,6 +500,10 @@ public final class ChannelReader {
       }
       Extent extent = new Extent(row);
       if (offset <= extent.getLastOffset() && extent.isGap(offset)) {
+        break;
+      }
+      if (!messages.isEmpty()
+          && followsUnmarkedGap(log, new MemberId(extent.getAuthor()), extent.getFirstSequence())) {
         break;
       }
       // A result that ended inside a record would make the next call read that record again.

@@ -153,6 +153,21 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public long getFirstClock() {
+    try {
+      Long clock =
+          log.readIndex(
+              records ->
+                  getLastOffset() == 0 || records.getView().getFloor().lastOffset() > 0
+                      ? 0
+                      : records.getView().getExtentAt(1).getMaxClock());
+      return Objects.requireNonNull(clock);
+    } catch (IOException e) {
+      throw context.reportFailure("read messages", getDirectory(), e);
+    }
+  }
+
+  @Override
   public AppendResult appendRange(VerifiedRange verified) {
     MemberId author = verified.range().author();
     FeedMatcher.AppendPlan plan =

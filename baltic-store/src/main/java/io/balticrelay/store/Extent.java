@@ -130,9 +130,9 @@ final class Extent {
     return !isDelivered() || offset <= getLastOffset() - getCount();
   }
 
-  /** Returns whether the extent's gap is not between two messages of one feed. */
-  boolean isLeadingGap() {
-    return getBranch() == 0 || (getCount() == 0 && getFirstIndex() == DEFERRED_GAP_INDEX);
+  /** Returns whether this is the gap of a floor whose first successor follows another gap. */
+  boolean isDeferredGap() {
+    return getCount() == 0 && getFirstIndex() == DEFERRED_GAP_INDEX;
   }
 
   long getSequence(long offset) {

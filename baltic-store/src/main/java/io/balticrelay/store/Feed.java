@@ -9,8 +9,10 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +110,31 @@ final class Feed {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether the log had messages below the start of {@code branch} before {@code position}.
+   */
+  boolean hadMessagesBelow(Branch branch, long position) {
+    return branches.stream()
+        .anyMatch(
+            other ->
+                !other.isEmpty()
+                    && other.getFirstSequence() < branch.getFirstSequence()
+                    && other.getStartPosition() < position);
+  }
+
+  /** Returns the first messages after those gaps within the feed that have no offset. */
+  Set<Long> findSequencesAfterUnmarkedGaps() {
+    Set<Long> sequences = new HashSet<>();
+    for (Branch branch : branches) {
+      if (branch.isAfterUnmarkedFloor()
+          && hadMessagesBelow(branch, branch.getStartPosition())
+          && !hasUsedSequence(branch.getFloorSequence())) {
+        sequences.add(branch.getFirstSequence());
+      }
+    }
+    return sequences;
   }
 
   List<FeedFloor> getFloors() {

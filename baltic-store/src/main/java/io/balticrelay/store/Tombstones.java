@@ -101,7 +101,7 @@ final class Tombstones {
         && !hasDamagedRun;
   }
 
-  /** Durably adds the delivered messages from the floor of {@code records} to {@code position}. */
+  /** Durably adds the messages from the floor of {@code records} to {@code position}. */
   synchronized void addMessages(RecordReader records, long position) throws IOException {
     LogPrefix floor = records.getView().getFloor();
     List<long[]> rows = new ArrayList<>();
@@ -114,16 +114,21 @@ final class Tombstones {
         row != null && Rows.getPosition(row) < position;
         row = extents.readRow()) {
       Extent extent = new Extent(row);
+      // Those without offsets too: a fork's pruned prefix would otherwise count as never held.
+      for (long sequence = extent.getFirstSequence();
+          sequence <= extent.getLastSequence();
+          sequence++) {
+        RecordReader.Message message = records.readMessage(extent, sequence);
+        rows.add(
+            createPostRow(
+                extent.getAuthor(),
+                message == null ? LOST_CONTENT_HASH : message.getPost().hashContent()));
+      }
       while (offset < extent.getLastOffset()) {
         offset++;
         if (!extent.isGap(offset)) {
           long sequence = extent.getSequence(offset);
           word = Rows.joinWords(extent.getPrefixHash(sequence), extent.getShortPostId(sequence));
-          RecordReader.Message message = records.readMessage(extent, sequence);
-          rows.add(
-              createPostRow(
-                  extent.getAuthor(),
-                  message == null ? LOST_CONTENT_HASH : message.getPost().hashContent()));
         }
         words.add(word);
         if (words.size() == MAX_ROW_OFFSET_COUNT) {

@@ -5,6 +5,7 @@ import static io.balticrelay.store.TestMessage.CAROL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -53,6 +54,24 @@ class PrunedPrefixTest extends SmallStoreFixture {
     store.appendSingly(List.of(feed.get(0), TestMessage.createAt(CAROL, feed.get(0), 100, 2)));
 
     assertThat(readPostIds(10)).isEqualTo(hasTombstones ? List.of(100L) : List.of());
+  }
+
+  @Test
+  void deliversNoMessageThatItHasStoredWithoutOffsetAndPruned() throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    store.getLog().addFloor(createPrunedFloor(5), true);
+    store.appendSingly(feed.subList(5, 7));
+    store.appendChain(feed.subList(3, 6));
+    assertThat(store.syncStore()).isNull();
+    store.pruneBefore(store.getLog().getAppendPosition());
+
+    assertThat(
+            store
+                .getLog()
+                .findTombstone(feed.get(4).getPosition(), feed.get(4).post().hashContent()))
+        .isEqualTo(ChannelLog.TombstoneResult.PRUNED);
+    store.appendSingly(feed.subList(0, 4));
+    assertThat(readPostIds(store.getReader().getFloorOffset())).isEmpty();
   }
 
   @Test
@@ -132,6 +151,18 @@ class PrunedPrefixTest extends SmallStoreFixture {
     store.rebuildIndex();
 
     assertThat(listGaps()).containsExactly(4L, 6L);
+    assertThat(listGaps()).filteredOn(store.getReader()::isLeadingGap).containsExactly(4L);
+  }
+
+  @Test
+  void showsGapAfterInterruptedHistoryToReaderFromStart() throws IOException {
+    store.getLog().addFloor(createPrunedFloor(10), false);
+    store.getLog().addFloor(createExcludedFloor(10), false);
+    store.appendSingly(feed.subList(0, 3));
+    store.getLog().addFloor(createPrunedFloor(10), true, true);
+    store.appendSingly(List.of(feed.get(10)));
+
+    assertThat(listGaps()).containsExactly(4L, 5L);
     assertThat(listGaps()).filteredOn(store.getReader()::isLeadingGap).containsExactly(4L);
   }
 

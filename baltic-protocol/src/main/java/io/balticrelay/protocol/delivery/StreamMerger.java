@@ -117,6 +117,11 @@ public final class StreamMerger {
     this.channels = channels;
   }
 
+  /** Returns the channels of which a message has been scanned, whether they are followed or not. */
+  public Set<ChannelId> getScannedChannels() {
+    return new HashSet<>(scanPositions.keySet());
+  }
+
   public ScanPosition getScanPosition(ChannelId channel) {
     return scanPositions.getOrDefault(channel, ScanPosition.START);
   }

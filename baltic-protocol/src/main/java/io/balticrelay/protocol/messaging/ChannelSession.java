@@ -109,6 +109,11 @@ final class ChannelSession
   }
 
   @Override
+  public boolean isOffered(FeedPosition head) {
+    return catchUp.isOffered(head);
+  }
+
+  @Override
   public void onFloorAdded(MemberId author) {
     shared.listener().onFloorAdded(channel.getId());
     catchUp.onFloorAdded(author);

@@ -371,6 +371,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   @Override
   public void closeSession(ChannelId channel) {
     Objects.requireNonNull(sessions.remove(channel)).close();
+    pruner.onChannelClosing(channel);
     context.getPrivacyPolicy().onChannelClosed(channel);
   }
 

@@ -64,6 +64,15 @@ public interface ChannelLog {
   /** Returns the timestamp and clock of the header with the highest clock, even if it is pruned. */
   @Nullable MessageHeader getNewestHeader();
 
+  /**
+   * Returns the highest clock in the log's first record with an offset, or 0 if that is pruned.
+   *
+   * @throws StoreException if a read fails
+   */
+  default long getFirstClock() {
+    return 0;
+  }
+
   /** Appends, atomically, those messages of {@code range} that the log lacks. */
   AppendResult appendRange(VerifiedRange range);
 

@@ -134,6 +134,13 @@ public final class ChannelCatchUp {
     return false;
   }
 
+  /** Returns whether an unexpired offer has {@code head}. */
+  public boolean isOffered(FeedPosition head) {
+    MissingFeed feed = missingFeeds.findFeed(head);
+    return feed != null
+        && feed.offers.stream().anyMatch(offer -> !offer.isExpired && offer.head.equals(head));
+  }
+
   public boolean isVerifyingPushes() {
     return verifier.isVerifyingPushes();
   }
@@ -183,6 +190,9 @@ public final class ChannelCatchUp {
     long previousCount = missingFeeds.getMissingCount();
     missingFeeds.addAdmittedOffer(peer, head);
     state.onBacklogRevealed(missingFeeds.getMissingCount() - previousCount);
+    if (missingFeeds.findHistoryFeed(head.author()) != null) {
+      verifier.drainReorderBuffer(head.author()); // The poll may have raised the start.
+    }
   }
 
   public void onFloorAdded(MemberId author) {

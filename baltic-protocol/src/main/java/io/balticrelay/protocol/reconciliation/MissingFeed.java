@@ -17,6 +17,10 @@ final class MissingFeed {
   private static final int MIN_SPLIT_SPAN_COUNT = 16;
 
   final MemberId author;
+
+  /** The floor that all offers have as their head, if this is the history below one; else null. */
+  final @Nullable FeedPosition floor;
+
   final List<Offer> offers = new ArrayList<>(4);
   final List<Claim> claims = new ArrayList<>(0);
 
@@ -26,7 +30,7 @@ final class MissingFeed {
   /** A random factor in the fetch order, so that returning devices start with different feeds. */
   final float orderWeight;
 
-  /** The length of the longest branch in the log, or its highest floor. */
+  /** The length of the longest branch in the log or its highest floor, below any {@link #floor}. */
   long storedSequence;
 
   /** The sequence number that must be stored by {@link #dueMillis}, or else is requested. */
@@ -131,7 +135,8 @@ final class MissingFeed {
     }
   }
 
-  MissingFeed(MemberId author, float orderWeight) {
+  MissingFeed(MemberId author, @Nullable FeedPosition floor, float orderWeight) {
+    this.floor = floor;
     this.author = author;
     this.orderWeight = orderWeight;
   }

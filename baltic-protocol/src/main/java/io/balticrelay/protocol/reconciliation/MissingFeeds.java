@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -48,6 +49,10 @@ final class MissingFeeds {
   private final PushTimeout pushTimeout;
   private final LongConsumer requestTimer;
   private final Map<MemberId, MissingFeed> feeds = new LinkedHashMap<>();
+
+  /** For each author, the history below one floor. It is claimed in parallel, like a backlog. */
+  private final Map<MemberId, MissingFeed> historyFeeds = new LinkedHashMap<>();
+
   private final Set<MissingFeed> waitingFeeds = new LinkedHashSet<>();
   private final Map<ChannelPeer, Announcer> announcers = new HashMap<>();
   private final Map<ChannelPeer, OfferQueue> queues = new HashMap<>();
@@ -75,7 +80,7 @@ final class MissingFeeds {
   }
 
   boolean isEmpty() {
-    return feeds.isEmpty();
+    return feeds.isEmpty() && historyFeeds.isEmpty();
   }
 
   Collection<MissingFeed> getFeeds() {
@@ -84,6 +89,26 @@ final class MissingFeeds {
 
   @Nullable MissingFeed findFeed(MemberId author) {
     return feeds.get(author);
+  }
+
+  /** Returns the feed to which an offer of {@code head} belongs, or null if that has no offers. */
+  @Nullable MissingFeed findFeed(FeedPosition head) {
+    return (isHistory(head) ? historyFeeds : feeds).get(head.author());
+  }
+
+  private boolean isHistory(FeedPosition head) {
+    MissingFeed history = historyFeeds.get(head.author());
+    return history == null ? filter.isResumable(head) : head.equals(history.floor);
+  }
+
+  private Map<MemberId, MissingFeed> getTable(MissingFeed feed) {
+    return feed.floor == null ? feeds : historyFeeds;
+  }
+
+  private List<MissingFeed> listAllFeeds() {
+    List<MissingFeed> all = new ArrayList<>(feeds.values());
+    all.addAll(historyFeeds.values());
+    return all;
   }
 
   /** Returns the offers of an open {@code peer}. */
@@ -142,12 +167,25 @@ final class MissingFeeds {
         }
       }
     }
+    for (MissingFeed history : historyFeeds.values()) {
+      if (history.missingCount > 0) {
+        int index = 0;
+        while (index < heads.size() && !heads.get(index).author().equals(history.author)) {
+          index++;
+        }
+        heads.add(index, Objects.requireNonNull(history.floor));
+      }
+    }
     return heads;
   }
 
   /** Returns whether the log lacks {@code position}, and an unexpired offer may lead to it. */
   boolean isOffered(FeedPosition position) {
-    MissingFeed feed = feeds.get(position.author());
+    return isOffered(position, feeds.get(position.author()))
+        || isOffered(position, historyFeeds.get(position.author()));
+  }
+
+  private boolean isOffered(FeedPosition position, @Nullable MissingFeed feed) {
     return feed != null
         && feed.getOfferedSequence() >= position.sequence()
         && (position.sequence() > feed.storedSequence
@@ -193,7 +231,7 @@ final class MissingFeeds {
     boolean isComplete = true;
     for (int index = 0; index < heads.size(); index++) {
       FeedPosition head = heads.get(index);
-      MissingFeed feed = feeds.get(head.author());
+      MissingFeed feed = findFeed(head);
       if ((feed != null && feed.hasOffer(head)) || isAdmitted(peer, head)) {
         boolean isForked =
             (index > 0 && heads.get(index - 1).author().equals(head.author()))
@@ -209,7 +247,7 @@ final class MissingFeeds {
   /** Presumes that {@code peer} holds those of {@code heads} that other peers offer. */
   void addPresumedOffers(ChannelPeer peer, List<FeedPosition> heads) {
     for (FeedPosition head : heads) {
-      MissingFeed feed = feeds.get(head.author());
+      MissingFeed feed = findFeed(head);
       if (feed != null && feed.isOfferedOnlyByOthers(peer, head)) {
         MissingFeed.Offer offer = findOrAddOffer(feed, peer, head, false);
         if (offer != null) {
@@ -225,7 +263,7 @@ final class MissingFeeds {
     if (peer.isOpen() && isAdmitted(peer, position)) {
       addOffer(peer, position, true, false, delayMillis);
     }
-    return feeds.get(position.author());
+    return findFeed(position);
   }
 
   private boolean isAdmitted(ChannelPeer peer, FeedPosition head) {
@@ -246,7 +284,7 @@ final class MissingFeeds {
       boolean isFromComparison,
       int delayMillis) {
     long nowMillis = context.getTimeMillis();
-    MissingFeed feed = feeds.get(head.author());
+    MissingFeed feed = findFeed(head);
     feed = feed != null ? feed : createFeed(head);
     MissingFeed.Offer offer = findOrAddOffer(feed, peer, head, canReplace);
     if (offer == null) {
@@ -254,7 +292,7 @@ final class MissingFeeds {
       return false;
     }
     setPresumed(offer, false);
-    feeds.put(feed.author, feed);
+    getTable(feed).put(feed.author, feed);
     if (!offer.isExpired && feed.missingCount == 0) {
       feed.isDue = false;
       feed.dueMillis = Long.MAX_VALUE;
@@ -276,12 +314,18 @@ final class MissingFeeds {
 
   private MissingFeed createFeed(FeedPosition head) {
     float orderWeight = 1 + (MAX_ORDER_WEIGHT - 1) * context.getRandom().nextFloat();
-    MissingFeed feed = new MissingFeed(head.author(), orderWeight);
+    MissingFeed feed = new MissingFeed(head.author(), isHistory(head) ? head : null, orderWeight);
     feed.isUrgent = head.author().equals(context.getSelf());
-    feed.isRepair =
-        channel.getFeedEnd(head.author()) < channel.getLog().getDamagedFeedLength(head.author());
-    feed.storedSequence = channel.getFeedEnd(feed.author);
+    readStoredSequence(feed);
     return feed;
+  }
+
+  private void readStoredSequence(MissingFeed feed) {
+    long feedEnd = channel.getFeedEnd(feed.author);
+    FeedPosition floor = feed.floor;
+    feed.isRepair = feedEnd < channel.getLog().getDamagedFeedLength(feed.author);
+    feed.storedSequence = floor == null ? feedEnd : Math.max(0, filter.getStartSequence(floor) - 1);
+    feed.isForked |= floor != null && !filter.isResumable(floor);
   }
 
   private MissingFeed.@Nullable Offer findOrAddOffer(
@@ -319,21 +363,29 @@ final class MissingFeeds {
 
   private void applyStartSequence(MissingFeed.Offer offer) {
     long startSequence = filter.getStartSequence(offer.head);
-    if (startSequence > 0) {
+    if (offer.getFeed().floor != null) {
+      readStoredSequence(offer.getFeed());
+    } else if (startSequence > 0) {
       offer.getFeed().getForkResolver(offer, startSequence - 1);
     }
   }
 
   /** Updates the feed of {@code author} after its part of the log has changed. */
   void refreshFeed(MemberId author) {
-    MissingFeed feed = feeds.get(author);
+    refreshFeed(feeds.get(author));
+    refreshFeed(historyFeeds.get(author));
+  }
+
+  private void refreshFeed(@Nullable MissingFeed feed) {
     if (feed == null) {
       return;
     }
-    feed.storedSequence = channel.getFeedEnd(author);
-    feed.isRepair = feed.storedSequence < channel.getLog().getDamagedFeedLength(author);
+    readStoredSequence(feed);
     removeOffers(
-        feed, offer -> offer.head.sequence() <= feed.storedSequence && !isMissing(offer.head));
+        feed,
+        offer ->
+            (feed.floor != null || offer.head.sequence() <= feed.storedSequence)
+                && !isMissing(offer.head));
     for (MissingFeed.Offer offer : feed.offers) {
       offer.isBlocked = false;
       if (offer.forkResolver != null && !isMissing(offer.forkResolver.head)) {
@@ -353,7 +405,7 @@ final class MissingFeeds {
 
   /** Updates all feeds after the log has lost messages or gained floors. */
   void refreshAllFeeds() {
-    for (MissingFeed feed : new ArrayList<>(feeds.values())) {
+    for (MissingFeed feed : listAllFeeds()) {
       feed.offers.forEach(offer -> offer.forkResolver = null);
       feed.offers.forEach(this::applyStartSequence);
       // If the feed has grown without an append, nothing would drain them. They are fetched again.
@@ -367,7 +419,7 @@ final class MissingFeeds {
 
   void removePeer(ChannelPeer peer) {
     if (getAnnouncer(peer).offerCount > 0) {
-      for (MissingFeed feed : new ArrayList<>(feeds.values())) {
+      for (MissingFeed feed : listAllFeeds()) {
         rememberRefusals(feed, peer);
         removeOffers(feed, offer -> offer.peer == peer);
 
@@ -406,7 +458,7 @@ final class MissingFeeds {
   void setStalled(ChannelPeer peer, boolean isStalled) {
     Announcer announcer = getAnnouncer(peer);
     if (announcer.expiredCount != (isStalled ? announcer.offerCount : 0)) {
-      for (MissingFeed feed : feeds.values()) {
+      for (MissingFeed feed : listAllFeeds()) {
         for (MissingFeed.Offer offer : feed.offers) {
           if (offer.peer == peer) {
             setExpired(offer, isStalled);
@@ -529,7 +581,7 @@ final class MissingFeeds {
 
   /** Queues all offers again, after a change of which feeds are eligible. */
   void requeueOffers() {
-    feeds.values().forEach(this::updateFeed);
+    listAllFeeds().forEach(this::updateFeed);
   }
 
   /** Keeps {@code incoming} until its predecessors arrive. Without memory it is fetched again. */
@@ -540,9 +592,12 @@ final class MissingFeeds {
     }
   }
 
-  /** Removes and returns a buffered range of {@code author} whose gap has closed, or null. */
-  @Nullable IncomingRange pollBufferedRange(MemberId author) {
-    MissingFeed feed = feeds.get(author);
+  @Nullable MissingFeed findHistoryFeed(MemberId author) {
+    return historyFeeds.get(author);
+  }
+
+  /** Removes and returns a buffered range of {@code feed} whose gap has closed, or null. */
+  @Nullable IncomingRange pollBufferedRange(@Nullable MissingFeed feed) {
     return feed == null
             || feed.reorderBuffer.isEmpty()
             || feed.reorderBuffer.firstKey() > feed.storedSequence + 1
@@ -569,7 +624,7 @@ final class MissingFeeds {
             ? 0
             : Math.min(MAX_MISSING_COUNT, Math.max(1, offeredSequence - feed.storedSequence)));
     if (feed.offers.isEmpty() && feed.claims.isEmpty()) {
-      feeds.remove(feed.author, feed);
+      getTable(feed).remove(feed.author, feed);
       waitingFeeds.remove(feed);
       while (!feed.reorderBuffer.isEmpty()) {
         removeFirstBufferedRange(feed);

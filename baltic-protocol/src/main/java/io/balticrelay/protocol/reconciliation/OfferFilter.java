@@ -18,6 +18,11 @@ public interface OfferFilter {
   /** Returns where to start fetching an admitted head that is not above the feed's end, or 0. */
   long getStartSequence(FeedPosition head);
 
+  /**
+   * Returns whether {@code head} is a floor whose {@link #getStartSequence} follows the appends.
+   */
+  boolean isResumable(FeedPosition head);
+
   /** Reports that {@code peer} has pruned the messages that lead to {@code head}. */
   void onPruned(ChannelPeer peer, FeedPosition head);
 

@@ -165,10 +165,24 @@ final class RangeVerifier {
 
   /** Appends the buffered ranges of {@code author} that an append or a new floor has attached. */
   void drainReorderBuffer(MemberId author) {
-    for (IncomingRange next = missingFeeds.pollBufferedRange(author);
+    for (IncomingRange next = missingFeeds.pollBufferedRange(missingFeeds.findFeed(author));
         next != null;
-        next = missingFeeds.pollBufferedRange(author)) {
+        next = missingFeeds.pollBufferedRange(missingFeeds.findFeed(author))) {
       appendRange(next, null);
+    }
+    MissingFeed history = missingFeeds.findHistoryFeed(author);
+    while (history != null && !history.offers.isEmpty()) {
+      IncomingRange next = missingFeeds.pollBufferedRange(history);
+      if (next == null) {
+        return;
+      }
+      // Only a claim lets a range be appended below a floor.
+      MissingFeed.Offer offer = history.offers.get(0);
+      long firstSequence = next.getRange().firstSequence();
+      appendRange(
+          next,
+          new MissingFeed.Claim(
+              offer, new FeedSpan(offer.head, firstSequence, firstSequence), null));
     }
   }
 
@@ -217,6 +231,11 @@ final class RangeVerifier {
         context.requestSync();
       }
     }
+    MissingFeed feed = claim == null ? null : claim.offer.getFeed();
+    if (feed != null && feed.floor != null) {
+      // No head shows the progress on a superseded branch, so a search follows that.
+      feed.isForked |= feed.storedSequence < incoming.getRange().getLastSequence();
+    }
   }
 
   /** Takes a range that is blocked, by a dependency or a failed write, or else is detached. */
@@ -235,7 +254,9 @@ final class RangeVerifier {
         claim == null
             ? missingFeeds.addPosition(
                 incoming.sender(), incoming.verified().getEnd(), PushTimeout.GAP_MILLIS)
-            : missingFeeds.findFeed(incoming.getRange().author());
+            : claim.offer.getFeed().floor == null
+                ? missingFeeds.findFeed(incoming.getRange().author())
+                : missingFeeds.findHistoryFeed(incoming.getRange().author());
     if (claim == null) {
       onDetached.accept(incoming);
     } else if (isBlocked) {

@@ -29,6 +29,10 @@ final class FloorGaps {
   private final Channel channel;
   private final NodeContext context;
   private final ChannelLog log;
+  private final RetentionProof proof;
+
+  /** The value of {@link #UPGRADE_KEY}. */
+  private final long upgradeMillis;
 
   /** The wall time of the last gap or of the first opening, or -1. */
   private long lastGapMillis = -1;
@@ -36,12 +40,16 @@ final class FloorGaps {
   /** The log's end, if only floors follow the last gap within a known feed, or else -1. */
   private long innerGapPosition = -1;
 
-  FloorGaps(Channel channel) {
+  FloorGaps(Channel channel, RetentionProof proof) {
+    this.proof = proof;
     this.channel = channel;
     this.context = channel.getContext();
     this.log = channel.getLog();
     StateStore state = context.getStore().getChannelState(channel.getId());
-    boolean isUpgrade = checkUpgrade();
+    upgradeMillis = loadUpgradeMillis();
+    boolean isUpgrade =
+        upgradeMillis != 0
+            && Math.abs(context.getWallTimeMillis() - upgradeMillis) < UPGRADE_MILLIS;
     if (channel.getRole() == Channel.Role.FOLLOWER
         && log.getAppendPosition() == 0
         && state.readValue(OPENED_KEY) == null) {
@@ -50,19 +58,18 @@ final class FloorGaps {
     }
   }
 
-  /** Returns whether this is the start at which an earlier release's channels are first opened. */
-  private boolean checkUpgrade() {
+  /** Returns the value of {@link #UPGRADE_KEY}, which the first call on a store writes. */
+  private long loadUpgradeMillis() {
     MessageStore store = context.getStore();
     byte[] stored = store.getState().readValue(UPGRADE_KEY);
-    long nowMillis = context.getWallTimeMillis();
     if (stored != null) {
-      long upgradeMillis = WireReader.decodeValue(ByteBuffer.wrap(stored), WireReader::readLong);
-      return upgradeMillis != 0 && Math.abs(nowMillis - upgradeMillis) < UPGRADE_MILLIS;
+      return WireReader.decodeValue(ByteBuffer.wrap(stored), WireReader::readLong);
     }
     boolean hasMessages = store.listLogs().stream().anyMatch(id -> store.getLogBytes(id) > 0);
-    byte[] value = WireWriter.encodeValue(writer -> writer.writeLong(hasMessages ? nowMillis : 0));
+    long timeMillis = hasMessages ? context.getWallTimeMillis() : 0;
+    byte[] value = WireWriter.encodeValue(writer -> writer.writeLong(timeMillis));
     context.tryStoreOperation(() -> store.getState().writeValue(UPGRADE_KEY, value));
-    return hasMessages;
+    return timeMillis;
   }
 
   /** Forgets the last gap, which the log may have lost. */
@@ -92,13 +99,23 @@ final class FloorGaps {
     boolean isInner = isKnownFeed && !isFeedEnd;
     boolean isRecent = isRecent(lastGapMillis);
     boolean followsInnerGap = isRecent && innerGapPosition == log.getAppendPosition();
-    boolean isUnread = floor.isPruned() && isUnread(floor);
+    boolean isUnread =
+        floor.isPruned() && isUnread(floor) && (isKnownFeed || !precedesUpgradedLog(floor));
     boolean isGap = isUnread && !(isInner ? followsInnerGap : isRecent);
     long previousOffset = log.getLastOffset();
     writer.accept(isGap, isUnread && isKnownFeed && isFeedEnd);
     boolean isAdded = log.getLastOffset() > previousOffset;
     lastGapMillis = isAdded ? context.getWallTimeMillis() : lastGapMillis;
     innerGapPosition = followsInnerGap || (isAdded && isInner) ? log.getAppendPosition() : -1;
+  }
+
+  /**
+   * Returns whether retention had ended {@code floor} before an earlier release began the log. That
+   * release stored no floor of a feed without messages.
+   */
+  private boolean precedesUpgradedLog(FeedFloor floor) {
+    long firstClock = upgradeMillis == 0 ? 0 : log.getFirstClock();
+    return firstClock <= upgradeMillis && proof.hadEnded(floor, firstClock);
   }
 
   /**

@@ -102,6 +102,9 @@ public final class FloorNegotiator implements OfferFilter {
     /** Returns whether {@code peer} has failed to deliver what it offered. */
     boolean isPenalized(ChannelPeer peer);
 
+    /** Returns whether an unexpired offer has {@code head}. */
+    boolean isOffered(FeedPosition head);
+
     void onFloorAdded(MemberId author);
 
     void startComparison(ChannelPeer peer);
@@ -124,7 +127,7 @@ public final class FloorNegotiator implements OfferFilter {
     long intervalMillis = OWED_POLL_INTERVAL_MILLIS;
     boolean mayBeOwed;
 
-    /** Whether a poll without this peer's vote has since added a floor. */
+    /** Whether a poll without this peer has since added a floor, or a holder has timed out. */
     boolean isStale;
 
     /** For each author, a head for which the peer lacks history that this device needs. */
@@ -140,7 +143,7 @@ public final class FloorNegotiator implements OfferFilter {
     this.polledRole = channel.getRole();
     this.proof = new RetentionProof(channel, statements, this::restartPolls);
     this.provisionalFloors = new ProvisionalFloors(channel, proof);
-    this.gaps = new FloorGaps(channel);
+    this.gaps = new FloorGaps(channel, proof);
     this.barrier = new ReturnBarrier(channel, host::addAdmittedOffer);
     this.selector =
         new FloorSelector(
@@ -263,6 +266,11 @@ public final class FloorNegotiator implements OfferFilter {
   @Override
   public long getStartSequence(FeedPosition head) {
     return selector.getStartSequence(head);
+  }
+
+  @Override
+  public boolean isResumable(FeedPosition head) {
+    return selector.isResumable(head);
   }
 
   @Override
@@ -391,6 +399,9 @@ public final class FloorNegotiator implements OfferFilter {
     releasePostponedHeads();
     proof.storeProof();
     selector.removeFetchedHeads();
+    if (selector.expireHolders()) {
+      consultations.values().forEach(consultation -> consultation.isStale = true);
+    }
     barrier.updateState(queries.values());
     awaitedMessages
         .entrySet()

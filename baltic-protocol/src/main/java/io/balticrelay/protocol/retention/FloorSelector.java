@@ -26,6 +26,9 @@ final class FloorSelector {
   /** Leaves the other branches to forks and to pruned floors. */
   private static final int MAX_SINCE_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT / 2;
 
+  /** The time in which a holder can link again, before peers that have pruned outvote it. */
+  private static final int HOLDER_TIMEOUT_MILLIS = 15_000;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelLog log;
@@ -38,6 +41,9 @@ final class FloorSelector {
 
   /** Where to start fetching each owed head that is not above the log's floors. */
   private final Map<FeedPosition, Start> starts = new HashMap<>();
+
+  /** For each floor whose history is being fetched, when a holder last offered that. */
+  private final Map<FeedPosition, Long> offerMillisByFloor = new HashMap<>();
 
   private long putCount;
 
@@ -91,6 +97,11 @@ final class FloorSelector {
         : start.sequence();
   }
 
+  boolean isResumable(FeedPosition head) {
+    Start start = starts.get(head);
+    return start != null && start.isResumable();
+  }
+
   /**
    * Returns the sequence number of the log's highest head or floor below {@code position}, or 0.
    */
@@ -111,6 +122,16 @@ final class FloorSelector {
 
   void removeFetchedHeads() {
     starts.keySet().removeIf(log::contains);
+  }
+
+  /** Returns whether a floor has just been without a holder for {@link #HOLDER_TIMEOUT_MILLIS}. */
+  boolean expireHolders() {
+    long nowMillis = context.getTimeMillis();
+    offerMillisByFloor.keySet().removeIf(log::contains);
+    offerMillisByFloor.replaceAll((floor, millis) -> host.isOffered(floor) ? nowMillis : millis);
+    return offerMillisByFloor
+        .values()
+        .removeIf(millis -> nowMillis - millis >= HOLDER_TIMEOUT_MILLIS);
   }
 
   /** Adds the floor to which {@code votes} have pruned the own feed, if it is beyond its end. */
@@ -237,6 +258,9 @@ final class FloorSelector {
         || position.sequence() <= channel.getFeedLength(position.author())) {
       starts.put(position, new Start(chosen.getSequence() + 1, isResumable));
     }
+    if (query.isOpenFloor) {
+      offerMillisByFloor.putIfAbsent(position, context.getTimeMillis());
+    }
     Set<ChannelPeer> sources =
         new LinkedHashSet<>(query.isOpenFloor ? List.of() : query.announcers);
     sources.removeAll(query.refusers);
@@ -279,8 +303,10 @@ final class FloorSelector {
         return isCovered;
       }
     } else if (isCovered && vote.isPruned() && (mayBeOwed || soleWitness == null)) {
-      starts.remove(position);
-      putFloor(pruned, true, 0, soleWitness);
+      if (!offerMillisByFloor.containsKey(position)) {
+        starts.remove(position);
+        putFloor(pruned, true, 0, soleWitness);
+      }
     } else if (isCovered
         || (!mayBeOwed
             && provisionalFloors.isExcludedBySince(position.author(), vote.timestampMillis()))) {

@@ -213,6 +213,22 @@ public final class LogPruner {
       RetentionProof.storeCurrentPolicy(log, new StatementSet(channel, context));
       log.pruneBefore(expiredPosition);
     }
+    writeHoldingTimes(channel, times);
+  }
+
+  /** Stores the holding times of a channel that is about to close. Its archive answers by them. */
+  public void onChannelClosing(ChannelId channel) {
+    HoldingTimes times = timesByChannel.get(channel);
+    if (times != null) {
+      context.tryStoreOperation(
+          () -> {
+            times.recordPosition(store.openLog(channel).getAppendPosition());
+            writeHoldingTimes(channel, times);
+          });
+    }
+  }
+
+  private void writeHoldingTimes(ChannelId channel, HoldingTimes times) {
     Runnable write = times.prepareWrite();
     store.syncWrites(
         channel,

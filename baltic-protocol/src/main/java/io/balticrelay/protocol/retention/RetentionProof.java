@@ -2,6 +2,7 @@ package io.balticrelay.protocol.retention;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
@@ -103,6 +104,16 @@ final class RetentionProof {
     }
     return ageMillis
         >= (hasSuccessor || current == null ? shortestMillis : current.getPeriodMillis());
+  }
+
+  /** Returns whether the current policy had ended the message at {@code floor} by that time. */
+  boolean hadEnded(FeedFloor floor, long timeMillis) {
+    return current != null
+        && current.dayCount() > 0
+        && current.version() <= timeMillis
+        && floor.clock() > 0
+        && Math.max(floor.clock(), floor.timestampMillis()) + current.getPeriodMillis()
+            <= timeMillis;
   }
 
   private boolean setCurrentPolicy(Statement statement) {

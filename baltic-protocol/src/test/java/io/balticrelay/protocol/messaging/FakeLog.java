@@ -153,6 +153,13 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
+  public long getFirstClock() {
+    return messages.isEmpty() || !prunedPositions.isEmpty()
+        ? 0
+        : messages.values().iterator().next().getOrder().clock();
+  }
+
+  @Override
   public AppendResult appendRange(VerifiedRange verified) {
     MessageRange range = verified.range();
     MemberId author = range.author();

@@ -1,0 +1,56 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.VerifiedRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a log that an unfollow or an earlier release has left shows of its history. */
+class FormerHistoryTest extends RetentionFleet {
+  @Test
+  void excludesOldMessagesAsArchiveThatNoPruningRunHasSeen() {
+    FakeDevice archive = laptops.get(1);
+    fleet.advanceTime(30_000);
+    author.postMessage();
+    fleet.advanceTime(10_000);
+    long sinceMillis = getWallTimeMillis() - 5_000;
+    long recentId = author.postMessage();
+    fleet.advanceTime(2_000);
+    archive.service.unfollowChannel(CHANNEL);
+    fleet.advanceTime(5_000);
+    archive.disconnect();
+    skipMillis(3_600_000);
+
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, sinceMillis);
+    fleet.linkDevices(phone, archive);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().getPostIds()).containsExactly(recentId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksGapOfUnknownFeedAfterUpgradeOnlyIfLogBeganBeforeItEnded(boolean isLogOlder) {
+    setRetention(1, 7);
+    postMessages(3);
+    skipDays(isLogOlder ? 6 : 8);
+    laptops.get(1).postMessage();
+    fleet.advanceTime(1_000);
+    List<VerifiedRange> ranges = laptops.get(1).getLog().getRanges();
+    skipDays(2);
+    FakeDevice phone = fleet.addDevice(DeviceClass.PHONE);
+    phone.store.openLog(CHANNEL).appendRange(ranges.get(ranges.size() - 1));
+
+    phone.service.followChannel(CHANNEL);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getFloors(author.id)).hasSize(1);
+    assertThat(phone.getLog().gapCount).isEqualTo(isLogOlder ? 1 : 0);
+  }
+}

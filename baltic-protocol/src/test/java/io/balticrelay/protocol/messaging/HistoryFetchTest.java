@@ -1,0 +1,90 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The fetch of the history below a floor. */
+class HistoryFetchTest extends RetentionFleet {
+  private static final int BULK_BYTES_PER_MILLI = 5;
+
+  @Test
+  void fetchesHistoryBelowLoweredSinceFromAllHoldersAtOnce() {
+    List<Long> oldIds = new ArrayList<>();
+    while (oldIds.size() < 2_000) {
+      oldIds.add(author.postMessage());
+      fleet.advanceTime(20);
+    }
+    fleet.advanceTime(2_000);
+    skipDays(2);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, getWallTimeMillis() - DAY_MILLIS);
+    fleet.linkToAll(phone, laptops);
+    List<Long> expectedIds = postMessages(1);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = BULK_BYTES_PER_MILLI);
+
+    phone.service.setSince(CHANNEL, 0);
+    long singleSourceMillis = 0;
+    for (VerifiedRange range : author.getLog().getRanges()) {
+      singleSourceMillis += WireWriter.encodeValue(range.range()::writeTo).length;
+    }
+    fleet.advanceTime(singleSourceMillis / BULK_BYTES_PER_MILLI / 2);
+
+    expectedIds.addAll(oldIds);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void deliversLivePostAfterGapOnceHolderOfItsHistoryHasFailed() {
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeDevice phone = startStalledFetch(holder);
+    long postId = author.postMessage();
+    fleet.advanceTime(2_000);
+
+    holder.disconnect();
+    fleet.advanceTime(25_000);
+
+    assertThat(phone.getLog().getPostIds()).containsExactly(postId);
+    assertThat(phone.getLog().deferredGapCount).isEqualTo(1);
+  }
+
+  @Test
+  void keepsHistoryBeforeLivePostIfItsHolderLinksAgain() {
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeDevice phone = startStalledFetch(holder);
+    List<Long> expectedIds = new ArrayList<>(holder.getLog().getPostIds());
+    holder.disconnect();
+    expectedIds.add(author.postMessage());
+    fleet.linkDevices(phone, laptops.get(3));
+    fleet.advanceTime(8_000);
+
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
+  /** Returns a follower that has requested from {@code holder} what its other peers have pruned. */
+  private FakeDevice startStalledFetch(FakeDevice holder) {
+    setRetention(1, 7);
+    postMessages(3);
+    List<VerifiedRange> oldRanges = author.getLog().getRanges();
+    skipDays(8);
+    setRetention(2, 30);
+    FakeFleet.storeRanges(List.of(holder), oldRanges);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkToAll(phone, laptops.subList(0, 3));
+    fleet.advanceTime(200_000);
+    fleet.linkDevices(phone, holder);
+    holder.findLink(phone).filter = frame -> frame instanceof ResponseFrame ? null : frame;
+    fleet.advanceTime(3_000);
+    return phone;
+  }
+}
