@@ -367,6 +367,24 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     return log.getIndex().getEnd().position();
   }
 
+  @Override
+  public int hashMessagesBefore(long position) {
+    LogPrefix end = log.getIndex().getEnd();
+    if (position >= end.position()) {
+      return end.prefixHash();
+    }
+    try {
+      return Objects.requireNonNull(
+          log.readIndex(
+              records -> {
+                IndexView view = records.getView();
+                return view.getPrefixHash(view.findOffsetBefore(position, end.lastOffset()));
+              }));
+    } catch (IOException e) {
+      throw context.reportFailure("read messages", getDirectory(), e);
+    }
+  }
+
   /** Returns the position of the first record that is not pruned. Thread-safe. */
   long getFloorPosition() {
     return log.getIndex().getView().getFloor().position();

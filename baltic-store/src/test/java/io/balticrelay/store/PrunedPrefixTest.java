@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +74,27 @@ class PrunedPrefixTest extends SmallStoreFixture {
         .isEqualTo(ChannelLog.TombstoneResult.PRUNED);
     store.appendSingly(feed.subList(0, 4));
     assertThat(readPostIds(store.getReader().getFloorOffset())).isEmpty();
+  }
+
+  @Test
+  void keepsHashOfMessagesBeforePositionAcrossAppendsAndPruning() throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    assertThat(store.syncStore()).isNull();
+    Map<Long, Integer> hashes = new HashMap<>();
+    long floorPosition = store.getLog().getAppendPosition();
+    hashes.put(floorPosition, store.getLog().hashMessagesBefore(floorPosition));
+    store.pruneBefore(floorPosition);
+    store.getLog().addFloor(createPrunedFloor(5), true);
+    for (TestMessage message : feed.subList(5, 10)) {
+      store.appendSingly(List.of(message));
+      long position = store.getLog().getAppendPosition();
+      hashes.put(position, store.getLog().hashMessagesBefore(position));
+    }
+
+    assertThat(hashes.values()).hasSize(6).doesNotHaveDuplicates();
+    hashes.forEach(
+        (position, hash) ->
+            assertThat(store.getLog().hashMessagesBefore(position)).isEqualTo(hash));
   }
 
   @Test

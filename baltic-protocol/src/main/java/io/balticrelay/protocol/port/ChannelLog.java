@@ -207,6 +207,16 @@ public interface ChannelLog {
   long getAppendPosition();
 
   /**
+   * Returns a hash of the delivered messages in the records before {@code position}. It tells a log
+   * from one that has reached that position with other messages.
+   *
+   * @throws StoreException if a read fails; the log's end needs none
+   */
+  default int hashMessagesBefore(long position) {
+    return 0;
+  }
+
+  /**
    * Deletes messages that were appended before {@link #getAppendPosition} was {@code position}, and
    * no others. It stops before an own post that is not yet saved, and removes the other copies of
    * saved ones. It may finish later, and may leave some to a later call with a higher position.

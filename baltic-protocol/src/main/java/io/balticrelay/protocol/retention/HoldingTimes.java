@@ -3,13 +3,17 @@ package io.balticrelay.protocol.retention;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Since when a device has held each prefix of one log. It is stored with that log. */
+/**
+ * Since when a device has held each prefix of one log. It is stored beside that log, which can lose
+ * records and reuse their positions, so a checkpoint counts only for the messages that it hashes.
+ */
 public final class HoldingTimes {
   private static final String STATE_KEY = "holding-times";
 
@@ -26,10 +30,13 @@ public final class HoldingTimes {
   private boolean wasConfirmed;
 
   /** States that the log had reached {@code position} no later than {@code time}. */
-  private record Checkpoint(long position, HoldingClock.Reading time) {
+  private record Checkpoint(long position, HoldingClock.Reading time, int messageHash) {
+    /** Leaves {@code messageHash} 0. The hashes follow the list, where earlier releases end. */
     static Checkpoint readFrom(WireReader reader) {
       return new Checkpoint(
-          reader.readVarint(), new HoldingClock.Reading(reader.readVarint(), reader.readVarint()));
+          reader.readVarint(),
+          new HoldingClock.Reading(reader.readVarint(), reader.readVarint()),
+          0);
     }
 
     void writeTo(WireWriter writer) {
@@ -46,23 +53,55 @@ public final class HoldingTimes {
     this.clock = clock;
     byte[] bytes = getState().readValue(STATE_KEY);
     if (bytes != null) {
-      checkpoints.addAll(
-          new WireReader(ByteBuffer.wrap(bytes)).readList(bytes.length, Checkpoint::readFrom));
+      readCheckpoints(bytes, position);
     }
     limitCheckpoints(position, clock.getReading());
     recordPosition(position);
   }
 
+  private void readCheckpoints(byte[] bytes, long endPosition) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    WireReader reader = new WireReader(buffer);
+    List<Checkpoint> stored = reader.readList(bytes.length, Checkpoint::readFrom);
+    boolean hasHashes = buffer.hasRemaining();
+    try {
+      for (Checkpoint checkpoint : stored) {
+        long position = checkpoint.position();
+        if (position <= endPosition) {
+          int hash = hasHashes ? reader.readInt() : hashMessagesBefore(position);
+          checkpoints.add(new Checkpoint(position, checkpoint.time(), hash));
+        }
+      }
+      if (!hasHashes && checkpoints.size() < stored.size()) {
+        // Once the log has grown again, nothing would show that it was shorter.
+        getState().writeValue(STATE_KEY, encodeCheckpoints());
+      }
+    } catch (StoreException expected) {
+      // The store has reported it. Fewer checkpoints only delay a pruning.
+    }
+  }
+
+  private int hashMessagesBefore(long position) {
+    return store.openLog(channel).hashMessagesBefore(position);
+  }
+
   /** Returns the append position before which all has been held for {@code durationMillis}. */
   long findPositionHeldFor(long durationMillis) {
     HoldingClock.Reading now = clock.getReading();
-    long position = 0;
-    for (Checkpoint checkpoint : checkpoints) {
-      if (now.getMillisSince(checkpoint.time()) >= durationMillis) {
-        position = checkpoint.position();
+    try {
+      for (int index = checkpoints.size() - 1; index >= 0; index--) {
+        Checkpoint checkpoint = checkpoints.get(index);
+        if (now.getMillisSince(checkpoint.time()) >= durationMillis) {
+          if (checkpoint.messageHash() == hashMessagesBefore(checkpoint.position())) {
+            return checkpoint.position();
+          }
+          checkpoints.remove(index);
+        }
       }
+    } catch (StoreException expected) {
+      // The store has reported it, and the age of every message is in doubt.
     }
-    return position;
+    return 0;
   }
 
   /** Records that the log now ends at {@code position}. Costs little if that has not changed. */
@@ -76,7 +115,7 @@ public final class HoldingTimes {
     if (position <= lastPosition) {
       return;
     }
-    checkpoints.add(new Checkpoint(position, now));
+    checkpoints.add(new Checkpoint(position, now, hashMessagesBefore(position)));
     for (int index = checkpoints.size() - 2; index > 0; index--) {
       HoldingClock.Reading next = checkpoints.get(index + 1).time();
       if (next.getMillisSince(checkpoints.get(index - 1).time())
@@ -92,6 +131,7 @@ public final class HoldingTimes {
    */
   private void limitCheckpoints(long position, HoldingClock.Reading now) {
     wasConfirmed = now.confirmedMillis() > 0;
+    checkpoints.removeIf(checkpoint -> checkpoint.position() > position);
     checkpoints.replaceAll(
         checkpoint -> {
           long uptimeMillis = Math.min(checkpoint.time().uptimeMillis(), now.uptimeMillis());
@@ -101,8 +141,9 @@ public final class HoldingTimes {
             confirmedMillis = maxMillis;
           }
           return new Checkpoint(
-              Math.min(checkpoint.position(), position),
-              new HoldingClock.Reading(uptimeMillis, confirmedMillis));
+              checkpoint.position(),
+              new HoldingClock.Reading(uptimeMillis, confirmedMillis),
+              checkpoint.messageHash());
         });
   }
 
@@ -115,9 +156,16 @@ public final class HoldingTimes {
     if (checkpoints.isEmpty()) {
       return () -> {};
     }
-    byte[] bytes =
-        WireWriter.encodeValue(writer -> writer.writeList(checkpoints, Checkpoint::writeTo));
+    byte[] bytes = encodeCheckpoints();
     return () -> getState().writeValue(STATE_KEY, bytes);
+  }
+
+  private byte[] encodeCheckpoints() {
+    return WireWriter.encodeValue(
+        writer -> {
+          writer.writeList(checkpoints, Checkpoint::writeTo);
+          checkpoints.forEach(checkpoint -> writer.writeInt(checkpoint.messageHash()));
+        });
   }
 
   private StateStore getState() {

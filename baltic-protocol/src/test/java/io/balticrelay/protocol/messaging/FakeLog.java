@@ -391,6 +391,12 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
+  public int hashMessagesBefore(long position) {
+    int count = (int) Math.min(position, ranges.size());
+    return count == 0 ? 0 : ranges.get(count - 1).getEnd().hashCode();
+  }
+
+  @Override
   public void pruneBefore(long position) {
     for (Message message : List.copyOf(messages.values())) {
       if (message.position.author().equals(self) && isUnsaved.test(message.post.id())) {

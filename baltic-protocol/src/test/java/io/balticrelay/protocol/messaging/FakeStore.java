@@ -105,6 +105,11 @@ final class FakeStore implements MessageStore, Outbox {
     scheduler.schedule(syncMillis, () -> callback.onResult(failure));
   }
 
+  /** Keeps the channel's state. */
+  void deleteLog(ChannelId channel) {
+    logs.remove(channel);
+  }
+
   void dropUnsyncedStates() {
     states.clear();
     states.putAll(syncedStates);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.StateStore;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,33 @@ class FormerHistoryTest extends RetentionFleet {
     fleet.advanceTime(20_000);
 
     assertThat(phone.getLog().getPostIds()).containsExactly(recentId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesNoHoldingTimeOfLostLogToNewMessages(boolean isFromEarlierRelease) {
+    FakeDevice holder = laptops.get(1);
+    List<Long> recentIds = createPrunedHistory();
+    StateStore state = holder.store.getChannelState(CHANNEL);
+    if (isFromEarlierRelease) {
+      byte[] value = state.readValue("holding-times");
+      state.writeValue(
+          "holding-times", Arrays.copyOf(value, value.length - value[0] * Integer.BYTES));
+    }
+    holder.store.deleteLog(CHANNEL);
+
+    for (int onlineMillis : new int[] {5_000, 40_000}) {
+      holder.restartProcess();
+      holder.service.followChannel(CHANNEL);
+      fleet.linkToAll(holder, laptops);
+      for (int index = 0; index < 5; index++) {
+        fleet.advanceTime(1_000);
+        recentIds.add(author.postMessage());
+      }
+      fleet.advanceTime(onlineMillis);
+    }
+
+    assertThat(holder.getLog().getPostIds()).isEqualTo(recentIds);
   }
 
   @ParameterizedTest
