@@ -6,8 +6,5 @@
   never requests evidence; RangeVerifier.onAppendFailed records none for the verified ranges either. When the offers leave with their peers,
   SyncStateMachine.isBarrierReached holds and nothing refutes `current`.
 - **Fix:** A full disk no longer stops the requests for evidence, which now cover a gap of one message too.
-- **Cost:** Evidence can name an unsaved message. If its author and its other holders all lose their disks, the reader stays `behind` until
-  `forget-backlog`. With `-Dbaltic.seedCount=150`, `RandomFaultTest` reached that state in 3 seeds (57, 102, 125) of an intermediate
-  version, and in none before.
-  That test now runs `forgetBacklog` on such a reader.
+- **Cost:** Evidence can name an unsaved message. [bug-evidence-of-unsaved-message.md](bug-evidence-of-unsaved-message.md) has that regression and its fix.
 - **Test:** `BacklogEvidenceTest#staysBehindOnOneMessageThatAFullDiskRefused`, and `scripts/bugs/storage/full_disk_false_caught_up.py`.

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Signed messages that the log lacks and that are not on their author's disk alone: another member
  * has served the message, or the author has, and states that it is saved. The positions survive
- * restarts. Only the messages, a floor above them or an operator erase them.
+ * restarts. Only the messages, a floor above them, an operator or {@link EvidenceWitnesses} erase
+ * them.
  */
 final class BacklogEvidence {
   private static final String STATE_KEY = "backlog-evidence";
@@ -45,6 +46,7 @@ final class BacklogEvidence {
   private final Channel channel;
   private final MissingFeeds missingFeeds;
   private final OfferFilter filter;
+  private final EvidenceWitnesses witnesses;
 
   /** A position with {@link Hash#ZERO} stands for any message with its sequence number. */
   private final Map<MemberId, List<FeedPosition>> positionsByAuthor = new LinkedHashMap<>();
@@ -62,14 +64,17 @@ final class BacklogEvidence {
     this.channel = channel;
     this.missingFeeds = missingFeeds;
     writeAlarm = channel.getContext().createAlarm(this::writeState);
+    witnesses = new EvidenceWitnesses(channel, missingFeeds, this::markDirty);
     byte[] value =
         channel.getContext().getStore().getChannelState(channel.getId()).readValue(STATE_KEY);
     try {
       if (value != null) {
-        WireReader.decodeValue(
-                ByteBuffer.wrap(value),
-                reader -> reader.readList(MAX_POSITION_COUNT, FeedPosition::readFrom))
-            .forEach(this::insertPosition);
+        ByteBuffer buffer = ByteBuffer.wrap(value);
+        WireReader reader = new WireReader(buffer);
+        reader.readList(MAX_POSITION_COUNT, FeedPosition::readFrom).forEach(this::insertPosition);
+        while (buffer.hasRemaining()) {
+          witnesses.readEntry(reader);
+        }
       }
     } catch (MalformedDataException e) {
       channel.getContext().incrementCounter(Counter.STORE_FAILURES);
@@ -124,17 +129,28 @@ final class BacklogEvidence {
     long sequence = getEvidenceSequence(sender, end);
     if (sequence < end.sequence()) {
       addSequence(end.author(), sequence);
-    } else if (addPosition(end)) {
+      return;
+    }
+    boolean isFirst = getMissingSequence(end.author()) == 0;
+    if (addPosition(end)) {
       MessageRange messages = range.range();
       FeedPosition previous =
           new FeedPosition(end.author(), messages.firstSequence() - 1, messages.previousHash());
       removePositions(end.author(), previous::equals);
+      if (isFirst) {
+        witnesses.addFeed(end.author());
+      }
     }
+    if (sender.getId().equals(end.author()) && isMissing(end)) {
+      witnesses.removeFeed(end.author());
+    }
+    witnesses.addWitness(end.author(), sender.getId());
   }
 
   /** Takes the proof that the feed of {@code author} was saved up to {@code sequence}. */
   void addSequence(MemberId author, long sequence) {
     if (addPosition(new FeedPosition(author, sequence, Hash.ZERO))) {
+      witnesses.removeFeed(author);
       removePositions(
           author,
           other -> other.sequence() < sequence && other.equals(omitHash(other, other.sequence())));
@@ -180,6 +196,11 @@ final class BacklogEvidence {
     }
   }
 
+  /** Erases the evidence of unsaved messages that every known holder has lost. */
+  void removeRetractedPositions() {
+    witnesses.takeRetractedAuthors().forEach(author -> removePositions(author, position -> true));
+  }
+
   /** Erases all evidence, for an operator. */
   void forgetBacklog() {
     filter.forgetOwedHistory();
@@ -189,6 +210,7 @@ final class BacklogEvidence {
   void clearPositions() {
     if (positionCount > 0) {
       positionsByAuthor.clear();
+      witnesses.removeFeeds(author -> true);
       positionCount = 0;
       lastMissing = null;
       markDirty();
@@ -202,6 +224,8 @@ final class BacklogEvidence {
 
   /** Retries a failed write, and asks whether retention has ended what no peer offers. */
   void runMaintenance() {
+    witnesses.removeFeeds(author -> getMissingSequence(author) == 0);
+    witnesses.recordOffers();
     writeState();
     for (MemberId author : new ArrayList<>(positionsByAuthor.keySet())) {
       if (positionCount > MAX_PROMPT_WRITE_COUNT) {
@@ -228,7 +252,11 @@ final class BacklogEvidence {
           .getChannelState(channel.getId())
           .writeValue(
               STATE_KEY,
-              WireWriter.encodeValue(writer -> writer.writeList(positions, FeedPosition::writeTo)));
+              WireWriter.encodeValue(
+                  writer -> {
+                    writer.writeList(positions, FeedPosition::writeTo);
+                    witnesses.writeTo(writer);
+                  }));
       context.requestSync();
       isDirty = false;
     } catch (StoreException e) {

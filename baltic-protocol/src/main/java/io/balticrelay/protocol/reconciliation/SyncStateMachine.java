@@ -171,6 +171,7 @@ final class SyncStateMachine {
 
   /** Takes every transition whose condition holds. */
   void updateState() {
+    evidence.removeRetractedPositions();
     if (hasResumed()
         || !channel.isConnected()
         || channel.getHistoryStartMillis() < historyStartMillis) {

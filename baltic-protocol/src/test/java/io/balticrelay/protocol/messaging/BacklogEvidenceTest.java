@@ -9,6 +9,8 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every verified message that the log lacks keeps the channel behind after its source has left. */
 class BacklogEvidenceTest {
@@ -92,6 +94,30 @@ class BacklogEvidenceTest {
     phone.getLog().damagedFeedLengths.clear();
 
     assertBehindUntilHoldersReturn(fleet.addFollower(DeviceClass.LAPTOP));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, true, CURRENT", "5000, false, BEHIND", "30000, true, BEHIND"})
+  void retractsOnlyRecentEvidenceThatItsAuthorAndHoldersHaveLost(
+      int offeredMillis, boolean isAuthorLinked, SyncState expectedState) {
+    FakeDevice author = laptops.get(0);
+    FakeDevice holder = laptops.get(1);
+    laptops.forEach(FakeDevice::disconnect);
+    FakeFleet.storeRanges(List.of(holder), fleet.extendFeed(author.authenticator, null, 1, 100));
+    phone.store.isDiskFull = true;
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(offeredMillis);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+
+    holder.restartWithEmptyDisk();
+    holder.service.followChannel(CHANNEL);
+    phone.store.isDiskFull = false;
+    fleet.advanceTime(2_000);
+    phone.restartProcess();
+    phone.service.followChannel(CHANNEL);
+    fleet.linkToAll(phone, isAuthorLinked ? laptops : laptops.subList(1, 4));
+    fleet.advanceTime(30_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(expectedState);
   }
 
   private void pushWhilePaused() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +31,6 @@ class RandomFaultTest {
 
   @ParameterizedTest
   @ValueSource(longs = {102, 125})
-  @ExpectedFailure("evidence of an unsaved message that no device has keeps a reader behind")
   void readerCatchesUpAfterAnUnsavedMessageIsLost(long seed) {
     convergesAndSavesEveryPendingPost(seed);
   }
