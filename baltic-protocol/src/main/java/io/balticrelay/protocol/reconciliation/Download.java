@@ -16,6 +16,10 @@ final class Download {
   private static final int LAN_TIMEOUT_MILLIS = 5_000;
 
   private static final int METERED_MEMORY_MILLIS = 60_000;
+
+  /** The longest wait for an unmetered source, once in {@link #METERED_MEMORY_MILLIS}. */
+  private static final int UNMETERED_SEARCH_MILLIS = 5_000;
+
   private static final int MIN_RETRY_MILLIS = 100;
   private static final int MAX_RETRY_MILLIS = 2_000;
 
@@ -30,6 +34,7 @@ final class Download {
   long requestedBytes;
 
   private final BiConsumer<ChannelPeer, FeedPosition> onPruned;
+  private long unmeteredSearchStartMillis = Long.MIN_VALUE;
 
   Download(
       Channel channel,
@@ -79,8 +84,20 @@ final class Download {
   }
 
   void recordMetered(ChannelPeer peer) {
-    missingFeeds.getAnnouncer(peer).meteredUntilMillis =
-        channel.getContext().getTimeMillis() + METERED_MEMORY_MILLIS;
+    long nowMillis = channel.getContext().getTimeMillis();
+    missingFeeds.getAnnouncer(peer).meteredUntilMillis = nowMillis + METERED_MEMORY_MILLIS;
+    if (unmeteredSearchStartMillis <= nowMillis - METERED_MEMORY_MILLIS) {
+      unmeteredSearchStartMillis = nowMillis;
+    }
+  }
+
+  /** Returns whether metered peers are spared, because an unmetered source may yet be linked. */
+  boolean isSearchingUnmeteredSource() {
+    return unmeteredSearchStartMillis
+            > channel.getContext().getTimeMillis() - UNMETERED_SEARCH_MILLIS
+        && (!channel.isSettled()
+            || channel.getContext().getOverlay().hasUnlinkedCarrier(channel.getId())
+            || channel.countPeers(peer -> !peer.isCompared()) > 0);
   }
 
   /** Ends a claim whose response is processed. A null {@code status} means that it was not read. */

@@ -271,6 +271,8 @@ public final class FetchScheduler {
     // Only a feed that is much of a channel's backlog is worth a span that exceeds the request.
     long longFeedCount = download.missingFeeds.getDueCount() / 4;
     boolean isFallback = pipeline.isBulk && isFallback(download, peer);
+    boolean isSpared =
+        isFallback && download.isMetered(peer) && download.isSearchingUnmeteredSource();
     boolean isPaused = download.channel.getPriority() == FetchPriority.PAUSED;
     boolean canSplit = pipeline.isBulk && memory.hasReorderCapacity(window.requestedBytes);
     List<MissingFeed.Claim> claims =
@@ -283,6 +285,7 @@ public final class FetchScheduler {
                             && (feed.getMinSplitCount() <= maxMessageCount
                                 || feed.missingCount > longFeedCount)))
                     && (!isPaused || feed.isUrgent || feed.isRepair)
+                    && (!isSpared || feed.isUrgent)
                     && !(isFallback && hasRegularSource(download, feed)));
     if (!claims.isEmpty()) {
       pipeline.sendRequest(

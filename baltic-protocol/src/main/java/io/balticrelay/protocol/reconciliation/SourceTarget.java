@@ -65,6 +65,14 @@ final class SourceTarget {
     if (nowMillis - SLOW_BACKLOG_MILLIS > backlogStartMillis) {
       channel.getContext().getOverlay().requestSources(channel.getId(), 0);
     }
+    if (dueBytes > 0 && download.isSearchingUnmeteredSource()) {
+      int meteredCount = channel.countPeers(download::isMetered);
+      channel
+          .getContext()
+          .getOverlay()
+          .requestSources(
+              channel.getId(), Math.min(MAX_SOURCE_COUNT, meteredCount + MIN_DIRECT_COUNT));
+    }
     if (dueBytes <= Download.SMALL_BACKLOG_BYTES) {
       sourceCount = 0;
       maxBytesPerMilli = 0;

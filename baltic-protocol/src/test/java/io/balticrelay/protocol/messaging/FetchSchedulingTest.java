@@ -201,6 +201,25 @@ class FetchSchedulingTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sparesMeteredSourceWhileAnotherCarrierMayBeLinked(boolean isCarrierLinked) {
+    storeHistory(CHANNEL, 10, 100);
+    FakeDevice metered = laptops.get(0);
+    metered.disconnect();
+    metered.service.setMetered(true);
+    phone.hasUnlinkedCarrier = true;
+    fleet.linkDevices(phone, metered);
+    fleet.advanceTime(3_000);
+    if (isCarrierLinked) {
+      fleet.linkDevices(phone, laptops.get(1));
+    }
+    fleet.advanceTime(5_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(1_000);
+    assertThat(metered.getCounter("served_bytes") < 250_000).isEqualTo(isCarrierLinked);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 60})
   void fetchesBacklogOnceForAllDevicesOnOneLan(int authorCount) {
     storeHistory(CHANNEL, authorCount, 12_000 / authorCount);
