@@ -116,7 +116,8 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
 
   @Override
   public void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {
-    if (engine.incompleteChannels.setCaughtUp(channel, isCaughtUp)) {
+    engine.incompleteChannels.setCaughtUp(channel, isCaughtUp);
+    if (isCaughtUp) {
       engine.subscriptions.onChannelChanged(channel);
     }
     String name = followedChannels.findName(channel);

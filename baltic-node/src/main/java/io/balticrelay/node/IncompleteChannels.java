@@ -6,7 +6,6 @@ import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -20,7 +19,7 @@ final class IncompleteChannels {
 
   private final StateStore state;
   private final Set<ChannelId> channels = new ConcurrentSkipListSet<>();
-  private final Set<ChannelId> caughtUpChannels = new HashSet<>();
+  private final Set<ChannelId> caughtUpChannels = new ConcurrentSkipListSet<>();
 
   IncompleteChannels(StateStore state) {
     this.state = state;
@@ -46,18 +45,20 @@ final class IncompleteChannels {
     }
   }
 
-  /** Returns whether that has completed {@code channel}. */
-  boolean setCaughtUp(ChannelId channel, boolean isCaughtUp) {
+  /** Thread-safe. */
+  boolean isCaughtUp(ChannelId channel) {
+    return caughtUpChannels.contains(channel);
+  }
+
+  void setCaughtUp(ChannelId channel, boolean isCaughtUp) {
     if (!isCaughtUp) {
       caughtUpChannels.remove(channel);
-      return false;
+      return;
     }
     caughtUpChannels.add(channel);
-    boolean isRemoved = channels.remove(channel);
-    if (isRemoved) {
+    if (channels.remove(channel)) {
       writeChannels();
     }
-    return isRemoved;
   }
 
   private void writeChannels() {

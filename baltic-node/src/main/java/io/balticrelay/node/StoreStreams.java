@@ -7,6 +7,8 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.StoredMessage;
@@ -88,7 +90,8 @@ final class StoreStreams implements ChannelStreams {
 
   @Override
   public boolean followsFloor(StreamEntry entry) {
-    return getReader(entry.channel()).followsFloor(entry.author(), entry.sequence());
+    return !entry.hasWholeFrontier()
+        && getReader(entry.channel()).followsFloor(entry.author(), entry.sequence());
   }
 
   @Override
@@ -135,6 +138,7 @@ final class StoreStreams implements ChannelStreams {
           StreamEntry.createGap(channel, afterOffset + 1, reader.getPrefixHash(afterOffset + 1)));
     }
     Map<Long, Set<Dependency>> repeatDependencies = reader.findRepeatDependencies(messages);
+    Map<MemberId, Long> lastSequences = new HashMap<>();
     for (StoredMessage message : messages) {
       if (name != null && privateChannels.isPending(name, message)) {
         channelsAwaitingKey.add(channel);
@@ -156,8 +160,21 @@ final class StoreStreams implements ChannelStreams {
         dependencies = new ArrayList<>(dependencies);
         dependencies.addAll(inherited);
       }
+      Long lastSequence = lastSequences.put(message.author(), message.sequence());
+      // Only a message above a floor repeats them, or a release would not end the author's waits.
+      boolean isAboveFloor =
+          message.sequence() > 1
+              && (lastSequence == null || lastSequence != message.sequence() - 1)
+              && followsFloor(entry);
+      MessageHeader header = isAboveFloor ? message.toPost().header() : null;
+      if (header != null) {
+        dependencies = new ArrayList<>(dependencies);
+        dependencies.addAll(HeaderExtension.getInheritedDependencies(header));
+      }
       entries.add(
-          entry.withDependencies(privateChannels.resolveAliases(entry.author(), dependencies)));
+          entry.withDependencies(
+              privateChannels.resolveAliases(entry.author(), dependencies),
+              HeaderExtension.isFrontierComplete(header)));
     }
     return entries;
   }
@@ -211,6 +228,8 @@ final class StoreStreams implements ChannelStreams {
     if (name != null && isUnreadable(name, author, dependency)) {
       return List.of(NOT_AWAITED);
     }
+    // It precedes the search, since a channel becomes current after its messages are readable.
+    boolean isCaughtUp = incompleteChannels.isCaughtUp(dependency.channel());
     ChannelReader reader = getReader(dependency.channel());
     List<Long> offsets = reader.findOffsets(author, dependency.sequence(), dependency.tag());
     long offset = offsets.get(0);
@@ -225,6 +244,13 @@ final class StoreStreams implements ChannelStreams {
       if (floors.stream().noneMatch(dependency::isBelow)) {
         offset = ABSENT;
         awaitedSequence = 1 + floors.stream().mapToLong(FeedFloor::sequence).max().orElse(0);
+      } else if (name != null
+          && dependency.isBesideFloors(floors)
+          && dependency.timestampMillis() >= followedChannels.getSinceMillis(name)
+          // No peer announces a branch that is wholly pruned.
+          && (!isCaughtUp
+              || floors.stream().allMatch(floor -> floor.reason() == FeedFloor.Reason.EXCLUDED))) {
+        offset = ABSENT;
       }
     }
     long releaseSequence =

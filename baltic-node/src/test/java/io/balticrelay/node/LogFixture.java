@@ -11,6 +11,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -24,17 +25,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Writes an author's messages into the store of a stopped device, in any order of channels. */
 final class LogFixture {
   private final DeviceIdentity author;
   private final Map<String, List<VerifiedRange>> feeds = new TreeMap<>();
   private final Path dataDirectory;
+  private String lastChannel;
 
   LogFixture(Path dataDirectory) {
     this(dataDirectory, Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE));
@@ -79,6 +83,35 @@ final class LogFixture {
       posts.add(
           new Post(timestamp, header, ByteBuffer.wrap(encodeText(String.valueOf(timestamp)))));
     }
+    appendPosts(channel, posts);
+  }
+
+  /** Signs one message as the node does: with direct and inherited, timed dependencies. */
+  void signWithFrontier(String channel, long timestamp) {
+    List<Dependency> frontier = new ArrayList<>();
+    feeds.forEach(
+        (name, feed) -> {
+          MessageRange head = feed.get(feed.size() - 1).range();
+          Post post = head.posts().get(head.posts().size() - 1);
+          if (!name.equals(channel)) {
+            frontier.add(
+                new Dependency(ChannelId.fromName(name), head.getLastSequence(), post.getTag())
+                    .withTimestamp(post.header().timestampMillis()));
+          }
+        });
+    boolean isInherited = channel.equals(lastChannel);
+    MessageHeader header =
+        HeaderExtension.setFrontier(
+            new MessageHeader(timestamp, timestamp, List.of()),
+            isInherited ? List.of() : frontier,
+            isInherited ? frontier : List.of(),
+            true);
+    ByteBuffer payload = ByteBuffer.wrap(encodeText(String.valueOf(timestamp)));
+    appendPosts(channel, List.of(new Post(timestamp, header, payload)));
+  }
+
+  private void appendPosts(String channel, List<Post> posts) {
+    lastChannel = channel;
     List<VerifiedRange> feed = feeds.computeIfAbsent(channel, name -> new ArrayList<>());
     VerifiedRange last = feed.isEmpty() ? null : feed.get(feed.size() - 1);
     feed.add(
@@ -131,6 +164,29 @@ final class LogFixture {
 
   /** Adds the floor at the end of a range, as when peers have pruned up to there. */
   void storePrunedFloor(String channel, int rangeIndex) throws IOException, InterruptedException {
+    storeFloor(channel, rangeIndex, FeedFloor.Reason.PRUNED);
+  }
+
+  /** Adds the floor at the end of a range, as {@code since} does. */
+  void storeExcludedFloor(String channel, int rangeIndex) throws IOException, InterruptedException {
+    storeFloor(channel, rangeIndex, FeedFloor.Reason.EXCLUDED);
+  }
+
+  void storeLastRange(String channel) throws IOException, InterruptedException {
+    VerifiedRange last = getRanges(channel).get(getRanges(channel).size() - 1);
+    updateLogs(new String[] {channel}, (name, log) -> log.appendRange(last));
+  }
+
+  /** Records that {@code channel} has not been current since the last floor was added. */
+  void markIncomplete(String channel) throws IOException, InterruptedException {
+    updateStore(
+        store ->
+            new IncompleteChannels(store.getState())
+                .onFloorAdded(Set.of(ChannelId.fromName(channel))));
+  }
+
+  private void storeFloor(String channel, int rangeIndex, FeedFloor.Reason reason)
+      throws IOException, InterruptedException {
     VerifiedRange range = getRanges(channel).get(rangeIndex);
     long timeMillis = range.range().posts().get(range.hashes().size() - 1).header().clock();
     FeedFloor floor =
@@ -138,7 +194,7 @@ final class LogFixture {
             author.getCredential(), range.getEnd().sequence(), range.getLastHash(), timeMillis);
     updateLogs(
         new String[] {channel},
-        (name, log) -> log.addFloor(floor.withReason(FeedFloor.Reason.PRUNED), true));
+        (name, log) -> log.addFloor(floor.withReason(reason), reason == FeedFloor.Reason.PRUNED));
   }
 
   void pruneMessages(String... channels) throws IOException, InterruptedException {
@@ -150,13 +206,20 @@ final class LogFixture {
 
   private void updateLogs(String[] channels, BiConsumer<String, ChannelLog> update)
       throws IOException, InterruptedException {
+    updateStore(
+        store -> {
+          for (String channel : channels) {
+            update.accept(channel, store.openLog(ChannelId.fromName(channel)));
+          }
+        });
+  }
+
+  private void updateStore(Consumer<DiskStore> update) throws IOException, InterruptedException {
     BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     MemberId self = DeviceIdentity.loadIdentity(dataDirectory).getMemberId();
     try (DiskStore store =
         DiskStore.open(dataDirectory.resolve("store"), self, tasks::add, tasks::add)) {
-      for (String channel : channels) {
-        update.accept(channel, store.openLog(ChannelId.fromName(channel)));
-      }
+      update.accept(store);
       CompletableFuture<StoreException> sync = new CompletableFuture<>();
       store.syncWrites(sync::complete);
       while (!sync.isDone() || !tasks.isEmpty()) {

@@ -132,7 +132,7 @@ public final class Channel {
     return canAppend() && priority != FetchPriority.PAUSED;
   }
 
-  long getSinceMillis() {
+  public long getSinceMillis() {
     return sinceMillis;
   }
 

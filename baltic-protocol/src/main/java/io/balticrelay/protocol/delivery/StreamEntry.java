@@ -15,6 +15,7 @@ import java.util.List;
  * @param timestampMillis the author's wall clock, or 0 in message format 1
  * @param payloadBytes {@link #GAP} for a gap
  * @param prefixHash the hash of the channel's stream up to {@code offset}
+ * @param hasWholeFrontier whether {@code dependencies} include those of its predecessors
  */
 public record StreamEntry(
     ChannelId channel,
@@ -25,8 +26,32 @@ public record StreamEntry(
     long timestampMillis,
     List<Dependency> dependencies,
     int payloadBytes,
-    int prefixHash) {
+    int prefixHash,
+    boolean hasWholeFrontier) {
   public static final int GAP = -1;
+
+  public StreamEntry(
+      ChannelId channel,
+      long offset,
+      MemberId author,
+      long sequence,
+      int tag,
+      long timestampMillis,
+      List<Dependency> dependencies,
+      int payloadBytes,
+      int prefixHash) {
+    this(
+        channel,
+        offset,
+        author,
+        sequence,
+        tag,
+        timestampMillis,
+        dependencies,
+        payloadBytes,
+        prefixHash,
+        false);
+  }
 
   /** Returns an entry that stands for removed messages, up to {@code offset}. */
   public static StreamEntry createGap(ChannelId channel, long offset, int prefixHash) {
@@ -52,7 +77,7 @@ public record StreamEntry(
         prefixHash);
   }
 
-  public StreamEntry withDependencies(List<Dependency> newDependencies) {
+  public StreamEntry withDependencies(List<Dependency> newDependencies, boolean isWholeFrontier) {
     return new StreamEntry(
         channel,
         offset,
@@ -62,6 +87,7 @@ public record StreamEntry(
         timestampMillis,
         newDependencies,
         payloadBytes,
-        prefixHash);
+        prefixHash,
+        isWholeFrontier);
   }
 }

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.message;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.util.List;
 
 /**
  * An earlier message of the same author: in another channel, or on another branch of the same feed.
@@ -14,8 +15,15 @@ import io.balticrelay.protocol.wire.WireWriter;
  *     and is no identity: a collision can misorder only that author's messages.
  * @param draftTimestampMillis that message's timestamp if {@code sequence} may be far too low, or
  *     0. It is encoded in the header's extension; see {@link HeaderExtension}.
+ * @param timestampMillis that message's timestamp, or 0 if it is unknown. It is encoded in the
+ *     extension too.
  */
-public record Dependency(ChannelId channel, long sequence, int tag, long draftTimestampMillis) {
+public record Dependency(
+    ChannelId channel, long sequence, int tag, long draftTimestampMillis, long timestampMillis) {
+  public Dependency(ChannelId channel, long sequence, int tag, long draftTimestampMillis) {
+    this(channel, sequence, tag, draftTimestampMillis, 0);
+  }
+
   public Dependency(ChannelId channel, long sequence, int tag) {
     this(channel, sequence, tag, 0);
   }
@@ -25,12 +33,33 @@ public record Dependency(ChannelId channel, long sequence, int tag, long draftTi
     return sequence <= floor.sequence() && draftTimestampMillis <= floor.timestampMillis();
   }
 
+  /**
+   * Returns whether the message has a sequence number that one of {@code floors} covers, and is too
+   * recent for each such floor. It is then on another branch.
+   */
+  public boolean isBesideFloors(List<FeedFloor> floors) {
+    return floors.stream().anyMatch(floor -> sequence <= floor.sequence())
+        && floors.stream()
+            .noneMatch(
+                floor ->
+                    sequence <= floor.sequence() && timestampMillis <= floor.timestampMillis());
+  }
+
   public static Dependency readFrom(WireReader reader) {
     return new Dependency(ChannelId.readFrom(reader), reader.readVarint(), reader.readInt());
   }
 
   public Dependency withChannel(ChannelId newChannel) {
-    return new Dependency(newChannel, sequence, tag, draftTimestampMillis);
+    return new Dependency(newChannel, sequence, tag, draftTimestampMillis, timestampMillis);
+  }
+
+  public Dependency withTimestamp(long newTimestampMillis) {
+    return new Dependency(channel, sequence, tag, draftTimestampMillis, newTimestampMillis);
+  }
+
+  /** Returns the fields that {@link MessageHeader#dependencies} encodes. */
+  public Dependency removeTimestamps() {
+    return new Dependency(channel, sequence, tag);
   }
 
   public void writeTo(WireWriter writer) {

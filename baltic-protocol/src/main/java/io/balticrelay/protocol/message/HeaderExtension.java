@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields of {@link MessageHeader#extension} that this release knows. */
 public final class HeaderExtension {
+  private static final int MAX_TIMED_COUNT = 32;
+
   private HeaderExtension() {}
 
   /** Returns the extension of a header that names {@code unsaved} among {@code dependencyCount}. */
@@ -63,6 +65,16 @@ public final class HeaderExtension {
     return unsaved;
   }
 
+  /** Returns the dependencies that were saved when the message was posted. */
+  public static List<Dependency> getSavedDependencies(@Nullable MessageHeader header) {
+    if (header == null || header.dependencies().isEmpty()) {
+      return List.of();
+    }
+    List<Dependency> saved = new ArrayList<>(getDependencies(header));
+    saved.removeAll(new HashSet<>(getUnsavedDependencies(header)));
+    return saved;
+  }
+
   /** Returns how far, at least, the author's feeds in other channels were saved. */
   public static Map<ChannelId, Long> getSavedLengths(@Nullable MessageHeader header) {
     return header == null || header.extension().isEmpty()
@@ -86,25 +98,110 @@ public final class HeaderExtension {
     return lengths;
   }
 
-  /** Returns the dependencies of {@code header}, with their draft timestamps. */
+  /** Returns the dependencies of {@code header}, with their timestamps and draft timestamps. */
   public static List<Dependency> getDependencies(MessageHeader header) {
-    if (header.extension().isEmpty()) {
-      return header.dependencies();
+    return header.extension().isEmpty() || header.dependencies().isEmpty()
+        ? header.dependencies()
+        : addTimestamps(header.dependencies(), header, parseFields(header));
+  }
+
+  /** Returns the dependencies that {@code header} repeats from the earlier messages of its feed. */
+  public static List<Dependency> getInheritedDependencies(@Nullable MessageHeader header) {
+    if (header == null || header.extension().isEmpty()) {
+      return List.of();
     }
     ReplicationSchema.HeaderExtension fields = parseFields(header);
-    List<Dependency> dependencies = new ArrayList<>(header.dependencies());
-    dependencies.replaceAll(
+    int count =
+        Math.min(
+            fields.getInheritedChannelsCount(),
+            Math.min(fields.getInheritedSequencesCount(), fields.getInheritedTagsCount()));
+    List<Dependency> inherited = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      inherited.add(
+          new Dependency(
+              new ChannelId(fields.getInheritedChannels(index)),
+              clampValue(fields.getInheritedSequences(index)),
+              fields.getInheritedTags(index)));
+    }
+    return addTimestamps(inherited, header, fields);
+  }
+
+  /** Returns whether the direct and inherited dependencies cover all of the author's channels. */
+  public static boolean isFrontierComplete(@Nullable MessageHeader header) {
+    return header != null
+        && !header.extension().isEmpty()
+        && parseFields(header).getIsFrontierComplete();
+  }
+
+  /**
+   * Returns {@code header} with other dependencies. The extension gets the timestamps of the {@code
+   * inherited} ones, and of the last {@link #MAX_TIMED_COUNT} {@code dependencies}.
+   */
+  public static MessageHeader setFrontier(
+      MessageHeader header,
+      List<Dependency> dependencies,
+      List<Dependency> inherited,
+      boolean isComplete) {
+    ReplicationSchema.HeaderExtension.Builder fields =
+        parseFields(header).toBuilder()
+            .clearTimedTags()
+            .clearAges()
+            .clearInheritedChannels()
+            .clearInheritedSequences()
+            .clearInheritedTags()
+            .setIsFrontierComplete(isComplete);
+    List<Dependency> timed = new ArrayList<>(dependencies);
+    timed.removeIf(dependency -> dependency.timestampMillis() == 0);
+    timed.subList(0, Math.max(0, timed.size() - MAX_TIMED_COUNT)).clear();
+    timed.addAll(inherited);
+    for (Dependency dependency : timed) {
+      if (dependency.timestampMillis() > 0) {
+        fields
+            .addTimedTags(dependency.tag())
+            .addAges(header.timestampMillis() - dependency.timestampMillis());
+      }
+    }
+    for (Dependency dependency : inherited) {
+      fields
+          .addInheritedChannels(dependency.channel().value())
+          .addInheritedSequences(dependency.sequence())
+          .addInheritedTags(dependency.tag());
+    }
+    List<Dependency> direct = new ArrayList<>(dependencies);
+    direct.replaceAll(Dependency::removeTimestamps);
+    return new MessageHeader(
+        header.timestampMillis(),
+        header.clock(),
+        direct,
+        header.keyEpoch(),
+        fields.build().toByteString());
+  }
+
+  private static List<Dependency> addTimestamps(
+      List<Dependency> dependencies,
+      MessageHeader header,
+      ReplicationSchema.HeaderExtension fields) {
+    List<Dependency> timed = new ArrayList<>(dependencies);
+    timed.replaceAll(
         dependency -> {
-          int index = fields.getDraftTagsList().indexOf(dependency.tag());
-          return index < 0 || index >= fields.getDraftTimestampsCount()
-              ? dependency
-              : new Dependency(
-                  dependency.channel(),
-                  dependency.sequence(),
-                  dependency.tag(),
-                  fields.getDraftTimestamps(index));
+          int draftIndex = fields.getDraftTagsList().indexOf(dependency.tag());
+          int ageIndex = fields.getTimedTagsList().indexOf(dependency.tag());
+          return new Dependency(
+              dependency.channel(),
+              dependency.sequence(),
+              dependency.tag(),
+              draftIndex < 0 || draftIndex >= fields.getDraftTimestampsCount()
+                  ? 0
+                  : fields.getDraftTimestamps(draftIndex),
+              ageIndex < 0 || ageIndex >= fields.getAgesCount()
+                  ? 0
+                  : clampValue(header.timestampMillis() - fields.getAges(ageIndex)));
         });
-    return dependencies;
+    return timed;
+  }
+
+  private static long clampValue(long value) {
+    return Math.max(0, Math.min(MessageHeader.MAX_CLOCK, value));
   }
 
   private static ReplicationSchema.HeaderExtension parseFields(MessageHeader header) {

@@ -390,6 +390,11 @@ final class ChannelSession
   }
 
   @Override
+  public void onOwnRangeEvidenced(VerifiedRange range) {
+    replication.onOwnRangeEvidenced(range);
+  }
+
+  @Override
   public boolean spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
     boolean hasCapacity = tree.broadcastOwnRange(range, holders);
     antiEntropy.onAppended();

@@ -51,6 +51,9 @@ public final class ChannelCatchUp {
 
     void onPreviewChanged();
 
+    /** Reports a detached range of the own feed that has become evidence. */
+    void onOwnRangeEvidenced(VerifiedRange range);
+
     /** Begins a new comparison, and discards one that is under way. */
     void startComparison(ChannelPeer peer);
 
@@ -398,6 +401,9 @@ public final class ChannelCatchUp {
     if (incoming.origin() == IncomingRange.Origin.PREVIEW
         || (!channel.isCaughtUp() && channel.getPriority() == FetchPriority.PAUSED)) {
       evidence.addRange(incoming.sender(), incoming.verified());
+      if (incoming.getRange().author().equals(context.getSelf())) {
+        listener.onOwnRangeEvidenced(incoming.verified());
+      }
       state.updateState();
     }
     if (!channel.isCaughtUp() && channel.getRole() == Channel.Role.FOLLOWER) {

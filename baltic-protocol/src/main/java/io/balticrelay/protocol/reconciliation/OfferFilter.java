@@ -15,6 +15,9 @@ public interface OfferFilter {
   /** Returns whether to drop a range from {@code first} that {@code peer} sends, for now. */
   boolean isAppendDeferred(ChannelPeer peer, FeedPosition first);
 
+  /** Returns whether a reliable peer's head of {@code author} at {@code sequence} is withheld. */
+  boolean isWithheld(MemberId author, long sequence);
+
   /** Returns where to start fetching an admitted head that is not above the feed's end, or 0. */
   long getStartSequence(FeedPosition head);
 

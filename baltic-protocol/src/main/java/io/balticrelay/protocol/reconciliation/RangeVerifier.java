@@ -10,12 +10,15 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.Counter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -207,7 +210,10 @@ final class RangeVerifier {
       missingFeeds.addPosition(incoming.sender(), head, PushTimeout.GAP_MILLIS);
       return;
     }
-    ChannelLog.AppendResult result = channel.appendRange(incoming.verified());
+    ChannelLog.AppendResult result =
+        precedesMergedBranch(incoming.getRange(), first)
+            ? ChannelLog.AppendResult.MISSING_PREDECESSOR
+            : channel.appendRange(incoming.verified());
     if (result == null || result == ChannelLog.AppendResult.MISSING_PREDECESSOR) {
       onAppendFailed(incoming, claim, result == null || hasPredecessor(incoming.getRange()));
       return;
@@ -236,6 +242,51 @@ final class RangeVerifier {
       // No head shows the progress on a superseded branch, so a search follows that.
       feed.isForked |= feed.storedSequence < incoming.getRange().getLastSequence();
     }
+  }
+
+  /**
+   * Returns whether {@code range} would precede a branch that it depends on. The log accepts any
+   * dependency whose sequence number is below a floor, but a fork reuses such numbers.
+   */
+  private boolean precedesMergedBranch(MessageRange range, FeedPosition first) {
+    Post post = range.posts().get(0);
+    MessageHeader header = post.header();
+    ChannelLog log = channel.getLog();
+    if (header == null || !post.hasDependencyIn(channel.getId()) || log.contains(first)) {
+      return false;
+    }
+    List<FeedFloor> floors = log.getFloors(range.author());
+    for (Dependency dependency : HeaderExtension.getDependencies(header)) {
+      long sequence = dependency.sequence();
+      if (dependency.channel().equals(channel.getId())
+          && floors.stream().anyMatch(floor -> sequence <= floor.sequence())
+          && isBranchExpected(range, dependency, floors)
+          && log.findMessage(range.author(), sequence, dependency.tag()) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isBranchExpected(
+      MessageRange range, Dependency dependency, List<FeedFloor> floors) {
+    if (dependency.timestampMillis() > 0) {
+      if (!dependency.isBesideFloors(floors)
+          || dependency.timestampMillis() < channel.getSinceMillis()) {
+        return false;
+      } else if (!channel.hasRetentionPolicy()) {
+        return true;
+      }
+    }
+    // The branch may be wholly pruned, so only an offer of its head shows that it will arrive. A
+    // head that is not below the range may be its successor.
+    long sequence = dependency.sequence();
+    MissingFeed feed = missingFeeds.findFeed(range.author());
+    return sequence < range.firstSequence()
+        && (filter.isWithheld(range.author(), sequence)
+            || (feed != null
+                && feed.offers.stream()
+                    .anyMatch(offer -> offer.head.sequence() == sequence && !offer.isExpired)));
   }
 
   /** Takes a range that is blocked, by a dependency or a failed write, or else is detached. */

@@ -154,6 +154,11 @@ public final class ChannelReplication {
     }
   }
 
+  /** Takes an own range from a peer that is evidence, and that cannot attach to the log yet. */
+  public void onOwnRangeEvidenced(VerifiedRange range) {
+    writer.onOwnRangeEvidenced(range);
+  }
+
   /** Reports that a comparison or a fetch has advanced, which may release waiting posts. */
   public void onProgress() {
     archives.checkHistoryStart();

@@ -101,6 +101,12 @@ final class DependencyAuditor {
     storedNamingChannels.flush();
   }
 
+  /** Takes dependencies on {@link EvidencedHeads}, which are released if the evidence is erased. */
+  void addEvidencedDependencies(List<Dependency> dependencies) {
+    dependencies.forEach(this::addDependency);
+    storedValue.flush();
+  }
+
   /** Takes own {@code posts} of {@code channel} that a peer has supplied. */
   void addRecoveredDependencies(ChannelId channel, Collection<Post> posts) {
     Map<ChannelId, Channel> channelsByAlias = new HashMap<>();

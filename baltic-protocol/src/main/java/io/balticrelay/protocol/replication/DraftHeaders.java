@@ -53,10 +53,8 @@ final class DraftHeaders {
       return draft;
     }
     List<Dependency> all = new ArrayList<>(added);
-    all.addAll(header.dependencies());
+    all.addAll(getDependencies(header));
     List<Dependency> dependencies = new ArrayList<>(PostOrder.limitDependencies(all));
-    dependencies.replaceAll(
-        named -> new Dependency(named.channel(), named.sequence(), named.tag()));
     Set<Integer> tags = new HashSet<>();
     dependencies.forEach(named -> tags.add(named.tag()));
     List<Dependency> unsaved = new ArrayList<>(addedUnsaved);
@@ -65,12 +63,16 @@ final class DraftHeaders {
     Map<ChannelId, Long> lengths = new TreeMap<>(HeaderExtension.getSavedLengths(header));
     addedLengths.forEach((channel, length) -> lengths.merge(channel, length, Math::max));
     return draft.withHeader(
-        new MessageHeader(
-            header.timestampMillis(),
-            header.clock(),
+        HeaderExtension.setFrontier(
+            new MessageHeader(
+                header.timestampMillis(),
+                header.clock(),
+                List.of(),
+                header.keyEpoch(),
+                HeaderExtension.encodeSaveState(unsaved, dependencies.size(), lengths)),
             dependencies,
-            header.keyEpoch(),
-            HeaderExtension.encodeSaveState(unsaved, dependencies.size(), lengths)));
+            HeaderExtension.getInheritedDependencies(header),
+            HeaderExtension.isFrontierComplete(header) && dependencies.size() == all.size()));
   }
 
   static List<Dependency> getDependencies(@Nullable MessageHeader header) {

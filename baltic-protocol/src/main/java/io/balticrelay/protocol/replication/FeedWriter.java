@@ -79,7 +79,7 @@ final class FeedWriter {
   /** The recovered messages of other channels that a post of this writer follows. */
   private final Set<Dependency> followedHeads = new HashSet<>();
 
-  /** Whether the first comparison of the own feed, and the fetch that it caused, have ended. */
+  /** Whether the own feed has been compared, and no fetch of it is under way. */
   private boolean isRecoveryComplete;
 
   /** The other channels whose recovery the first {@link #awaitingCount} drafts wait for. */
@@ -190,8 +190,7 @@ final class FeedWriter {
 
   /** Returns the highest known lower bound on the sequence number of an own post. */
   long findBound(Dependency post) {
-    FeedPosition position =
-        channel.getLog().findMessage(context.getSelf(), post.sequence(), post.tag());
+    FeedPosition position = findPosition(post);
     if (position != null) {
       return position.sequence();
     }
@@ -199,6 +198,16 @@ final class FeedWriter {
     return hasDraft(post.tag())
         ? Math.max(post.sequence(), ownFeed.getNextSequence())
         : post.sequence();
+  }
+
+  @Nullable FeedPosition findPosition(Dependency post) {
+    return channel.getLog().findMessage(context.getSelf(), post.sequence(), post.tag());
+  }
+
+  @Nullable MessageHeader findHeader(Dependency post) {
+    FeedPosition position = findPosition(post);
+    Post stored = position == null ? null : channel.getLog().readPost(position);
+    return stored == null ? null : stored.header();
   }
 
   boolean hasDraft(int tag) {
@@ -235,16 +244,12 @@ final class FeedWriter {
         && (channel.isCaughtUp() || (channel.countPeers() > 0 && guard.isComparisonConclusive()));
   }
 
-  private boolean hasOwnEvidence() {
+  boolean hasOwnEvidence() {
     long revealedLength = publisher.getAuditor().takeRevealedLength(channel.getId());
     if (revealedLength > 0) {
       host.addOwnEvidence(revealedLength);
     }
     return host.hasOwnEvidence();
-  }
-
-  boolean isRecoveryComplete() {
-    return isRecoveryComplete;
   }
 
   /** Returns whether posts in other channels must wait to learn which messages they follow. */
@@ -259,14 +264,16 @@ final class FeedWriter {
       return ownFeed.getFrontier();
     }
     long sequence = ownFeed.getNextSequence() - 1 + drafts.size() - recoveredCount;
-    // Until the first post is sequenced, peers may still reveal a floor above that bound.
-    MessageHeader header = lastSequencedMillis == 0 ? last.header() : null;
+    MessageHeader header = last.header();
+    long timestampMillis = header == null ? 0 : header.timestampMillis();
     return List.of(
         new Dependency(
             channel.getId(),
             Math.max(1, sequence),
             last.getTag(),
-            header == null ? 0 : header.timestampMillis()));
+            // Until the first post is sequenced, peers may still reveal a floor above that bound.
+            lastSequencedMillis == 0 ? timestampMillis : 0,
+            timestampMillis));
   }
 
   /** Returns the clock of a post made now, or 0 if only a comparison with peers can tell it. */
@@ -301,7 +308,10 @@ final class FeedWriter {
   void sequencePosts() {
     raiseWatermark();
     boolean isFeedChecked = guard.checkFeed(host.getMissingOwnSequence());
-    isRecoveryComplete |= guard.isCompared() && !guard.isRecovering();
+    if (isRecoveryComplete != (guard.isCompared() && !guard.isRecovering())) {
+      isRecoveryComplete = !isRecoveryComplete;
+      publisher.setRecoveryComplete(this, isRecoveryComplete);
+    }
     if (hasOwnEvidence()
         || !isFeedChecked
         || drafts.size() == unsyncedCount
@@ -401,8 +411,9 @@ final class FeedWriter {
    */
   private void selectDrafts(
       Map<FeedPosition, List<Post>> knownPosts, List<Post> newPosts, Set<Dependency> heads) {
-    List<RecoveredHeads.Head> omittedHeads = publisher.getOmittedHeads(channel.getId());
-    omittedHeads.removeIf(head -> followedHeads.contains(head.dependency()));
+    List<Dependency> omittedHeads = publisher.getOmittedHeads(channel.getId());
+    omittedHeads.removeAll(followedHeads);
+    FrontierChain chain = ownFeed.createFrontierChain();
     int maxCount =
         Math.min(Math.min(MAX_BATCH_COUNT, awaitingCount), drafts.size() - unsyncedCount);
     int payloadBytes = 0;
@@ -438,7 +449,7 @@ final class FeedWriter {
           sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
           return;
         }
-        Post following = followHeads(completed, omittedHeads, heads);
+        Post following = chain.appendDraft(followHeads(completed, newPosts, omittedHeads, heads));
         headerBytes += following.getHeaderBytes() - completed.getHeaderBytes();
         newPosts.add(following);
       } else {
@@ -473,17 +484,17 @@ final class FeedWriter {
    * those to {@code heads}. Only a draft of a restored outbox can be older than such a message.
    */
   private Post followHeads(
-      Post draft, List<RecoveredHeads.Head> omittedHeads, Set<Dependency> heads) {
+      Post draft, List<Post> batch, List<Dependency> omittedHeads, Set<Dependency> heads) {
     MessageHeader header = draft.header();
     if (header == null || omittedHeads.isEmpty()) {
       return draft;
     }
     List<Dependency> earlier = new ArrayList<>();
-    for (Iterator<RecoveredHeads.Head> iterator = omittedHeads.iterator(); iterator.hasNext(); ) {
-      RecoveredHeads.Head head = iterator.next();
+    for (Iterator<Dependency> iterator = omittedHeads.iterator(); iterator.hasNext(); ) {
+      Dependency head = iterator.next();
       if (!reloadedPostIds.contains(draft.id())
-          || head.timestampMillis() < header.timestampMillis()) {
-        earlier.add(head.dependency());
+          || publisher.precedesDraft(head, header, this, batch)) {
+        earlier.add(head);
         iterator.remove();
       }
     }
@@ -544,6 +555,10 @@ final class FeedWriter {
     recoveredCount = Math.min(recoveredCount, drafts.size());
     publisher.invalidateFrontier(this);
     publisher.onOwnRangeFetched(channel.getId(), range);
+  }
+
+  void onOwnRangeEvidenced(VerifiedRange range) {
+    publisher.onOwnRangeEvidenced(channel.getId(), range.range());
   }
 
   void removePeer(ChannelPeer peer) {

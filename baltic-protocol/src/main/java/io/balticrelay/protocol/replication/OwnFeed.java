@@ -34,16 +34,22 @@ final class OwnFeed {
 
   private @Nullable FeedPosition lastAppended;
 
+  /** The header of {@link #lastAppended}, which retention may since have pruned. */
+  private @Nullable MessageHeader lastHeader;
+
   private static final class Head {
     final Dependency dependency;
     final long clock;
+    final @Nullable MessageHeader header;
 
     /** Whether a later message on another branch depends on this head. */
     boolean isMerged;
 
     Head(ChannelId channel, long sequence, Post post) {
-      MessageHeader header = post.header();
-      this.dependency = new Dependency(channel, sequence, post.getTag());
+      this.header = post.header();
+      this.dependency =
+          new Dependency(channel, sequence, post.getTag())
+              .withTimestamp(header == null ? 0 : header.timestampMillis());
       this.clock = header == null ? 0 : header.clock();
     }
   }
@@ -73,6 +79,23 @@ final class OwnFeed {
   /** Returns the dependencies by which a post in another channel follows this whole feed. */
   List<Dependency> getFrontier() {
     return getUnmergedHeads(null);
+  }
+
+  /** Returns the chain that the next posts continue. */
+  FrontierChain createFrontierChain() {
+    FeedPosition extended = selectHead();
+    getUnmergedHeads(extended);
+    List<@Nullable MessageHeader> headers = new ArrayList<>();
+    for (FeedPosition position : log.getHeads(self)) {
+      Head head = heads.get(position);
+      if (head == null || !head.isMerged || position.equals(extended)) {
+        headers.add(head == null ? null : head.header);
+      }
+    }
+    if (extended == null) {
+      headers.add(lastAppended != null && channel.isFloor(lastAppended) ? lastHeader : null);
+    }
+    return new FrontierChain(channel.getId(), headers);
   }
 
   void onLogDamaged() {
@@ -117,6 +140,7 @@ final class OwnFeed {
     }
     heads.values().forEach(merged -> merged.isMerged |= posts.get(0).header() != null);
     lastAppended = range.getEnd();
+    lastHeader = posts.get(posts.size() - 1).header();
     heads.put(
         lastAppended,
         new Head(channel.getId(), lastAppended.sequence(), posts.get(posts.size() - 1)));
@@ -137,16 +161,25 @@ final class OwnFeed {
         draft.clock() > 0
             ? draft.clock()
             : channel.getClock().computeClock(draft.timestampMillis(), newest);
+    MessageHeader header =
+        new MessageHeader(
+            draft.timestampMillis(),
+            Math.min(MessageHeader.MAX_CLOCK, Math.max(clock, previousClock + 1)),
+            draft.dependencies(),
+            draft.keyEpoch(),
+            log.mayBeBelowOwnFloor(post)
+                ? HeaderExtension.markPossibleRepeat(draft.extension())
+                : draft.extension());
+    if (branches.isEmpty()) {
+      return header;
+    }
     List<Dependency> dependencies = new ArrayList<>(branches);
-    dependencies.addAll(draft.dependencies());
-    return new MessageHeader(
-        draft.timestampMillis(),
-        Math.min(MessageHeader.MAX_CLOCK, Math.max(clock, previousClock + 1)),
+    dependencies.addAll(HeaderExtension.getDependencies(draft));
+    return HeaderExtension.setFrontier(
+        header,
         dependencies,
-        draft.keyEpoch(),
-        log.mayBeBelowOwnFloor(post)
-            ? HeaderExtension.markPossibleRepeat(draft.extension())
-            : draft.extension());
+        HeaderExtension.getInheritedDependencies(draft),
+        HeaderExtension.isFrontierComplete(draft));
   }
 
   /** Returns {@code drafts} with the clocks that they got, so that damage cannot change them. */

@@ -97,6 +97,12 @@ final class PostOrder {
     return limitDependencies(dependencies);
   }
 
+  /** Returns whether {@code dependencies} of {@link #getDependencies} name all other channels. */
+  boolean isWholeFrontier(ChannelId channel, List<Dependency> dependencies) {
+    Entry own = entries.get(channel);
+    return (own == null || own.postIndex() == 0) && dependencies.size() < MAX_DEPENDENCY_COUNT;
+  }
+
   /** Returns the last {@code dependencies} for which a header has space. */
   static List<Dependency> limitDependencies(List<Dependency> dependencies) {
     int count = dependencies.size();

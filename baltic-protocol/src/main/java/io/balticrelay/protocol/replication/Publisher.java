@@ -44,13 +44,14 @@ public final class Publisher {
   private final PostOrder order;
   private final DependencyAuditor auditor;
   private final RecoveredHeads recoveredHeads;
+  private final EvidencedHeads evidencedHeads;
   private final RateLimiter recruitLimiter = ReplicaPlacement.createRateLimiter();
   private final Map<ChannelId, FeedWriter> writers = new TreeMap<>();
 
   /** The writers whose frontier may differ from that in {@link #order}. */
   private final Set<FeedWriter> staleWriters = new LinkedHashSet<>();
 
-  /** The writers that may not have ended their first comparison of the own feed. */
+  /** The writers that may be comparing the own feed for the first time, or fetching it. */
   private final Set<FeedWriter> unrecoveredWriters = new LinkedHashSet<>();
 
   private List<ChannelId> unrecordedChannels;
@@ -63,6 +64,7 @@ public final class Publisher {
     this.order = new PostOrder(context);
     this.unrecordedChannels = order.getUnrecordedChannels();
     this.recoveredHeads = new RecoveredHeads(context);
+    this.evidencedHeads = new EvidencedHeads(context, writers);
     this.auditor = new DependencyAuditor(context, writers, recoveredHeads);
   }
 
@@ -122,14 +124,17 @@ public final class Publisher {
         savedLengths.put(context.getPrivacyPolicy().getAlias(dependency.channel()), length);
       }
     }
+    MessageHeader header =
+        new MessageHeader(
+            timestampMillis,
+            writer.getDraftClock(timestampMillis),
+            List.of(),
+            context.getPrivacyPolicy().isPrivate(channel) ? 1 : 0,
+            HeaderExtension.encodeSaveState(unsaved, dependencies.size(), savedLengths));
+    boolean isWhole = order.isWholeFrontier(channel, dependencies);
     Post draft =
         post.withHeader(
-            new MessageHeader(
-                timestampMillis,
-                writer.getDraftClock(timestampMillis),
-                applyAliases(dependencies),
-                context.getPrivacyPolicy().isPrivate(channel) ? 1 : 0,
-                HeaderExtension.encodeSaveState(unsaved, dependencies.size(), savedLengths)));
+            HeaderExtension.setFrontier(header, applyAliases(dependencies), List.of(), isWhole));
     order.markUnrecorded(channel);
     context.getStore().getOutbox().addPost(channel, draft);
     writer.getSavedLengths().onPosted();
@@ -138,6 +143,7 @@ public final class Publisher {
     auditor.addDependencies(channel, List.of(draft));
   }
 
+  /** Also removes the timestamps of private posts, which only their channel may reveal. */
   private List<Dependency> applyAliases(List<Dependency> dependencies) {
     List<Dependency> aliased = new ArrayList<>(dependencies);
     aliased.replaceAll(
@@ -145,7 +151,11 @@ public final class Publisher {
             new Dependency(
                 context.getPrivacyPolicy().getAlias(dependency.channel()),
                 dependency.sequence(),
-                dependency.tag()));
+                dependency.tag(),
+                0,
+                context.getPrivacyPolicy().isPrivate(dependency.channel())
+                    ? 0
+                    : dependency.timestampMillis()));
     return aliased;
   }
 
@@ -171,16 +181,51 @@ public final class Publisher {
     }
   }
 
+  void setRecoveryComplete(FeedWriter writer, boolean isComplete) {
+    if (isComplete) {
+      unrecoveredWriters.remove(writer);
+    } else if (writers.get(writer.getChannel().getId()) == writer) {
+      unrecoveredWriters.add(writer);
+    }
+  }
+
   /** Returns the other writers for which peers may be about to supply own messages. */
   List<FeedWriter> getRecoveringWriters(FeedWriter writer) {
-    unrecoveredWriters.removeIf(FeedWriter::isRecoveryComplete);
     List<FeedWriter> recovering = new ArrayList<>(unrecoveredWriters);
     recovering.removeIf(other -> other == writer || !other.isRecovering());
     return recovering;
   }
 
-  List<RecoveredHeads.Head> getOmittedHeads(ChannelId channel) {
-    return recoveredHeads.getOmittedHeads(channel);
+  /** Returns the recovered and the evidenced messages that a draft in {@code channel} may omit. */
+  List<Dependency> getOmittedHeads(ChannelId channel) {
+    List<Dependency> heads = recoveredHeads.getOmittedHeads(channel);
+    heads.addAll(evidencedHeads.getHeads(channel));
+    return heads;
+  }
+
+  /**
+   * Returns whether {@code head} was posted before {@code draft}, which may be from a backup. A
+   * later message names the draft or a successor, so timestamps decide only if its header cannot.
+   *
+   * @param batch the drafts of {@code writer} that precede {@code draft}
+   */
+  boolean precedesDraft(Dependency head, MessageHeader draft, FeedWriter writer, List<Post> batch) {
+    FeedWriter headWriter = writers.get(head.channel());
+    MessageHeader header = headWriter == null ? null : headWriter.findHeader(head);
+    List<Dependency> named = new ArrayList<>(DraftHeaders.getDependencies(header));
+    named.addAll(HeaderExtension.getInheritedDependencies(header));
+    ChannelId alias = context.getPrivacyPolicy().getAlias(writer.getChannel().getId());
+    named.removeIf(
+        dependency ->
+            !dependency.channel().equals(alias)
+                || writer.findPosition(dependency) != null
+                || batch.stream().anyMatch(post -> post.getTag() == dependency.tag()));
+    if (named.isEmpty() && HeaderExtension.isFrontierComplete(header)) {
+      return true;
+    }
+    return named.stream().noneMatch(dependency -> writer.hasDraft(dependency.tag()))
+        && (head.timestampMillis() > 0 || !evidencedHeads.contains(head))
+        && head.timestampMillis() < draft.timestampMillis();
   }
 
   /** Returns {@code draft} with dependencies on the {@code heads} that it does not yet follow. */
@@ -188,6 +233,11 @@ public final class Publisher {
     List<Dependency> named = DraftHeaders.getDependencies(draft.header());
     List<Dependency> added = new ArrayList<>(heads);
     added.removeIf(head -> named.stream().anyMatch(dependency -> followsHead(dependency, head)));
+    List<Dependency> evidenced = new ArrayList<>(added);
+    evidenced.removeIf(head -> !evidencedHeads.contains(head));
+    if (!evidenced.isEmpty()) {
+      auditor.addEvidencedDependencies(applyAliases(evidenced));
+    }
     return DraftHeaders.addSavedDependencies(draft, applyAliases(added));
   }
 
@@ -310,6 +360,7 @@ public final class Publisher {
   public void runMaintenance() {
     order.flush();
     recoveredHeads.flush();
+    evidencedHeads.flush();
     writers.values().forEach(auditor::auditChannel);
     auditor.flush();
   }
@@ -404,6 +455,28 @@ public final class Publisher {
     auditor.resolveDependencies(channel, range.range());
     auditor.addRecoveredDependencies(channel, range.range().posts());
     auditor.flush();
+    range.range().posts().forEach(post -> addNamedHeads(channel, post));
+    evidencedHeads.flush();
+  }
+
+  /** Takes the saved messages of other channels that a recovered {@code post} names. */
+  private void addNamedHeads(ChannelId channel, Post post) {
+    for (Dependency dependency : HeaderExtension.getSavedDependencies(post.header())) {
+      FeedWriter writer = findWriter(dependency.channel());
+      if (writer != null
+          && !writer.getChannel().getId().equals(channel)
+          && !writer.hasDraft(dependency.tag())) {
+        evidencedHeads.addHead(dependency.withChannel(writer.getChannel().getId()));
+      }
+    }
+  }
+
+  void onOwnRangeEvidenced(ChannelId channel, MessageRange range) {
+    Dependency head = recoveredHeads.findLastUnrecorded(channel, range);
+    if (head != null) {
+      evidencedHeads.addHead(head);
+      evidencedHeads.flush();
+    }
   }
 
   /** New posts still have to follow own messages that the log has lost or pruned. */

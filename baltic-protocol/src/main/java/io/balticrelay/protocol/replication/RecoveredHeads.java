@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each branch of the own feeds, the last message that a peer has supplied and that the outbox
@@ -36,7 +37,7 @@ final class RecoveredHeads {
    *
    * @param rangeEnd the last fetched message of its branch
    */
-  record Head(Dependency dependency, long timestampMillis, FeedPosition rangeEnd) {}
+  private record Head(Dependency dependency, long timestampMillis, FeedPosition rangeEnd) {}
 
   RecoveredHeads(NodeContext context) {
     this.context = context;
@@ -57,17 +58,9 @@ final class RecoveredHeads {
         head = new Head(extended.dependency(), extended.timestampMillis(), verified.getEnd());
       }
     }
-    for (int index = range.posts().size() - 1; index >= 0; index--) {
-      Post post = range.posts().get(index);
-      if (!isInOutbox(channel, post)) {
-        MessageHeader header = post.header();
-        head =
-            new Head(
-                new Dependency(channel, range.firstSequence() + index, post.getTag()),
-                header == null ? 0 : header.timestampMillis(),
-                verified.getEnd());
-        break;
-      }
+    Dependency last = findLastUnrecorded(channel, range);
+    if (last != null) {
+      head = new Head(last.removeTimestamps(), last.timestampMillis(), verified.getEnd());
     }
     if (head != null) {
       heads.add(head);
@@ -77,6 +70,21 @@ final class RecoveredHeads {
       heads.remove(0);
     }
     storedValue.markDirty();
+  }
+
+  /**
+   * Returns the last message of the own {@code range} that the outbox has no record of, or null.
+   */
+  @Nullable Dependency findLastUnrecorded(ChannelId channel, MessageRange range) {
+    for (int index = range.posts().size() - 1; index >= 0; index--) {
+      Post post = range.posts().get(index);
+      if (!isInOutbox(channel, post)) {
+        MessageHeader header = post.header();
+        return new Dependency(channel, range.firstSequence() + index, post.getTag())
+            .withTimestamp(header == null ? 0 : header.timestampMillis());
+      }
+    }
+    return null;
   }
 
   /** A failed read counts as a record, since naming a later post would form a cycle. */
@@ -97,11 +105,13 @@ final class RecoveredHeads {
   }
 
   /** Returns the heads of other channels that a draft in {@code channel} may have omitted. */
-  List<Head> getOmittedHeads(ChannelId channel) {
-    List<Head> omitted = new ArrayList<>();
+  List<Dependency> getOmittedHeads(ChannelId channel) {
+    List<Dependency> omitted = new ArrayList<>();
     if (hasEarlierDrafts) {
-      headsByChannel.values().forEach(omitted::addAll);
-      omitted.removeIf(head -> head.dependency().channel().equals(channel));
+      for (List<Head> heads : headsByChannel.values()) {
+        heads.forEach(head -> omitted.add(head.dependency().withTimestamp(head.timestampMillis())));
+      }
+      omitted.removeIf(head -> head.channel().equals(channel));
     }
     return omitted;
   }

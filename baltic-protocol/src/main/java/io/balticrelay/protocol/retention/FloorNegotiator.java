@@ -247,6 +247,14 @@ public final class FloorNegotiator implements OfferFilter {
     return barrier.isDeferred(peer, first.author()) || provisionalFloors.isAboveOwedFloor(first);
   }
 
+  @Override
+  public boolean isWithheld(MemberId author, long sequence) {
+    return queries.entrySet().stream()
+        .filter(entry -> entry.getKey().author().equals(author))
+        .filter(entry -> entry.getKey().sequence() == sequence && !entry.getValue().isOpenFloor)
+        .anyMatch(entry -> entry.getValue().announcers.stream().anyMatch(this::isReliable));
+  }
+
   public void onPeerCompared() {
     barrier.updateState(queries.values());
   }

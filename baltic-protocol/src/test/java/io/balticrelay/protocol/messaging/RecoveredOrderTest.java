@@ -13,10 +13,13 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.replication.RecruitFrame;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependencies and releases of an author whose store was lost, restored or unreadable. */
 class RecoveredOrderTest {
@@ -76,6 +79,114 @@ class RecoveredOrderTest {
     linkToAllHolders();
 
     assertThat(readHeader(CHAT, chatId).dependencies()).containsExactly(getDependency(JOBS, jobId));
+  }
+
+  @Test
+  void reloadedDraftFollowsRecoveredMessageWithLaterTimestamp() {
+    long jobId = postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    loseStore();
+    author.wallClockOffsetMillis = -3_600_000;
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    author.restartProcess();
+    followChannels();
+    linkToAllHolders();
+
+    assertThat(readHeader(CHAT, chatId).dependencies()).containsExactly(getDependency(JOBS, jobId));
+  }
+
+  @Test
+  void restoredDraftFollowsNoMessageThatNamesIt() {
+    author.disconnect();
+    long chatId = postMessage(CHAT);
+    Post draft = author.store.getPendingPosts(CHAT).get(0);
+    fleet.advanceTime(1_000);
+    postMessage(JOBS);
+    postMessage(JOBS);
+    fleet.linkToAll(author, jobHolders);
+    author.links.forEach(
+        link -> link.filter = frame -> frame instanceof RecruitFrame ? null : frame);
+    fleet.advanceTime(4_000);
+    author.restartWithEmptyDisk();
+    author.store.addPost(CHAT, draft);
+    author.restartProcess();
+    followChannels();
+    linkToAllHolders();
+    fleet.advanceTime(60_000);
+
+    assertThat(readHeader(CHAT, chatId).dependencies()).isEmpty();
+  }
+
+  @Test
+  void postWaitsForOwnMessagesThatALateHolderOffers() {
+    long jobId = postJobBacklog();
+    loseStore();
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(15_000);
+    linkSlowJobHolder();
+    fleet.advanceTime(100);
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(30_000);
+
+    assertThat(readHeader(CHAT, chatId).dependencies()).contains(getDependency(JOBS, jobId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postDependsOnEvidenceOfOwnMessageInAnotherChannel(boolean isBacklogForgotten) {
+    Dependency lastJob = getDependency(JOBS, postJobBacklog());
+    loseStore();
+    linkSlowJobHolder();
+    fleet.advanceTime(3_000);
+    author.restartProcess();
+    followChannels();
+    fleet.linkToAll(author, chatHolders);
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(120_000);
+
+    assertThat(author.getHolders(chatId)).hasSize(3);
+    assertThat(readHeader(CHAT, chatId).dependencies()).contains(lastJob);
+    assertThat(author.service.findRelease(author.id, lastJob)).isEqualTo(-1);
+    if (isBacklogForgotten) {
+      author.service.forgetBacklog(JOBS);
+    } else {
+      linkToAllHolders();
+    }
+    fleet.advanceTime(90_000);
+    assertThat(author.service.findRelease(author.id, lastJob) >= 0).isEqualTo(isBacklogForgotten);
+  }
+
+  @Test
+  void postDependsOnMissingMessageThatARecoveredHeaderNames() {
+    ChannelId room = ChannelId.fromName("room");
+    Dependency job = getDependency(JOBS, postJobBacklog());
+    postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    loseStore();
+    author.service.followChannel(room);
+    fleet.linkToAll(author, chatHolders);
+    long roomId = postMessage(room);
+    fleet.advanceTime(20_000);
+
+    assertThat(readHeader(room, roomId).dependencies()).contains(job);
+  }
+
+  /** Returns the id of the last post. */
+  private long postJobBacklog() {
+    long jobId = 0;
+    for (int count = 0; count < 100; count++) {
+      Post post = fleet.createPost(20_000);
+      author.service.postMessage(JOBS, post, failure -> {});
+      jobId = post.id();
+    }
+    fleet.advanceTime(10_000);
+    return jobId;
+  }
+
+  private void linkSlowJobHolder() {
+    fleet.linkDevices(author, jobHolders.get(0));
+    jobHolders.get(0).findLink(author).bulkBytesPerMilli = 100;
   }
 
   @Test

@@ -1,0 +1,70 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets consecutive posts of a feed repeat the dependencies of their predecessors. A reader whose
+ * floor hides those predecessors then still knows the author's last post in every other channel.
+ */
+final class FrontierChain {
+  /** An author with more dependencies repeats none, which limits the size of its headers. */
+  private static final int MAX_INHERITED_COUNT = 32;
+
+  private final ChannelId channel;
+  private final Set<Dependency> frontier = new LinkedHashSet<>();
+  private boolean isComplete;
+
+  /** Takes the headers, null if unknown, of the messages that the next post directly follows. */
+  FrontierChain(ChannelId channel, List<@Nullable MessageHeader> predecessors) {
+    this.channel = channel;
+    isComplete = true;
+    predecessors.forEach(this::addPredecessor);
+  }
+
+  private void addPredecessor(@Nullable MessageHeader header) {
+    isComplete &= HeaderExtension.isFrontierComplete(header);
+    addDependencies(HeaderExtension.getInheritedDependencies(header));
+    addDependencies(DraftHeaders.getDependencies(header));
+  }
+
+  private void addDependencies(List<Dependency> dependencies) {
+    for (Dependency dependency : dependencies) {
+      if (!dependency.channel().equals(channel)) {
+        frontier.add(dependency.removeTimestamps().withTimestamp(dependency.timestampMillis()));
+      }
+    }
+  }
+
+  /** Returns {@code draft}, the next post, with the dependencies that it inherits. */
+  Post appendDraft(Post draft) {
+    MessageHeader header = draft.header();
+    if (header == null) {
+      return draft;
+    }
+    // After damage to the log, a draft has been here before.
+    addDependencies(HeaderExtension.getInheritedDependencies(header));
+    Set<ChannelId> namedChannels = new HashSet<>();
+    header.dependencies().forEach(dependency -> namedChannels.add(dependency.channel()));
+    frontier.removeIf(dependency -> namedChannels.contains(dependency.channel()));
+    if (frontier.size() > MAX_INHERITED_COUNT) {
+      frontier.clear();
+      isComplete = false;
+    }
+    isComplete |= HeaderExtension.isFrontierComplete(header);
+    List<Dependency> dependencies = HeaderExtension.getDependencies(header);
+    MessageHeader extended =
+        HeaderExtension.setFrontier(header, dependencies, new ArrayList<>(frontier), isComplete);
+    addDependencies(dependencies);
+    return draft.withHeader(extended);
+  }
+}
