@@ -81,6 +81,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
             sendScheduler,
             new Publisher(context),
             this::getHoldingTimes,
+            sessions,
             listener);
     ports.store().setDamageListener(this::onLogDamaged);
     table = new ChannelTable(context, this);

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.replication.Publisher;
 import io.balticrelay.protocol.retention.HoldingTimes;
 import io.balticrelay.protocol.uplink.SendScheduler;
+import java.util.Map;
 import java.util.function.Function;
 
 /** The parts of the data plane that span a device's channels. */
@@ -17,4 +18,5 @@ record SharedServices(
     SendScheduler sendScheduler,
     Publisher publisher,
     Function<ChannelId, HoldingTimes> holdingTimes,
+    Map<ChannelId, ChannelSession> sessions,
     Messaging.Listener listener) {}

@@ -47,6 +47,7 @@ final class BacklogEvidence {
   private final MissingFeeds missingFeeds;
   private final OfferFilter filter;
   private final EvidenceWitnesses witnesses;
+  private final DependencyEvidence dependencies;
 
   /** A position with {@link Hash#ZERO} stands for any message with its sequence number. */
   private final Map<MemberId, List<FeedPosition>> positionsByAuthor = new LinkedHashMap<>();
@@ -59,7 +60,12 @@ final class BacklogEvidence {
   private final Alarm writeAlarm;
   private boolean isDirty;
 
-  BacklogEvidence(Channel channel, MissingFeeds missingFeeds, OfferFilter filter) {
+  BacklogEvidence(
+      Channel channel,
+      MissingFeeds missingFeeds,
+      OfferFilter filter,
+      DependencyEvidence dependencies) {
+    this.dependencies = dependencies;
     this.filter = filter;
     this.channel = channel;
     this.missingFeeds = missingFeeds;
@@ -94,6 +100,11 @@ final class BacklogEvidence {
       lastMissing = streamPositions().filter(this::isMissing).findFirst().orElse(null);
     }
     return lastMissing != null || filter.hasOwedHistory();
+  }
+
+  /** Also counts what headers in other channels name. */
+  boolean hasMissingMessage() {
+    return hasMissingPosition() || dependencies.hasMissingMessage();
   }
 
   /** Returns the highest sequence number of {@code author} that is evidence and missing, or 0. */
@@ -204,6 +215,7 @@ final class BacklogEvidence {
   /** Erases all evidence, for an operator. */
   void forgetBacklog() {
     filter.forgetOwedHistory();
+    dependencies.clearDependencies();
     clearPositions();
   }
 
@@ -226,6 +238,7 @@ final class BacklogEvidence {
   void runMaintenance() {
     witnesses.removeFeeds(author -> getMissingSequence(author) == 0);
     witnesses.recordOffers();
+    dependencies.runMaintenance();
     writeState();
     for (MemberId author : new ArrayList<>(positionsByAuthor.keySet())) {
       if (positionCount > MAX_PROMPT_WRITE_COUNT) {

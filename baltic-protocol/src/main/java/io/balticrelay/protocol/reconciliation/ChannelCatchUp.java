@@ -7,6 +7,7 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -31,6 +32,7 @@ public final class ChannelCatchUp {
   private final RangeVerifier verifier;
   private final Download download;
   private final BacklogEvidence evidence;
+  private final DependencyEvidence dependencies;
   private final PreviewFetcher preview;
   private final SyncStateMachine state;
   private final Alarm previewAlarm;
@@ -53,6 +55,9 @@ public final class ChannelCatchUp {
 
     /** Reports a detached range of the own feed that has become evidence. */
     void onOwnRangeEvidenced(VerifiedRange range);
+
+    /** Returns whether {@code author} has declared {@code dependency} lost. */
+    boolean isReleased(MemberId author, Dependency dependency);
 
     /** Begins a new comparison, and discards one that is under way. */
     void startComparison(ChannelPeer peer);
@@ -79,7 +84,8 @@ public final class ChannelCatchUp {
     download =
         new Download(
             channel, missingFeeds, verifier, pushTimeout, this::updateState, filter::onPruned);
-    evidence = new BacklogEvidence(channel, missingFeeds, filter);
+    dependencies = new DependencyEvidence(channel, missingFeeds, filter, listener::isReleased);
+    evidence = new BacklogEvidence(channel, missingFeeds, filter, dependencies);
     preview = new PreviewFetcher(download, scheduler, evidence);
     state =
         new SyncStateMachine(
@@ -234,6 +240,11 @@ public final class ChannelCatchUp {
     evidence.addSequence(author, sequence);
     evidence.writeState();
     pushAlarm.scheduleWithin(0);
+  }
+
+  /** Takes a message that a verified header of {@code author} in another channel names as saved. */
+  public void addSavedDependency(MemberId author, Dependency dependency, boolean isFromBacklog) {
+    dependencies.addDependency(author, dependency, isFromBacklog);
   }
 
   public void forgetBacklog() {

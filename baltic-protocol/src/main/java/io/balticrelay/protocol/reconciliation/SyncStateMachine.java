@@ -265,7 +265,7 @@ final class SyncStateMachine {
   }
 
   private boolean hasEvidence() {
-    return channel.isOwnFeedIncomplete() || evidence.hasMissingPosition();
+    return channel.isOwnFeedIncomplete() || evidence.hasMissingMessage();
   }
 
   private boolean isBarrierReached() {

@@ -1,0 +1,148 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/**
+ * The missing messages that their author's headers in other channels name as saved. They are
+ * evidence of a backlog even if no holder is linked. Only the author vouches for them, so its
+ * release or its revocation ends that.
+ */
+final class DependencyEvidence {
+  private static final String STATE_KEY = "dependency-evidence";
+  private static final int MAX_AUTHOR_COUNT = 16_384;
+
+  /** The time for which the dependency of a live message may be in flight. */
+  private static final int LIVE_DELAY_MILLIS = 15_000;
+
+  private static final int BACKLOG_DELAY_MILLIS = 1_000;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final MissingFeeds missingFeeds;
+  private final OfferFilter filter;
+  private final BiPredicate<MemberId, Dependency> isReleased;
+  private final StateStore state;
+  private final Map<MemberId, Candidate> candidates = new LinkedHashMap<>();
+  private final Map<MemberId, Dependency> dependencies = new LinkedHashMap<>();
+  private boolean isDirty;
+
+  /** A dependency that becomes evidence at {@code dueMillis}, once no peer offers it. */
+  private record Candidate(Dependency dependency, long dueMillis) {}
+
+  DependencyEvidence(
+      Channel channel,
+      MissingFeeds missingFeeds,
+      OfferFilter filter,
+      BiPredicate<MemberId, Dependency> isReleased) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.missingFeeds = missingFeeds;
+    this.filter = filter;
+    this.isReleased = isReleased;
+    state = context.getStore().getChannelState(channel.getId());
+    byte[] value = state.readValue(STATE_KEY);
+    ByteBuffer buffer = ByteBuffer.wrap(value == null ? new byte[0] : value);
+    for (WireReader reader = new WireReader(buffer); buffer.hasRemaining(); ) {
+      dependencies.put(
+          MemberId.readFrom(reader),
+          Dependency.readFrom(reader).withTimestamp(reader.readVarint()));
+    }
+  }
+
+  /** Takes a saved {@code dependency} of a verified message, which may be part of a backlog. */
+  void addDependency(MemberId author, Dependency dependency, boolean isFromBacklog) {
+    Candidate previous = candidates.get(author);
+    boolean isUseful =
+        previous == null
+            ? candidates.size() < MAX_AUTHOR_COUNT
+            : dependency.sequence() > previous.dependency().sequence()
+                && (isFromBacklog || !isMissing(author, previous.dependency()));
+    if (isUseful && isMissing(author, dependency)) {
+      int delayMillis = isFromBacklog ? BACKLOG_DELAY_MILLIS : LIVE_DELAY_MILLIS;
+      candidates.put(author, new Candidate(dependency, context.getTimeMillis() + delayMillis));
+    }
+  }
+
+  boolean hasMissingMessage() {
+    return !dependencies.isEmpty()
+        && channel.getRole() == Channel.Role.FOLLOWER
+        && dependencies.entrySet().stream()
+            .anyMatch(entry -> isMissing(entry.getKey(), entry.getValue()));
+  }
+
+  private boolean isMissing(MemberId author, Dependency dependency) {
+    return dependency.timestampMillis() >= channel.getSinceMillis()
+        && dependency.sequence() > channel.getFeedEnd(author)
+        && !isReleased.test(author, dependency)
+        && !context.getOverlay().isRevoked(author);
+  }
+
+  void clearDependencies() {
+    isDirty |= !dependencies.isEmpty();
+    dependencies.clear();
+    candidates.clear();
+    writeState();
+  }
+
+  /** Called once a second. */
+  void runMaintenance() {
+    isDirty |=
+        dependencies.entrySet().removeIf(entry -> !isMissing(entry.getKey(), entry.getValue()));
+    candidates.entrySet().removeIf(entry -> resolveCandidate(entry.getKey(), entry.getValue()));
+    dependencies.forEach(
+        (author, dependency) -> {
+          if (!isOffered(author, dependency)) {
+            filter.requestFloor(author, dependency.sequence());
+          }
+        });
+    writeState();
+  }
+
+  /** Returns whether {@code candidate} has become evidence or obsolete. */
+  private boolean resolveCandidate(MemberId author, Candidate candidate) {
+    Dependency dependency = candidate.dependency();
+    if (!isMissing(author, dependency)) {
+      return true;
+    } else if (context.getTimeMillis() < candidate.dueMillis()
+        || isOffered(author, dependency)
+        || dependencies.size() >= MAX_AUTHOR_COUNT) {
+      return false;
+    }
+    dependencies.merge(
+        author, dependency, (left, right) -> left.sequence() > right.sequence() ? left : right);
+    isDirty = true;
+    return true;
+  }
+
+  private boolean isOffered(MemberId author, Dependency dependency) {
+    MissingFeed feed = missingFeeds.findFeed(author);
+    return feed != null && feed.getOfferedSequence() >= dependency.sequence();
+  }
+
+  private void writeState() {
+    if (isDirty) {
+      byte[] value = WireWriter.encodeValue(this::writeTo);
+      isDirty = !context.tryStoreOperation(() -> state.writeValue(STATE_KEY, value));
+      context.requestSync();
+    }
+  }
+
+  private void writeTo(WireWriter writer) {
+    dependencies.forEach(
+        (author, dependency) -> {
+          author.writeTo(writer);
+          dependency.writeTo(writer);
+          writer.writeVarint(dependency.timestampMillis());
+        });
+  }
+}

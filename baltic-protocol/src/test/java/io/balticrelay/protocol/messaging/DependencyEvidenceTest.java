@@ -1,0 +1,87 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reader has a message that names a post in another channel, whose holders are offline. */
+class DependencyEvidenceTest {
+  private static final ChannelId CHAT = FakeFleet.CHANNEL;
+  private static final ChannelId JOBS = ChannelId.fromName("jobs");
+
+  private final FakeFleet fleet = new FakeFleet(1);
+  private final FakeDevice author = fleet.addFollower(DeviceClass.PHONE);
+  private final FakeDevice reader = fleet.addFollower(DeviceClass.PHONE);
+  private final List<FakeDevice> chatHolders = fleet.addMesh(3);
+  private final List<FakeDevice> jobHolders = fleet.addBystanders(3, DeviceClass.LAPTOP);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"holder", "forgetBacklog", "revocation"})
+  void staysBehindAcrossRestartUntilRemedy(String remedy) {
+    postJobAndChat(true);
+    linkReader();
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+    reader.restartProcess();
+    linkReader();
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+
+    switch (remedy) {
+      case "holder" -> fleet.linkDevices(reader, jobHolders.get(0));
+      case "forgetBacklog" -> reader.service.forgetBacklog(JOBS);
+      default -> reader.revokedMembers.add(author.id);
+    }
+    fleet.advanceTime(20_000);
+    assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
+    reader.restartProcess();
+    linkReader();
+    assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
+  void ignoresUnsavedDependency() {
+    postJobAndChat(false);
+    linkReader();
+    assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
+  void ignoresDependencyThatSinceExcludes() {
+    postJobAndChat(true);
+    reader.service.followChannel(JOBS);
+    reader.service.setSince(JOBS, author.getLog().getNewestHeader().timestampMillis());
+    linkReader();
+    assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  private void postJobAndChat(boolean isSaved) {
+    jobHolders.forEach(holder -> holder.service.followChannel(JOBS));
+    author.service.followChannel(JOBS);
+    fleet.advanceTime(4_000);
+    fleet.linkDevices(author, chatHolders.get(0));
+    fleet.linkToAll(author, isSaved ? jobHolders : List.of());
+    fleet.advanceTime(15_000);
+    author.service.postMessage(JOBS, fleet.createPost(10), failure -> {});
+    fleet.advanceTime(200);
+    author.postMessage();
+    fleet.advanceTime(200);
+    author.disconnect();
+  }
+
+  private void linkReader() {
+    reader.service.followChannel(CHAT);
+    reader.service.followChannel(JOBS);
+    fleet.linkDevices(reader, chatHolders.get(1));
+    fleet.advanceTime(30_000);
+    assertThat(reader.getLog().getMessageCount()).isEqualTo(1);
+  }
+
+  private SyncState getJobsState() {
+    return reader.service.getChannelStatus(JOBS).syncState();
+  }
+}
