@@ -1,8 +1,11 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.port.ChannelLog.DamagedSpan;
 import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -270,6 +273,16 @@ final class Branch {
 
   boolean hasLostMessages() {
     return lostMessages != null && !lostMessages.isEmpty();
+  }
+
+  List<DamagedSpan> listLostSpans(MemberId author) {
+    List<DamagedSpan> spans = new ArrayList<>();
+    BitSet lost = lostMessages == null ? new BitSet(0) : lostMessages;
+    for (int start = lost.nextSetBit(0), end; start >= 0; start = lost.nextSetBit(end)) {
+      end = lost.nextClearBit(start);
+      spans.add(new DamagedSpan(author, firstSequence + start, firstSequence + end - 1));
+    }
+    return spans;
   }
 
   boolean isLost(long sequence) {

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.HeadIndex;
+import io.balticrelay.protocol.port.ChannelLog.DamagedSpan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -153,6 +154,14 @@ final class ChannelIndex {
 
   synchronized Map<MemberId, Long> getDamagedFeedLengths() {
     return new TreeMap<>(damagedFeedLengths);
+  }
+
+  synchronized List<DamagedSpan> listLostSpans() throws IOException {
+    List<DamagedSpan> spans = new ArrayList<>();
+    for (MemberId author : getDamagedFeedLengths().keySet()) {
+      getFeed(author).getBranches().forEach(branch -> spans.addAll(branch.listLostSpans(author)));
+    }
+    return spans;
   }
 
   synchronized boolean isForked(MemberId author) throws IOException {

@@ -121,7 +121,7 @@ public final class ChannelReader {
         });
   }
 
-  private static boolean isGap(OpenLog log, LogPrefix end, RecordReader records, long offset)
+  private boolean isGap(OpenLog log, LogPrefix end, RecordReader records, long offset)
       throws IOException {
     if (offset <= records.getView().getFloor().lastOffset() || offset > end.lastOffset()) {
       return false;
@@ -129,8 +129,14 @@ public final class ChannelReader {
     Extent extent = records.getView().getExtentAt(offset);
     long sequence = extent.getSequence(offset);
     return extent.isGap(offset)
-        || (log.getIndex().isLostBelowFloor(extent, sequence)
+        || (isIrreparable(log, extent, sequence)
             && new HistoryReader(log, records).findRepeat(extent, sequence) == null);
+  }
+
+  private boolean isIrreparable(OpenLog log, Extent extent, long sequence) throws IOException {
+    return logSupplier.get().isForgotten(new MemberId(extent.getAuthor()), sequence)
+        ? log.getIndex().isLostOrPruned(extent, sequence)
+        : log.getIndex().isLostBelowFloor(extent, sequence);
   }
 
   private static boolean isLeadingGap(OpenLog log, RecordReader records, long offset)

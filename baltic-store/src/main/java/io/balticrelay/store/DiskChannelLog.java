@@ -43,6 +43,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private final long initialOffset;
   private volatile OpenLog log;
   private volatile boolean isClosed;
+  private volatile List<DamagedSpan> forgottenSpans = List.of();
 
   /** Whether {@link #log} has lost writes or is closed, and no recovery has succeeded yet. */
   private boolean isRecoveryPending;
@@ -235,6 +236,27 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   @Override
   public Map<MemberId, Long> getDamagedFeedLengths() {
     return log.getIndex().getDamagedFeedLengths();
+  }
+
+  @Override
+  public List<DamagedSpan> getDamagedSpans() {
+    try {
+      return Objects.requireNonNull(log.readIndex(records -> log.getIndex().listLostSpans()));
+    } catch (IOException e) {
+      throw context.reportFailure("read messages", getDirectory(), e);
+    }
+  }
+
+  @Override
+  public void setForgottenSpans(List<DamagedSpan> spans) {
+    forgottenSpans = List.copyOf(spans);
+    context.listener().onDelivery(channel);
+  }
+
+  /** Thread-safe. */
+  boolean isForgotten(MemberId author, long sequence) {
+    DamagedSpan message = new DamagedSpan(author, sequence, sequence);
+    return forgottenSpans.stream().anyMatch(span -> span.contains(message));
   }
 
   @Override

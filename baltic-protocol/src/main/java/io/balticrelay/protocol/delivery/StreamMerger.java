@@ -626,23 +626,47 @@ public final class StreamMerger {
   /**
    * Reads the run's first messages if its buffer is empty. It stays empty if the first is damaged.
    *
-   * @return false if the rest of the run was pruned, which removes it
+   * @return false if the rest of the run was pruned or is lost, which removes it
    */
   private boolean fillBuffer(MemberId author, HeldRun run) {
-    if (!run.buffer.isEmpty()) {
-      return true;
+    long previousOffset = -1;
+    while (run.buffer.isEmpty()
+        && previousOffset < run.afterOffset
+        && run.afterOffset < run.lastOffset) {
+      previousOffset = run.afterOffset;
+      readFirstMessages(author, run);
     }
+    return run.afterOffset < run.lastOffset;
+  }
+
+  /** Buffers the first messages of {@code run}, or removes one or more that have become a gap. */
+  private void readFirstMessages(MemberId author, HeldRun run) {
     long offset = streams.findNextOffset(run.channel, author, run.afterOffset);
     if (offset == ChannelStreams.ABSENT || offset > run.lastOffset) {
       pendingGaps.put(run.channel, streams.getFloorEntry(run.channel));
       removeFirstMessage(author, run, run.lastOffset);
-      return false;
+      return;
     }
     long span = run.lastOffset - offset + 1;
     boolean isDense = offset == run.afterOffset + 1 && bufferWeight < 2 * MAX_BUFFER_WEIGHT;
     int maxCount = isDense ? (int) Math.min(span, READ_BATCH_SIZE) : 1;
     for (StreamEntry entry : streams.readEntries(run.channel, offset - 1, maxCount)) {
-      if (entry.author().equals(author)) {
+      if (entry.isGap()) {
+        // With its author, a replay of the gap removes the message from the run too.
+        pendingGaps.put(
+            run.channel,
+            new StreamEntry(
+                run.channel,
+                offset,
+                author,
+                0,
+                0,
+                0,
+                List.of(),
+                StreamEntry.GAP,
+                entry.prefixHash()));
+        removeFirstMessage(author, run, offset);
+      } else if (entry.author().equals(author)) {
         bufferEntry(run, entry);
       }
     }
@@ -653,7 +677,6 @@ public final class StreamMerger {
         run.messageCount = run.isMixed ? run.messageCount : remainingCount;
       }
     }
-    return true;
   }
 
   private void bufferEntry(HeldRun run, StreamEntry entry) {

@@ -44,7 +44,6 @@ import io.balticrelay.protocol.wire.FrameTypes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -500,12 +499,7 @@ final class ChannelSession
   void onLogDamaged() {
     floors.onLogDamaged();
     replication.onLogDamaged();
-    // The watermark covers the own feed.
-    for (Map.Entry<MemberId, Long> feed : channel.getLog().getDamagedFeedLengths().entrySet()) {
-      if (!feed.getKey().equals(context.getSelf())) {
-        catchUp.addEvidence(feed.getKey(), feed.getValue());
-      }
-    }
+    catchUp.addDamageEvidence();
     catchUp.restartComparisons();
   }
 

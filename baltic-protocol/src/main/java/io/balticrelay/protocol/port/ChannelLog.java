@@ -134,6 +134,23 @@ public interface ChannelLog {
     return Map.of();
   }
 
+  /** Consecutive messages of one feed that are damaged. */
+  record DamagedSpan(MemberId author, long firstSequence, long lastSequence) {
+    public boolean contains(DamagedSpan other) {
+      return author.equals(other.author)
+          && firstSequence <= other.firstSequence
+          && other.lastSequence <= lastSequence;
+    }
+  }
+
+  /** Returns the messages that the store has found damaged, and that no peer has repaired. */
+  default List<DamagedSpan> getDamagedSpans() {
+    return List.of();
+  }
+
+  /** Makes the damaged messages in {@code spans} gaps for readers, until the log is closed. */
+  default void setForgottenSpans(List<DamagedSpan> spans) {}
+
   /** Returns the first message from {@code minSequence} on any branch with {@link Post#getTag}. */
   @Nullable FeedPosition findMessage(MemberId author, long minSequence, int tag);
 

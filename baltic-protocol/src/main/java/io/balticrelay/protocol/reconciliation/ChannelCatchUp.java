@@ -14,6 +14,7 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import java.util.List;
+import java.util.Map;
 
 /** Brings one channel's log up to date with the heads that its peers announce. */
 public final class ChannelCatchUp {
@@ -33,6 +34,7 @@ public final class ChannelCatchUp {
   private final Download download;
   private final BacklogEvidence evidence;
   private final DependencyEvidence dependencies;
+  private final ForgottenDamage forgottenDamage;
   private final PreviewFetcher preview;
   private final SyncStateMachine state;
   private final Alarm previewAlarm;
@@ -86,6 +88,7 @@ public final class ChannelCatchUp {
             channel, missingFeeds, verifier, pushTimeout, this::updateState, filter::onPruned);
     dependencies = new DependencyEvidence(channel, missingFeeds, filter, listener::isReleased);
     evidence = new BacklogEvidence(channel, missingFeeds, filter, dependencies);
+    forgottenDamage = new ForgottenDamage(channel);
     preview = new PreviewFetcher(download, scheduler, evidence);
     state =
         new SyncStateMachine(
@@ -247,10 +250,18 @@ public final class ChannelCatchUp {
     dependencies.addDependency(author, dependency, isFromBacklog);
   }
 
+  /** Takes other authors' damaged messages as evidence. The watermark covers the own feed. */
+  public void addDamageEvidence() {
+    Map<MemberId, Long> lengths = forgottenDamage.getAwaitedFeedLengths();
+    lengths.remove(context.getSelf());
+    lengths.forEach(this::addEvidence);
+  }
+
   public void forgetBacklog() {
     evidence.forgetBacklog();
     evidence.writeState();
     updateState();
+    forgottenDamage.forgetDamagedMessages();
   }
 
   public void setPriority(FetchPriority priority) {
