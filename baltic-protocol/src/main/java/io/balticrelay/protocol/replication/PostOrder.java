@@ -138,6 +138,16 @@ final class PostOrder {
     storedValue.markDirty();
   }
 
+  /** Keeps the recorded frontier, except for dropped drafts, which are above {@code feedEnd}. */
+  void limitFrontier(ChannelId channel, long feedEnd) {
+    Entry entry = entries.get(channel);
+    if (entry != null) {
+      List<Dependency> frontier = new ArrayList<>(entry.frontier());
+      frontier.removeIf(dependency -> dependency.sequence() > feedEnd);
+      updateFrontier(channel, frontier);
+    }
+  }
+
   boolean hasChannel(ChannelId channel) {
     return entries.containsKey(channel);
   }

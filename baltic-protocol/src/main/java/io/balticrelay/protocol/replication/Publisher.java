@@ -483,7 +483,10 @@ public final class Publisher {
   void updateFrontier(FeedWriter writer) {
     if (!writer.isBelowWatermark() || !writer.getDrafts().isEmpty()) {
       List<Dependency> frontier = writer.getFrontier();
-      if (!frontier.isEmpty() || writer.getChannel().getFeedEnd(context.getSelf()) == 0) {
+      if (frontier.isEmpty()) {
+        order.limitFrontier(
+            writer.getChannel().getId(), writer.getChannel().getFeedEnd(context.getSelf()));
+      } else {
         order.updateFrontier(writer.getChannel().getId(), frontier);
       }
     }

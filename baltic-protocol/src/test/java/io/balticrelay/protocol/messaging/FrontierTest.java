@@ -94,6 +94,25 @@ class FrontierTest extends RetentionFleet {
     assertThat(reader.getStatus().isCaughtUp()).isTrue();
   }
 
+  @Test
+  void postNamesNoDroppedDraftOfPrunedFeed() {
+    laptops.forEach(laptop -> laptop.service.followChannel(JOBS));
+    setRetention(1, 1);
+    postMessages(1);
+    skipDays(3);
+    fleet.advanceTime(120_000);
+    assertThat(author.getLog().getMessageCount()).isZero();
+    author.store.isSyncFailing = true;
+    // The store removes a post whose sync has failed.
+    author.store.markSaved(CHANNEL, postMessage(CHANNEL), List.of());
+    fleet.advanceTime(2_000);
+    author.store.isSyncFailing = false;
+    long jobId = postMessage(JOBS);
+    fleet.advanceTime(15_000);
+
+    assertThat(readHeader(JOBS, jobId).dependencies()).isEmpty();
+  }
+
   private long postMessage(ChannelId channel) {
     Post post = fleet.createPost(10);
     author.service.postMessage(channel, post, failure -> {});

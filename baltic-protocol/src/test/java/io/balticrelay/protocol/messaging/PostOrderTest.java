@@ -301,7 +301,9 @@ class PostOrderTest {
     linkToAllHolders();
     fleet.advanceTime(3_000);
 
-    Dependency retry = readHeader(CHAT, chatId).dependencies().get(0);
+    List<Dependency> dependencies = readHeader(CHAT, chatId).dependencies();
+    assertThat(dependencies).hasSize(2).startsWith(getDependency(JOBS, post.id()));
+    Dependency retry = dependencies.get(1);
     assertThat(jobHolders.get(0).service.findRelease(author.id, retry)).isEqualTo(1);
   }
 

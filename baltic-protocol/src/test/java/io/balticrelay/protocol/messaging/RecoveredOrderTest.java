@@ -97,6 +97,20 @@ class RecoveredOrderTest {
   }
 
   @Test
+  void postFollowsRecoveredMessageThatALaterDraftRetries() {
+    Post job = fleet.createPost(10);
+    author.service.postMessage(JOBS, job, failure -> {});
+    fleet.advanceTime(1_000);
+    loseStore();
+    long chatId = postMessage(CHAT);
+    author.service.postMessage(JOBS, job, failure -> {});
+    linkToAllHolders();
+
+    assertThat(readHeader(CHAT, chatId).dependencies())
+        .containsExactly(getDependency(JOBS, job.id()));
+  }
+
+  @Test
   void restoredDraftFollowsNoMessageThatNamesIt() {
     author.disconnect();
     long chatId = postMessage(CHAT);
