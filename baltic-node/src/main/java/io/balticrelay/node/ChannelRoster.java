@@ -45,6 +45,9 @@ final class ChannelRoster {
   private static final int CHANGE_HEADER_BYTES = 1 + Long.BYTES;
   private static final int MAX_REMOVAL_ID_COUNT = 64;
 
+  /** A version and a zero byte, by which its length differs from that of a removal id. */
+  private static final int READMISSION_BYTES = Long.BYTES + 1;
+
   /** The version of a device that the appointment omits. Any later listing ends its exclusion. */
   private static final long OMITTED_VERSION = -1;
 
@@ -60,8 +63,13 @@ final class ChannelRoster {
    * An addition or a removal.
    *
    * @param signerTerm the term in which it was signed, or else its signer's latest term
+   * @param readmissionVersion the version of the addition that has ended the last removal, or 0
    */
-  private record Entry(long signerTerm, long version, boolean isMember) {
+  private record Entry(long signerTerm, long version, boolean isMember, long readmissionVersion) {
+    Entry(long signerTerm, long version, boolean isMember) {
+      this(signerTerm, version, isMember, 0);
+    }
+
     /** A replaced administrator's changes precede its successor's, whatever their versions. */
     static Entry selectLater(Entry first, Entry second) {
       Comparator<Entry> order =
@@ -89,6 +97,7 @@ final class ChannelRoster {
     Map<MemberId, Long> termsByAdministrator = new HashMap<>(Map.of(creator, 0L));
     Map<MemberId, Entry> earlierEntries = new HashMap<>(Map.of(creator, new Entry(0, 0, true)));
     Set<MemberId> copiedMembers = Set.of();
+    long copiedVersion = Long.MAX_VALUE;
     for (Statement appointment : appointments) {
       MemberId appointee = new MemberId(appointment.key());
       termsByAdministrator.put(appointee, appointment.version());
@@ -102,6 +111,7 @@ final class ChannelRoster {
           copiedMembers.add(member);
         }
       }
+      copiedVersion = body.remaining() == Long.BYTES ? body.getLong() : Long.MAX_VALUE;
     }
     Statement latest = appointments.isEmpty() ? null : appointments.get(appointments.size() - 1);
     administrator = latest == null ? creator : new MemberId(latest.key());
@@ -110,6 +120,7 @@ final class ChannelRoster {
     List<Statement> changes = source.getStatements(MEMBER_KIND);
     changes.removeIf(change -> !termsByAdministrator.containsKey(change.getSignerId()));
     long latestVersion = term;
+    Map<MemberId, Long> highestVersions = new HashMap<>();
     for (Statement change : changes) {
       statements.add(change);
       MemberId member = new MemberId(change.key());
@@ -122,15 +133,19 @@ final class ChannelRoster {
               && change.version() > term
               && change.version() - term <= MAX_VERSIONS_PER_TERM;
       (isInPresentTerm ? entries : earlierEntries).merge(member, entry, Entry::selectLater);
+      highestVersions.merge(member, change.version(), Math::max);
       if (isInPresentTerm || change.version() <= getMaxClockVersion()) {
         latestVersion = Math.max(latestVersion, change.version());
       }
     }
+    highestVersions.keySet().removeAll(entries.keySet());
     for (Map.Entry<MemberId, Entry> earlier : earlierEntries.entrySet()) {
       entries.putIfAbsent(
           earlier.getKey(),
-          inheritEntry(earlier.getValue(), copiedMembers.contains(earlier.getKey())));
+          inheritEntry(
+              earlier.getValue(), copiedMembers.contains(earlier.getKey()), copiedVersion));
     }
+    applyEpochExclusions(source, highestVersions, copiedVersion);
     entries.put(administrator, new Entry(term, term, true));
     version = latestVersion;
     highestSignedVersion = changes.stream().mapToLong(Statement::version).reduce(term, Math::max);
@@ -148,19 +163,29 @@ final class ChannelRoster {
 
   /**
    * Returns the body of the administrator's next change: 1 for an addition or 0; the term, so that
-   * no reappointment revives it; and the ids of its latest removals of {@code member}.
+   * no reappointment revives it; the ids of its latest removals of {@code member}; and an
+   * addition's {@link Entry#readmissionVersion}, unless that is 0.
    *
    * @param removalId a random id if this is a removal, and null for an addition
    */
-  ByteString encodeChange(MemberId member, @Nullable Long removalId) {
+  ByteString encodeChange(MemberId member, long changeVersion, @Nullable Long removalId) {
     List<Long> removalIds = getRemovalIds(member);
     if (removalId != null) {
       removalIds.add(removalId);
     }
     int count = Math.min(removalIds.size(), MAX_REMOVAL_ID_COUNT);
-    ByteBuffer body = ByteBuffer.allocate(CHANGE_HEADER_BYTES + count * Long.BYTES);
+    Entry previous = entries.get(member);
+    long readmissionVersion = 0;
+    if (removalId == null && previous != null) {
+      readmissionVersion = previous.isMember ? previous.readmissionVersion : changeVersion;
+    }
+    int suffixBytes = readmissionVersion == 0 ? 0 : READMISSION_BYTES;
+    ByteBuffer body = ByteBuffer.allocate(CHANGE_HEADER_BYTES + count * Long.BYTES + suffixBytes);
     body.put((byte) (removalId == null ? 1 : 0)).putLong(term);
     removalIds.subList(removalIds.size() - count, removalIds.size()).forEach(body::putLong);
+    if (readmissionVersion != 0) {
+      body.putLong(readmissionVersion);
+    }
     return ByteString.copyFrom(body.array());
   }
 
@@ -173,7 +198,7 @@ final class ChannelRoster {
           && administrator.equals(change.getSignerId())) {
         ByteBuffer body = ByteBuffer.wrap(change.body().toByteArray());
         for (int offset = CHANGE_HEADER_BYTES;
-            offset + Long.BYTES <= body.limit();
+            offset + Long.BYTES <= findReadmissionOffset(change.body());
             offset += Long.BYTES) {
           removalIds.add(body.getLong(offset));
         }
@@ -182,28 +207,93 @@ final class ChannelRoster {
     return removalIds;
   }
 
+  /** Returns the size of {@code body} if it has no readmission version. */
+  private static int findReadmissionOffset(ByteString body) {
+    int offset = body.size() - READMISSION_BYTES;
+    return offset >= CHANGE_HEADER_BYTES && (offset - CHANGE_HEADER_BYTES) % Long.BYTES == 0
+        ? offset
+        : body.size();
+  }
+
   private static Entry parseChange(Statement change, long latestSignerTerm) {
     ByteString body = change.body();
     long signedTerm =
         body.size() >= CHANGE_HEADER_BYTES
             ? body.substring(1).asReadOnlyByteBuffer().getLong()
             : latestSignerTerm;
+    ByteBuffer suffix = body.substring(findReadmissionOffset(body)).asReadOnlyByteBuffer();
     return new Entry(
-        Math.min(signedTerm, latestSignerTerm), change.version(), body.startsWith(ADDITION));
+        Math.min(signedTerm, latestSignerTerm),
+        change.version(),
+        body.startsWith(ADDITION),
+        suffix.hasRemaining() ? suffix.getLong() : 0);
   }
 
   /** Limits the version of a removal to the term, so that each later addition exceeds it. */
-  private Entry inheritEntry(Entry earlier, boolean isCopied) {
+  private Entry inheritEntry(Entry earlier, boolean isCopied, long copiedVersion) {
     if (!earlier.isMember) {
       return new Entry(term, Math.min(term, earlier.version), false);
+    } else if (earlier.readmissionVersion > copiedVersion) {
+      // The copy lacks this addition, so the removal that it has replaced stays in force.
+      return new Entry(term, Math.min(term, earlier.readmissionVersion - 1), false);
     }
     return isCopied ? earlier : new Entry(term, OMITTED_VERSION, false);
   }
 
-  /** Returns an appointment's body: each member's id, followed by 1. A 0 marks a former member. */
+  /**
+   * Keeps an earlier administrator's removal in force once an epoch excludes the device, even if an
+   * addition that the appointment's copy lacks has replaced or outranked that removal.
+   *
+   * @param highestVersions for each device that the present term has not changed, the highest
+   *     version of its changes. An exclusion above it is ignored, since any member can declare one.
+   */
+  private void applyEpochExclusions(
+      StatementSet source, Map<MemberId, Long> highestVersions, long copiedVersion) {
+    Map<MemberId, Entry> additions = new HashMap<>();
+    highestVersions.forEach(
+        (member, highestVersion) -> {
+          Entry entry = Objects.requireNonNull(entries.get(member));
+          long additionVersion = Math.min(entry.version, copiedVersion);
+          if (entry.isMember && additionVersion < highestVersion) {
+            additions.put(member, new Entry(entry.signerTerm, additionVersion, true));
+          }
+        });
+    if (additions.isEmpty()) {
+      return;
+    }
+    for (Statement statement : source.getStatements(KeyEpoch.KIND)) {
+      KeyEpoch epoch = KeyEpoch.parseStatement(statement);
+      if (epoch == null || !isListed(epoch.creator()) || epoch.scope().term() > term) {
+        continue;
+      }
+      additions.forEach(
+          (member, addition) -> {
+            Long removalVersion = epoch.scope().exclusions().get(member);
+            if (removalVersion != null
+                && removalVersion > addition.version
+                && removalVersion <= Objects.requireNonNull(highestVersions.get(member))
+                && !addition.isLaterThan(epoch.scope().term(), removalVersion)) {
+              entries.merge(
+                  member,
+                  new Entry(term, Math.min(term, removalVersion), false),
+                  (known, removal) -> known.isMember ? removal : Entry.selectLater(known, removal));
+            }
+          });
+    }
+  }
+
+  /**
+   * Returns an appointment's body: each member's id, followed by 1, and then the roster's version
+   * if it has one. A 0 after an id marks a former member.
+   */
   static ByteString encodeRoster(ChannelMembers roster) {
-    ByteBuffer body = ByteBuffer.allocate(roster.members().size() * (Long.BYTES + 1));
+    int versionBytes = roster.version() > 0 ? Long.BYTES : 0;
+    ByteBuffer body =
+        ByteBuffer.allocate(roster.members().size() * (Long.BYTES + 1) + versionBytes);
     roster.members().forEach(member -> body.putLong(member.value()).put((byte) 1));
+    if (versionBytes > 0) {
+      body.putLong(roster.version());
+    }
     return ByteString.copyFrom(body.array());
   }
 

@@ -121,7 +121,26 @@ final class KeyPublisher {
       ByteString wrappedKey = wrapper.wrapKey(publicKey, epoch.id(), keyRing.getKey(epoch));
       if (wrappedKey != null) {
         KeyGrant grant = new KeyGrant(epoch.id(), member.getMemberId(), wrappedKey);
-        addImmutableStatement(KeyGrant.CREDENTIAL_KIND, 0, KeyGrant.encodeBody(List.of(grant)));
+        addImmutableStatement(
+            KeyGrant.CREDENTIAL_KIND,
+            keyRing.getRoster().getVersion(),
+            KeyGrant.encodeBody(List.of(grant)));
+      }
+    }
+  }
+
+  /** Replaces the own grants for the credentials of former members by empty statements. */
+  void withdrawCredentialGrants(ChannelRoster roster) {
+    for (Statement statement : statements.getStatements(KeyGrant.CREDENTIAL_KIND)) {
+      if (isOwn(statement)
+          && KeyGrant.parseStatement(statement).stream()
+              .map(KeyGrant::recipient)
+              .anyMatch(recipient -> roster.isListed(recipient) && !roster.isMember(recipient))) {
+        addStatement(
+            statement.kind(),
+            statement.key(),
+            statement.version() + 1,
+            KeyGrant.encodeBody(List.of()));
       }
     }
   }

@@ -84,14 +84,14 @@ final class PrivateChannel {
     publisher = new KeyPublisher(id, statements, engine.authenticator, crypto, wrapper);
     ownChanges = new OwnRosterChanges(engine.store.getChannelState(id));
     keyRing = vault.createKeyRing(readRoster(engine, name, statements));
-    reader = new PrivateReader(engine, id, crypto, this::getKeyRing);
+    reader = new PrivateReader(engine, id, crypto, copy, this::getKeyRing);
     updateAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::applyChanges));
     grantAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::grantAllHeads));
     credentials = new CredentialExchange(engine, id, copy);
     credentialAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::retryCredentialGrants));
     statements.addListener(
         statement -> {
-          if (StatementCopy.isPrivate(statement)) {
+          if (statement.isPrivate()) {
             invalidateState();
           }
         });
@@ -214,6 +214,7 @@ final class PrivateChannel {
     publisher.publishPublicKey();
     refreshKeyRing();
     repeatReplacedChanges();
+    publisher.withdrawCredentialGrants(keyRing.getRoster());
     copy.updateFile(vault.getSealedKeys());
     boolean areKeysStored = tryTask(vault::storeKeys);
     publishGrants(KeyRing::getOwnHeads);
@@ -298,7 +299,8 @@ final class PrivateChannel {
     long version = roster.computeNextVersion(engine.scheduler.getWallTimeMillis());
     ownChanges.forgetChange(member);
     Change change = new Change(roster.getTerm(), isMember ? null : engine.random.nextLong());
-    publisher.publishMember(member, version, roster.encodeChange(member, change.removalId()));
+    publisher.publishMember(
+        member, version, roster.encodeChange(member, version, change.removalId()));
     ownChanges.recordChange(member, change, isComparedWithPeer());
     publishChanges();
     if (keyRing.getRoster().isMember(member) != isMember) {
@@ -321,10 +323,8 @@ final class PrivateChannel {
       Long removalId = replaced.getValue().removalId();
       if (removalId != null
           || (roster.hasCapacityFor(member) && !engine.revocations.isRevoked(member))) {
-        publisher.publishMember(
-            member,
-            roster.computeNextVersion(engine.scheduler.getWallTimeMillis()),
-            roster.encodeChange(member, removalId));
+        long version = roster.computeNextVersion(engine.scheduler.getWallTimeMillis());
+        publisher.publishMember(member, version, roster.encodeChange(member, version, removalId));
         refreshKeyRing();
       }
     }

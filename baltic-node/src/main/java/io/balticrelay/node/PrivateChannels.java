@@ -6,6 +6,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.store.StoredMessage;
@@ -106,7 +107,7 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   /** A former follower still grants keys, and any holder still serves its statements. */
   private void scheduleRestore(ChannelId id, StatementCopy copy, int delayMillis) {
     if (!rosterFiles.hasContents(id)
-        && copy.getStatements().getItems(0, -1).stream().noneMatch(StatementCopy::isPrivate)) {
+        && copy.getStatements().getItems(0, -1).stream().noneMatch(Statement::isPrivate)) {
       return;
     }
     engine.scheduler.schedule(

@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
@@ -9,11 +10,13 @@ import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.StoredMessage;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,12 @@ final class PrivateReader {
   private final StateStore state;
   private final ChannelCrypto crypto;
   private final Supplier<KeyRing> keyRingSupplier;
+  private final StatementCopy copy;
+  private final SkipConfirmations confirmations;
+  private final Alarm answerAlarm;
+
+  /** The unlisted authors at which a stream has waited, and whether they have used a valid key. */
+  private final Map<MemberId, Boolean> hasKeyByUnlistedAuthor = new ConcurrentHashMap<>();
 
   /** The offset through which each author's undecryptable messages are skipped. */
   private final Map<MemberId, Long> skippedOffsets = new ConcurrentHashMap<>();
@@ -53,13 +62,20 @@ final class PrivateReader {
   private long expiredOffset;
 
   PrivateReader(
-      NodeEngine engine, ChannelId id, ChannelCrypto crypto, Supplier<KeyRing> keyRingSupplier) {
+      NodeEngine engine,
+      ChannelId id,
+      ChannelCrypto crypto,
+      StatementCopy copy,
+      Supplier<KeyRing> keyRingSupplier) {
     this.engine = engine;
     this.id = id;
     this.self = engine.identity.getMemberId();
     this.state = engine.store.getChannelState(id);
     this.crypto = crypto;
     this.keyRingSupplier = keyRingSupplier;
+    this.copy = copy;
+    this.confirmations = new SkipConfirmations(id, copy.getStatements(), engine.authenticator);
+    this.answerAlarm = new Alarm(engine.scheduler, this::answerSkipRequests);
     for (String stateKey : state.listKeys(STATE_KEY_PREFIX)) {
       byte[] value = state.readValue(stateKey);
       if (value != null) {
@@ -69,6 +85,7 @@ final class PrivateReader {
       }
     }
     refreshCaughtUp();
+    answerAlarm.scheduleWithin(0);
   }
 
   /** Decrypts a post. {@code offset} is 0 if it is in no stream. */
@@ -90,6 +107,9 @@ final class PrivateReader {
     }
     if (roster.isListed(author)) {
       blockingEpochId = epochId;
+    } else if (offset > 0 && roster.isMember(self)) {
+      boolean hasKey = key != null && crypto.openPost(key, author, post) != null;
+      hasKeyByUnlistedAuthor.merge(author, hasKey, Boolean::logicalOr);
     }
     if (!roster.isMember(author)
         && offset > 0
@@ -121,11 +141,54 @@ final class PrivateReader {
         });
   }
 
-  /** A removed author still grants its keys when it returns. A revoked one cannot return. */
+  /**
+   * A removed author still grants its keys when it returns. A revoked one cannot return. An
+   * unlisted one with a valid key has been added by a statement that is yet to arrive.
+   */
   private boolean isSkippable(MemberId author) {
     KeyRing keyRing = keyRingSupplier.get();
     ChannelRoster roster = keyRing.getRoster();
-    return !roster.isListed(author) || (roster.isRevoked(author) && !keyRing.mayReceiveKey());
+    boolean isUnreadable =
+        roster.isListed(author)
+            ? roster.isRevoked(author) && !keyRing.mayReceiveKey()
+            : !hasKeyByUnlistedAuthor.getOrDefault(author, false);
+    return isUnreadable
+        && copy.isOpen()
+        && ((roster.isRevoked(author) && roster.isRevoked(roster.getAdministrator()))
+            || confirmations.requestConfirmation(roster, author));
+  }
+
+  /** The administrator decides on each requested skip, even if its application reads no stream. */
+  private void answerSkipRequests() {
+    ChannelRoster roster = keyRingSupplier.get().getRoster();
+    if (!copy.isOpen() || !roster.getAdministrator().equals(self)) {
+      return;
+    }
+    confirmations.confirmSkips(roster, new TreeSet<>(skippedOffsets.keySet()));
+    for (MemberId author : confirmations.findRequestedAuthors(roster)) {
+      if (!skippedOffsets.containsKey(author)
+          && (!roster.isListed(author) || roster.isRevoked(author))) {
+        answerAlarm.scheduleWithin(STATEMENT_TIMEOUT_MILLIS);
+        try {
+          checkFirstMessage(author);
+        } catch (StoreException e) {
+          engine.storeMonitor.recordFailure(e);
+        }
+      }
+    }
+  }
+
+  private void checkFirstMessage(MemberId author) {
+    ChannelReader reader = engine.store.getReader(id);
+    long offset = reader.findNextOffset(author, reader.getFloorOffset());
+    if (offset > 0) {
+      reader
+          .read(offset - 1, 1, Integer.MAX_VALUE)
+          .forEach(message -> openPost(author, message.toPost(), offset));
+      if (awaitedAuthors.add(author)) {
+        awaitStatements(author, offset);
+      }
+    }
   }
 
   private void skipMessages(MemberId author, long lastOffset) {
@@ -138,6 +201,7 @@ final class PrivateReader {
           if (failure == null) {
             skippedOffsets.merge(author, offset, Math::max);
             blockingEpochId = null;
+            answerAlarm.scheduleWithin(0);
             resumeStreams(author);
           } else {
             onSkipFailed(author, failure);
@@ -155,10 +219,11 @@ final class PrivateReader {
     engine.subscriptions.onChannelChanged(id);
   }
 
-  /** Skips the present messages of {@code author} that lack a key, if it is a former member. */
+  /** Skips the present messages of {@code author} that are unreadable, unless it is a member. */
   void releaseAuthor(MemberId author) {
     ChannelRoster roster = keyRingSupplier.get().getRoster();
-    if (roster.isListed(author) && !roster.isMember(author)) {
+    if ((roster.isListed(author) || hasKeyByUnlistedAuthor.containsKey(author))
+        && !roster.isMember(author)) {
       skipMessages(author, getMessageCount());
     }
   }
@@ -197,6 +262,7 @@ final class PrivateReader {
 
   /** Forgets what readers waited for under an earlier roster. They then read again. */
   void onKeyRingChanged() {
+    answerAlarm.scheduleWithin(0);
     blockingEpochId = null;
     engine.subscriptions.onChannelChanged(id);
     engine.events.onPreviewChanged(id);

@@ -49,7 +49,7 @@ final class StatementCopy {
     Alarm updateAlarm = new Alarm(engine.scheduler, this::updateExistingFile);
     statements.addListener(
         statement -> {
-          if (isPrivate(statement)) {
+          if (statement.isPrivate()) {
             hasNewStatements = true;
             updateAlarm.scheduleWithin(UPDATE_DELAY_MILLIS);
           }
@@ -61,10 +61,6 @@ final class StatementCopy {
     if (isOpen && hasNewStatements && latestContents != null) {
       updateStatements();
     }
-  }
-
-  static boolean isPrivate(Statement statement) {
-    return statement.kind().startsWith(StatementSet.PRIVATE_KIND_PREFIX);
   }
 
   StatementSet getStatements() {
@@ -116,7 +112,7 @@ final class StatementCopy {
   void updateFile(List<ByteString> sealedKeys) {
     Contents previous = restoreStatements();
     List<Statement> privateStatements = statements.getItems(0, -1);
-    privateStatements.removeIf(statement -> !isPrivate(statement));
+    privateStatements.removeIf(statement -> !statement.isPrivate());
     hasNewStatements = false;
     Contents contents = new Contents(privateStatements, sealedKeys);
     if (!contents.equals(previous)) {

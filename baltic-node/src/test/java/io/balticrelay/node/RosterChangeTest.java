@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Appointments from stale rosters, and changes by an administrator that has been restored. */
 final class RosterChangeTest extends OfflineChannelFixture {
@@ -130,6 +132,83 @@ final class RosterChangeTest extends OfflineChannelFixture {
 
     assertThat(getMembers(third).members())
         .containsExactlyInAnyOrder(getId(creator), getId(successor), getId(third));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void replacedAdministratorEndsNoRemovalThatTheCopyLacks(int additionCount) throws IOException {
+    NodeEngine successor = startMember("successor");
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, successor);
+    setMember(OTHER_ID, false);
+    appointAdministrator(successor, successor);
+    copyAllStatements(creator, successor);
+
+    for (int index = 0; index < additionCount; index++) {
+      setMember(OTHER_ID, true);
+    }
+    copyAllStatements(creator, successor);
+
+    assertThat(getMembers(successor).formerMembers()).containsExactly(OTHER_ID);
+  }
+
+  @Test
+  void forgedAdditionEndsNoRemovalThatAnEpochHasApplied() throws IOException {
+    NodeEngine successor = startMember("successor");
+    NodeEngine removed = startMember("removed");
+    copyAllStatements(creator, successor);
+    setMember(getId(removed), false);
+    appointAdministrator(successor, successor);
+    copyAllStatements(creator, successor);
+    Post secret = encryptPost(successor);
+
+    addChange(creator, getId(removed), FUTURE_VERSION, true);
+    copyAllStatements(creator, successor);
+    encryptPost(successor);
+    copyAllStatements(successor, removed);
+
+    assertThat(getMembers(successor).formerMembers()).containsExactly(getId(removed));
+    assertThat(isReadable(removed, successor, secret)).isFalse();
+    awaitResult(new BalticNode(successor).addChannelMember(channel, getId(removed)));
+    waitUntilReadable(successor, removed, successor, secret);
+  }
+
+  @Test
+  void replacedAdministratorRemovesNobodyByRepeatingACopiedReadmission() throws IOException {
+    NodeEngine successor = startMember("successor");
+    setMember(OTHER_ID, true);
+    setMember(OTHER_ID, false);
+    encryptPost(creator);
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, successor);
+    appointAdministrator(successor, successor);
+
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, successor);
+
+    assertThat(getMembers(successor).members()).contains(OTHER_ID);
+  }
+
+  @Test
+  void lateEarlierAppointmentWithholdsNoKeyFromANewMember() throws IOException {
+    NodeEngine first = startMember("first");
+    NodeEngine second = startMember("second");
+    copyAllStatements(creator, first);
+    copyAllStatements(creator, second);
+    appointAdministrator(first, first);
+    waitUntil(() -> System.currentTimeMillis() > getMembers(first).version());
+    appointAdministrator(second, second);
+    setMember(getId(first), false);
+    copyAllStatements(creator, second);
+    Post post = encryptPost(second);
+
+    copyAllStatements(first, second);
+    NodeEngine newcomer = startMember("newcomer");
+    copyAllStatements(newcomer, second);
+    awaitResult(new BalticNode(second).addChannelMember(channel, getId(newcomer)));
+
+    assertThat(getMembers(second).formerMembers()).containsExactly(getId(first));
+    waitUntilReadable(second, newcomer, second, post);
   }
 
   @Test

@@ -1,7 +1,12 @@
 package io.balticrelay.node;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Transport;
+import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.MigrationListener;
 import io.balticrelay.store.SmallStores;
@@ -9,7 +14,9 @@ import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -21,6 +28,7 @@ public final class VirtualNode {
   private static final int[] MAX_WORKER_DELAY_MICROS = {200, 5_000, 5_000, 60_000};
 
   private final VirtualThreads threads;
+  private NodeEngine engine;
   private BalticNode node;
 
   /**
@@ -72,7 +80,8 @@ public final class VirtualNode {
     threads.runBlockingCall(
         () -> {
           try {
-            node = builder.start();
+            engine = NodeEngine.startNode(builder);
+            node = new BalticNode(engine);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -81,6 +90,23 @@ public final class VirtualNode {
 
   public BalticNode getNode() {
     return node;
+  }
+
+  /** Returns the last message in the log of {@code channel}, without decrypting it. */
+  public Post readLastPost(String channel) {
+    ChannelReader reader = engine.store.getReader(ChannelId.fromName(channel));
+    return reader.read(reader.getMessageCount() - 1, 1, Integer.MAX_VALUE).get(0).toPost();
+  }
+
+  /** Appends {@code post} as the first message of {@code author}, without any statement. */
+  public CompletableFuture<Void> appendFirstPost(String channel, VirtualNode author, Post post) {
+    ChannelId id = ChannelId.fromName(channel);
+    VerifiedRange range = author.engine.authenticator.signPosts(id, 1, Hash.ZERO, List.of(post));
+    return engine.calls.submitCall(
+        promise -> {
+          engine.store.openLog(id).appendRange(range);
+          engine.store.syncWrites(failure -> promise.setResult(null));
+        });
   }
 
   public void closeNode() {

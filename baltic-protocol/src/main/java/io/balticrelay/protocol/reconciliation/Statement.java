@@ -85,6 +85,11 @@ public record Statement(
     writer.writeBuffer(body.asReadOnlyByteBuffer());
   }
 
+  /** Returns whether this describes the roster or the keys of a private channel. */
+  public boolean isPrivate() {
+    return kind.startsWith(StatementSet.PRIVATE_KIND_PREFIX);
+  }
+
   /** Returns the signing member, or null for the authority. */
   public @Nullable MemberId getSignerId() {
     return signer == null ? null : signer.getMemberId();

@@ -99,14 +99,18 @@ final class ArchiveClient {
     }
   }
 
-  /** An archive prunes by its last policy, and serves a private channel by its last roster. */
+  /**
+   * An archive prunes by its last policy, serves a private channel by its last roster, and may be
+   * the only member that can grant a key. A replica knows a private channel only by its statements.
+   */
   private void onStatement(Statement statement) {
-    boolean isPolicy = RetentionPolicy.fromStatement(statement) != null;
-    if (isPolicy || context.getPrivacyPolicy().isPrivate(channel.getId())) {
+    boolean isForAllArchives =
+        statement.isPrivate() || RetentionPolicy.fromStatement(statement) != null;
+    if (isForAllArchives || context.getPrivacyPolicy().isPrivate(channel.getId())) {
       lingerEndMillis = context.getTimeMillis() + STATEMENT_LINGER_MILLIS;
       revisitLinkedArchives();
     }
-    if (isPolicy) {
+    if (isForAllArchives) {
       forgetVisits(null);
     }
   }

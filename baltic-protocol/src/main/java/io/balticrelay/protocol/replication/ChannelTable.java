@@ -11,6 +11,8 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Counter;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.retention.LogPruner;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -427,7 +429,7 @@ public final class ChannelTable implements LogPruner.Host {
   private void archiveLog(ChannelId id) {
     boolean isEmpty = context.getStore().openLog(id).getMessageCount() == 0;
     context.getStore().closeLog(id);
-    if (isEmpty) {
+    if (isEmpty && !mayHavePrivateStatements(id)) {
       archivedBytes.remove(id);
       archiveHolders.removeChannel(id);
     } else {
@@ -437,9 +439,17 @@ public final class ChannelTable implements LogPruner.Host {
 
   private void addArchive(ChannelId id) {
     long logBytes = context.getStore().getLogBytes(id);
-    if (logBytes > 0) {
+    if (logBytes > 0 || mayHavePrivateStatements(id)) {
       archivedBytes.put(id, logBytes);
     }
+  }
+
+  /** An empty log may have the only copy of a removal or a key. Returns true after a read error. */
+  private boolean mayHavePrivateStatements(ChannelId id) {
+    List<Statement> statements = new ArrayList<>();
+    return !context.tryStoreOperation(
+            () -> statements.addAll(new StatementSet(id, context).getItems(0, -1)))
+        || statements.stream().anyMatch(Statement::isPrivate);
   }
 
   @Override

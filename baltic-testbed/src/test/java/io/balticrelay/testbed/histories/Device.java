@@ -93,6 +93,10 @@ final class Device {
     return virtualNode.getNode();
   }
 
+  VirtualNode getVirtualNode() {
+    return virtualNode;
+  }
+
   VirtualProcess getProcess() {
     return process;
   }

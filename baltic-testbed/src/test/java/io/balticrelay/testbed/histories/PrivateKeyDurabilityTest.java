@@ -11,8 +11,10 @@ import io.balticrelay.node.Cursor;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PrivateKeyDurabilityTest {
   private static final int DEVICE_COUNT = 6;
 
+  /** So many that most pairs of devices have no link. */
+  private static final int LARGE_DEVICE_COUNT = 24;
+
   /** Exceeds the timeouts of readers and of searches. */
   private static final int SETTLE_MILLIS = 90_000;
 
@@ -43,7 +48,7 @@ class PrivateKeyDurabilityTest {
 
   @BeforeEach
   void createChannel(@TempDir Path directory) throws IOException {
-    world = new World(new Random(1), DEVICE_COUNT, directory, null);
+    world = new World(new Random(1), LARGE_DEVICE_COUNT, directory, null);
     for (int index = 0; index < DEVICE_COUNT; index++) {
       world.devices.add(new Device(world, index));
     }
@@ -144,6 +149,169 @@ class PrivateKeyDurabilityTest {
     followChannel(member);
 
     assertThat(readTexts(member)).containsExactly("first");
+  }
+
+  @Test
+  void removalWithdrawsTheGrantForACredential() {
+    Device contact = world.devices.get(0);
+    saveText(creator, "first");
+    creator.setDisconnected(true);
+    addMember(contact);
+    world.awaitResult(creator.getNode().removeChannelMember(channel, contact.id));
+    creator.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+
+    followChannel(contact);
+
+    assertThat(readTexts(contact)).isEmpty();
+  }
+
+  @Test
+  void secondAdditionRenewsAWithdrawnGrant() throws IOException {
+    Device contact = world.devices.get(0);
+    saveText(creator, "first");
+    addMember(contact);
+    world.awaitResult(creator.getNode().removeChannelMember(channel, contact.id));
+    addMember(contact);
+    creator.killProcess();
+
+    followChannel(contact);
+
+    assertThat(readTexts(contact)).containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalInAnEmptyChannelSpreadsAfterAnUnfollow(boolean isRestarted) {
+    for (Device device : List.of(member, newcomer)) {
+      addMember(device);
+      followChannel(device);
+    }
+    creator.setDisconnected(true);
+    world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
+    world.awaitResult(creator.getNode().unfollowChannel(channel));
+    world.runFor(SETTLE_MILLIS);
+    if (isRestarted) {
+      creator.closeProcess();
+    }
+    creator.bringOnline();
+    world.runFor(SETTLE_MILLIS);
+
+    saveText(member, "secret");
+
+    assertThat(readTexts(newcomer)).isEmpty();
+  }
+
+  @Test
+  void formerFollowerWithoutALinkGrantsToEachNewMember() throws IOException {
+    for (int index = DEVICE_COUNT; index < LARGE_DEVICE_COUNT; index++) {
+      world.devices.add(new Device(world, index));
+      world.devices.get(index).bringOnline();
+    }
+    List<Device> newcomers = world.devices.subList(LARGE_DEVICE_COUNT - 4, LARGE_DEVICE_COUNT);
+    addMember(member);
+    followChannel(member);
+    newcomers.forEach(this::addMember);
+    saveText(creator, "first");
+    member.closeProcess();
+    world.awaitResult(creator.getNode().unfollowChannel(channel));
+    world.runFor(SETTLE_MILLIS);
+
+    for (Device device : newcomers) {
+      followChannel(device);
+      assertThat(readTexts(device)).as(device.toString()).containsExactly("first");
+      device.closeProcess();
+    }
+  }
+
+  @Test
+  void streamWaitsForAnAdditionThatAnInterruptedComparisonHasOmitted() throws IOException {
+    Device contact = world.devices.get(0);
+    contact.closeProcess();
+    addMember(member);
+    followChannel(member);
+    member.setDisconnected(true);
+    addMember(newcomer);
+    followChannel(newcomer);
+    saveText(newcomer, "first");
+    appendFirstPost(member, newcomer, newcomer.getVirtualNode().readLastPost(channel));
+    world.devices.stream().filter(Device::hasProcess).forEach(Device::closeProcess);
+    List.of(contact, member).forEach(Device::bringOnline);
+
+    try (Subscription stream = member.getNode().subscribe(channel, Cursor.START)) {
+      assertStreamWaits(stream);
+      creator.bringOnline();
+      world.runFor(SETTLE_MILLIS);
+
+      assertThat(world.awaitResult(stream.readAvailable())).hasSize(1);
+    }
+  }
+
+  @Test
+  void restoredAdministratorSkipsNoAuthorThatHasTheKey() throws IOException {
+    Device contact = world.devices.get(0);
+    contact.closeProcess();
+    addMember(member);
+    followChannel(member);
+    saveText(creator, "first");
+    creator.closeProcess();
+    Path backup = world.directory.resolve("backup");
+    Device.copyTree(creator.directory, backup);
+    creator.bringOnline();
+    addMember(newcomer);
+    followChannel(newcomer);
+    saveText(newcomer, "second");
+    Post post = newcomer.getVirtualNode().readLastPost(channel);
+    world.devices.stream().filter(Device::hasProcess).forEach(Device::closeProcess);
+    Device.copyTree(backup, creator.directory);
+    List.of(contact, creator).forEach(Device::bringOnline);
+    world.runFor(SETTLE_MILLIS);
+    newcomer.startProcess(true);
+    appendFirstPost(creator, newcomer, post);
+
+    try (Subscription stream = creator.getNode().subscribe(channel, Cursor.START)) {
+      assertThat(world.awaitResult(stream.readAvailable())).hasSize(1);
+      assertStreamWaits(stream);
+      member.bringOnline();
+      world.runFor(SETTLE_MILLIS);
+
+      assertThat(world.awaitResult(stream.readAvailable())).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outsidersPostIsSkippedAfterAConfirmationOrARelease(boolean isReleased) {
+    addMember(member);
+    followChannel(member);
+    Post forged = new Post(1, ByteBuffer.wrap("x".repeat(100).getBytes(StandardCharsets.UTF_8)));
+    creator.closeProcess();
+    appendFirstPost(member, newcomer, forged);
+    member.closeProcess();
+    member.bringOnline();
+    saveText(member, "genuine");
+    assertThat(readTexts(member)).isEmpty();
+
+    if (isReleased) {
+      world.awaitResult(member.getNode().releaseHeldMessages(newcomer.id));
+    } else {
+      creator.bringOnline();
+    }
+    world.runFor(2 * SETTLE_MILLIS);
+
+    assertThat(readTexts(member)).containsExactly("genuine");
+  }
+
+  private void appendFirstPost(Device target, Device author, Post post) {
+    world.awaitResult(
+        target.getVirtualNode().appendFirstPost(channel, author.getVirtualNode(), post));
+  }
+
+  private void assertStreamWaits(Subscription stream) {
+    for (int readCount = 0; readCount < 3; readCount++) {
+      assertThat(world.awaitResult(stream.readAvailable())).isEmpty();
+      world.runFor(SETTLE_MILLIS);
+    }
   }
 
   /** Restarts the other devices, so that none has the credential of {@code absent}. */
