@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
@@ -474,7 +475,10 @@ final class PostTracker {
               promise.setResult(null);
             }
           });
-      return store.getOutbox().containsPost(channel, postIds[index]);
+      // The repeat of a recovered message that is saved gets no draft.
+      return store.getOutbox().containsPost(channel, postIds[index])
+          || !Objects.requireNonNullElse(messaging.getHolders(channel, postIds[index]), List.of())
+              .isEmpty();
     }
   }
 }

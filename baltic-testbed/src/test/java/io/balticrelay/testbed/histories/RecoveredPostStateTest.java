@@ -70,6 +70,21 @@ class RecoveredPostStateTest {
   }
 
   @Test
+  void batchContinuesAfterARepeat() {
+    PostReceipt batch =
+        author
+            .getNode()
+            .postAll(CHANNEL, List.of(new byte[] {1}, new byte[] {2}), List.of("job-1", "job-2"))
+            .last();
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(batch.saved()).isCompleted();
+    assertThat(
+            world.awaitResult(author.getNode().getStatus()).channels().get(CHANNEL).messageCount())
+        .isEqualTo(2);
+  }
+
+  @Test
   void killLeavesThePostSaved() throws IOException {
     world.runFor(50);
     author.killProcess();
