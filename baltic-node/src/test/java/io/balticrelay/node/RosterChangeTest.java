@@ -162,8 +162,15 @@ final class RosterChangeTest extends OfflineChannelFixture {
     copyAllStatements(creator, successor);
     Post secret = encryptPost(successor);
 
-    addChange(creator, getId(removed), FUTURE_VERSION, true);
-    copyAllStatements(creator, successor);
+    addStatements(
+        successor,
+        List.of(
+            signStatement(
+                creator,
+                ChannelRoster.MEMBER_KIND,
+                getId(removed).value(),
+                FUTURE_VERSION,
+                ChannelRoster.ADDITION)));
     encryptPost(successor);
     copyAllStatements(successor, removed);
 

@@ -7,6 +7,7 @@ import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.PostStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
