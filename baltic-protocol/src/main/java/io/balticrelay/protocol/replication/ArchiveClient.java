@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.HolderScopes;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
@@ -46,11 +47,17 @@ final class ArchiveClient {
 
   private final Set<ChannelPeer> recomparedPeers = new HashSet<>();
 
+  /** The archives that had the same statements as this device at the last maintenance. */
+  private final Set<ChannelPeer> matchedPeers = new HashSet<>();
+
   private final Map<Link, Attempt> attempts = new HashMap<>();
 
   private long historyStartMillis;
   private long lingerEndMillis = Long.MIN_VALUE;
   private long comparisonDeadlineMillis = Long.MIN_VALUE;
+
+  /** Until then, a replica of a private channel leaves no archive whose statements differ. */
+  private long matchDeadlineMillis = Long.MIN_VALUE;
 
   private record Attempt(int count, long retryMillis) {}
 
@@ -104,13 +111,16 @@ final class ArchiveClient {
    * the only member that can grant a key. A replica knows a private channel only by its statements.
    */
   private void onStatement(Statement statement) {
-    boolean isForAllArchives =
-        statement.isPrivate() || RetentionPolicy.fromStatement(statement) != null;
-    if (isForAllArchives || context.getPrivacyPolicy().isPrivate(channel.getId())) {
+    boolean isPolicy = RetentionPolicy.fromStatement(statement) != null;
+    if (isPolicy || context.getPrivacyPolicy().isPrivate(channel.getId())) {
       lingerEndMillis = context.getTimeMillis() + STATEMENT_LINGER_MILLIS;
       revisitLinkedArchives();
+    } else if (statement.isPrivate()) {
+      matchDeadlineMillis = context.getTimeMillis() + STATEMENT_LINGER_MILLIS;
+      matchedPeers.clear();
+      revisitLinkedArchives();
     }
-    if (isForAllArchives) {
+    if (isPolicy || statement.isPrivate()) {
       forgetVisits(null);
     }
   }
@@ -156,6 +166,7 @@ final class ArchiveClient {
   /** Called once a second. The last peer stays, since losing it would void the comparison. */
   void runMaintenance() {
     recomparedPeers.removeIf(peer -> !peer.isOpen());
+    matchedPeers.removeIf(peer -> !peer.isOpen() || !hasSameStatements(peer));
     for (Link link : new ArrayList<>(openArchives)) {
       ChannelPeer peer = channel.findPeer(link);
       if (peer == null) {
@@ -163,7 +174,12 @@ final class ArchiveClient {
         continue;
       }
       attempts.remove(link);
-      if (!channel.isCaughtUp() || !peer.isCompared() || host.hasOffers(peer)) {
+      // The second match in a row shows that the archive has answered with no further grant.
+      boolean isMatched = hasSameStatements(peer) && !matchedPeers.add(peer);
+      if (!channel.isCaughtUp()
+          || !peer.isCompared()
+          || host.hasOffers(peer)
+          || (!isMatched && context.getTimeMillis() < matchDeadlineMillis)) {
         visitedArchives.remove(link);
         context.getOverlay().retainLink(link.getNeighbor());
       } else if (recomparedPeers.add(peer)) {
@@ -182,6 +198,12 @@ final class ArchiveClient {
         }
       }
     }
+  }
+
+  private boolean hasSameStatements(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return status != null
+        && status.statementHash() == host.getStatements().summarizeItems(0, -1).hash();
   }
 
   private void requestArchive(Link link) {
