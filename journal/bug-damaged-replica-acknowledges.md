@@ -9,7 +9,7 @@ One bit flipped in a stopped replica's segment. It later acknowledged 40 success
 **Fix.** `LogVerifier` checks every segment of each open log after its opening and then daily, one at a time and about 32 MB a second.
 Damage withdraws the author's later messages from the vector, so nothing is acknowledged until peers have repaired it.
 
-**Cost.** Each opening reads the whole log in the background. A post that is acknowledged before the check reaches the damage is
-still at risk until the repair. A closed archive is checked only while a visitor keeps it open.
+**Cost.** Each opening reads the whole log in the background. [Acknowledgements wait for it](bug-damaged-replica-acknowledges-early.md).
+ A closed archive is checked only while a visitor keeps it open.
 
 **Tests.** `ReadErrorTest.findsDamageThatNobodyReads`, `findsLaterDamageWithinADay`.

@@ -1,5 +1,6 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.store.SegmentCheck.LostSpan;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import java.util.TreeMap;
 final class CheckSchedule {
   /** Messages that are unreadable for this long count as lost, so that peers supply them. */
   static final int LOSS_DELAY_TICK_COUNT = 10;
+
+  /** Bounds the wait for the first pass, and lets unreadable messages count as lost within it. */
+  static final int MAX_OPENING_TICK_COUNT = 15;
 
   static final int MAX_RETRY_TICK_COUNT = 16;
   static final int PASS_INTERVAL_TICK_COUNT = 86_400;
@@ -27,6 +31,9 @@ final class CheckSchedule {
   // The records that the pass over all segments has yet to check.
   private long passPosition;
   private long passEndPosition;
+
+  /** The end of the records whose check in that pass has finished. */
+  private long checkedPosition;
 
   /** Begins a pass over a log that ends at {@code endPosition}. */
   CheckSchedule(SegmentDirectory directory, long endPosition) {
@@ -56,6 +63,17 @@ final class CheckSchedule {
     long startPosition = directory.findStartPosition(passPosition);
     passPosition = directory.findEndPosition(startPosition);
     return startPosition;
+  }
+
+  /** Reports the end of the check that {@link #takeDueSegment} has started. */
+  void finishDueCheck() {
+    checkedPosition = passPosition;
+  }
+
+  /** Implements the result of {@link MessageStore#requestOpeningCheck}. */
+  boolean isOpeningCheckPending() {
+    return tickCount < MAX_OPENING_TICK_COUNT
+        && (checkedPosition < passEndPosition || !retries.isEmpty());
   }
 
   /** Returns the messages of a segment that count as lost only because they were unreadable. */

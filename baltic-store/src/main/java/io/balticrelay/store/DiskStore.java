@@ -235,6 +235,16 @@ public final class DiskStore implements MessageStore, Closeable {
   }
 
   @Override
+  public boolean requestOpeningCheck(ChannelId channel) {
+    DiskChannelLog log = logs.get(channel);
+    if (log == null || !log.getOpenLog().isOpeningCheckPending()) {
+      return false;
+    }
+    verifier.prioritizeLog(log);
+    return true;
+  }
+
+  @Override
   public void prepareLog(ChannelId channel, Runnable task) {
     loader.prepareLog(channel, task);
   }

@@ -2,7 +2,9 @@ package io.balticrelay.store;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Runs the checks that the open logs' {@link CheckSchedule}s make due, so that peers repair damage
@@ -15,6 +17,9 @@ final class LogVerifier {
 
   /** The logs that have yet to be asked in this round, so that a large one delays no other. */
   private final Queue<DiskChannelLog> waitingLogs = new ArrayDeque<>();
+
+  /** The logs for whose check an acknowledgement waits. */
+  private final Set<DiskChannelLog> urgentLogs = new LinkedHashSet<>();
 
   private long remainingBytes;
   private boolean isCheckRunning;
@@ -34,9 +39,19 @@ final class LogVerifier {
     startNextCheck();
   }
 
+  /** Checks the next segment of {@code log} first, and outside the limit on reads. */
+  void prioritizeLog(DiskChannelLog log) {
+    urgentLogs.add(log);
+    startNextCheck();
+  }
+
   private void startNextCheck() {
-    while (!isCheckRunning && remainingBytes > 0 && !waitingLogs.isEmpty()) {
-      long checkedBytes = waitingLogs.remove().getOpenLog().startDueCheck(this::finishCheck);
+    while (!isCheckRunning
+        && (!urgentLogs.isEmpty() || (remainingBytes > 0 && !waitingLogs.isEmpty()))) {
+      DiskChannelLog log =
+          urgentLogs.isEmpty() ? waitingLogs.remove() : urgentLogs.iterator().next();
+      urgentLogs.remove(log);
+      long checkedBytes = log.getOpenLog().startDueCheck(this::finishCheck);
       isCheckRunning = checkedBytes > 0;
       remainingBytes -= checkedBytes;
     }

@@ -344,10 +344,19 @@ final class OpenLog implements Closeable {
     if (startPosition == CheckSchedule.NO_SEGMENT) {
       return 0;
     }
-    checkSegment(startPosition, callback);
+    checkSegment(
+        startPosition,
+        () -> {
+          checkSchedule.finishDueCheck();
+          callback.run();
+        });
     return Math.max(
         1,
         Math.min(durableEnd.position(), directory.findEndPosition(startPosition)) - startPosition);
+  }
+
+  boolean isOpeningCheckPending() {
+    return checkSchedule.isOpeningCheckPending();
   }
 
   /** Implements {@link ChannelLog#pruneBefore}. */

@@ -128,6 +128,38 @@ class ReadErrorTest extends SmallStoreFixture {
   }
 
   @Test
+  void requestedOpeningCheckFindsDamageWithoutATick() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    damageFirstSegment();
+    assertThat(store.getLog().contains(head.getPosition())).isTrue();
+
+    int segmentCount = store.listSegments().getStartPositions().size();
+    for (int index = 0; index < segmentCount; index++) {
+      assertThat(store.store.requestOpeningCheck(TestStore.CHANNEL)).isTrue();
+      store.runTasks();
+    }
+
+    assertThat(store.store.requestOpeningCheck(TestStore.CHANNEL)).isFalse();
+    assertThat(store.getLog().contains(head.getPosition())).isFalse();
+  }
+
+  @Test
+  void openingCheckOfUnreadableSegmentEndsWithItsLoss() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    assertThat(store.getLog().contains(head.getPosition())).isTrue();
+    store.disk.unreadableFile = store.listSegments().getSegmentPath(0);
+
+    store.advanceTime(CheckSchedule.MAX_OPENING_TICK_COUNT - 1);
+    assertThat(store.store.requestOpeningCheck(TestStore.CHANNEL)).isTrue();
+    store.advanceTime(1);
+
+    assertThat(store.store.requestOpeningCheck(TestStore.CHANNEL)).isFalse();
+    assertThat(store.getLog().contains(head.getPosition())).isFalse();
+  }
+
+  @Test
   void findsLaterDamageWithinADay() throws IOException {
     store.appendSingly(feed);
     store.advanceTime(100);

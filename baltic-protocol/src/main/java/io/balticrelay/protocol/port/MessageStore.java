@@ -80,6 +80,15 @@ public interface MessageStore {
   }
 
   /**
+   * Starts the search for damage that an open log had at its opening, and returns whether it is
+   * still pending. Until it ends, which takes a bounded time, {@link ChannelLog#contains} may be
+   * true for a message whose predecessors are unreadable.
+   */
+  default boolean requestOpeningCheck(ChannelId channel) {
+    return false;
+  }
+
+  /**
    * Sets the receiver of the channels whose log has lost messages, through damage or a failed sync.
    * It runs on the protocol thread, never from within a call to the store. The log's vector has
    * shrunk by then, so peers can supply the messages again.

@@ -18,6 +18,8 @@ import java.util.Set;
  * holders that it is not linked to.
  */
 final class ReplicaAcknowledger {
+  private static final int CHECK_POLL_MILLIS = 20;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelReplication.Host host;
@@ -27,11 +29,17 @@ final class ReplicaAcknowledger {
   /** Each peer's latest request that names a missing statement. Its author repeats the others. */
   private final Map<ChannelPeer, ReplicateRequest> deferredRequests = new LinkedHashMap<>();
 
+  /** The stored positions whose acknowledgement waits for the store's check of the log. */
+  private final Map<ChannelPeer, Set<FeedPosition>> uncheckedPositions = new LinkedHashMap<>();
+
+  private final Alarm checkAlarm;
+
   ReplicaAcknowledger(Channel channel, ChannelReplication.Host host) {
     this.channel = channel;
     this.context = channel.getContext();
     this.host = host;
     this.deferralAlarm = context.createAlarm(this::retryDeferredRequests);
+    this.checkAlarm = context.createAlarm(this::retryUncheckedPositions);
     host.getStatements().addListener(statement -> deferralAlarm.scheduleWithin(0));
   }
 
@@ -39,6 +47,25 @@ final class ReplicaAcknowledger {
     Map<ChannelPeer, ReplicateRequest> requests = new LinkedHashMap<>(deferredRequests);
     deferredRequests.clear();
     requests.forEach(this::onRequest);
+  }
+
+  private void retryUncheckedPositions() {
+    Map<ChannelPeer, Set<FeedPosition>> unchecked = new LinkedHashMap<>(uncheckedPositions);
+    uncheckedPositions.clear();
+    unchecked.forEach((peer, positions) -> acknowledgeAfterSync(peer, new ArrayList<>(positions)));
+  }
+
+  private static void addPosition(
+      Map<ChannelPeer, Set<FeedPosition>> positionsByPeer,
+      ChannelPeer peer,
+      FeedPosition position) {
+    Set<FeedPosition> positions =
+        positionsByPeer.computeIfAbsent(peer, unused -> new LinkedHashSet<>());
+    positions.add(position);
+    if (positions.size() > Acknowledgement.MAX_POSITION_COUNT) {
+      // The author repeats its oldest requests.
+      positions.remove(positions.iterator().next());
+    }
   }
 
   void onRequest(ChannelPeer peer, ReplicateRequest request) {
@@ -63,13 +90,7 @@ final class ReplicaAcknowledger {
         // Each may be pruned, or on a new branch, which only a poll about it can tell.
         host.fetchPosition(peer, position);
       }
-      Set<FeedPosition> awaited =
-          awaitedPositions.computeIfAbsent(peer, unused -> new LinkedHashSet<>());
-      awaited.add(position);
-      if (awaited.size() > Acknowledgement.MAX_POSITION_COUNT) {
-        // The author repeats its oldest requests.
-        awaited.remove(awaited.iterator().next());
-      }
+      addPosition(awaitedPositions, peer, position);
     }
     acknowledgeAfterSync(peer, stored);
     if (request.isOffer() && lastMissing != null) {
@@ -138,10 +159,17 @@ final class ReplicaAcknowledger {
   void removePeer(ChannelPeer peer) {
     awaitedPositions.remove(peer);
     deferredRequests.remove(peer);
+    uncheckedPositions.remove(peer);
   }
 
   private void acknowledgeAfterSync(ChannelPeer peer, List<FeedPosition> positions) {
-    if (!positions.isEmpty()) {
+    if (positions.isEmpty()) {
+      return;
+    }
+    if (context.getStore().requestOpeningCheck(channel.getId())) {
+      positions.forEach(position -> addPosition(uncheckedPositions, peer, position));
+      checkAlarm.scheduleWithin(CHECK_POLL_MILLIS);
+    } else {
       context
           .getStore()
           .syncWrites(

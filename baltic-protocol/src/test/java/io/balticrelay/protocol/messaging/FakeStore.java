@@ -26,6 +26,7 @@ final class FakeStore implements MessageStore, Outbox {
   boolean isSyncFailing;
   int syncCount;
   boolean isOpeningFailing;
+  boolean isOpeningCheckPending;
   Consumer<ChannelId> damageListener;
 
   private final MemberId self;
@@ -41,6 +42,11 @@ final class FakeStore implements MessageStore, Outbox {
   FakeStore(MemberId self, Scheduler scheduler) {
     this.self = self;
     this.scheduler = scheduler;
+  }
+
+  @Override
+  public boolean requestOpeningCheck(ChannelId channel) {
+    return isOpeningCheckPending;
   }
 
   @Override

@@ -66,6 +66,23 @@ class RecruitingTest {
   }
 
   @Test
+  void replicaAcknowledgesOnlyAfterItsOpeningCheck() {
+    ChannelId channel = followChannels(1).get(0);
+    List<FakeDevice> laptops = fleet.addBystanders(3, DeviceClass.LAPTOP);
+    laptops.get(0).store.isOpeningCheckPending = true;
+    fleet.linkToAll(author, laptops);
+    Post post = fleet.createPost(10);
+    author.service.postMessage(channel, post, failure -> {});
+    fleet.advanceTime(14_000);
+    assertThat(author.service.getHolders(channel, post.id())).hasSizeLessThan(3);
+
+    laptops.get(0).store.isOpeningCheckPending = false;
+    fleet.advanceTime(100);
+
+    assertThat(author.service.getHolders(channel, post.id())).hasSize(3);
+  }
+
+  @Test
   void waitingPostDisplacesIdleReplica() {
     List<ChannelId> channels = followChannels(17);
     List<FakeDevice> phones = fleet.addBystanders(3, DeviceClass.PHONE);
